@@ -15,6 +15,7 @@ Task<std::vector<Grant>> Ballots::attempt(std::vector<Grant> wanted) {
                        world_.time.one_of({1, 1, 20});
     ledger_.put(grant.name, entry);
     grant.generation = entry.generation;
+    grant.id = self_.id;
     bids.push_back({.grant = grant, .debt = entry.taken, .drained = entry.bequest});
     const bool seeks_readers = !grant.shared && world_.keeps(Rule::kWriterSeeksReaders);
     sought[row_of(grant.name)] |=
@@ -36,7 +37,7 @@ Task<std::vector<Grant>> Ballots::attempt(std::vector<Grant> wanted) {
     entry.state = wins ? State::kHeld : State::kNone;
     ledger_.put(bid.grant.name, entry);
     if (!wins) continue;
-    world_.judge.grant(self_.incarnation, bid.grant, world_.time.now());
+    world_.judge.grant(bid.grant, world_.time.now());
     granted.push_back(bid.grant);
   }
   co_return granted;

@@ -8,7 +8,8 @@ namespace tenure::model::cache {
 // no other host's record.
 class Ballots {
  public:
-  Ballots(Self& self, Ledger& ledger, Trust& trust) : self_(self), ledger_(ledger), trust_(trust) {}
+  Ballots(Self& self, Ledger& ledger, Trust& trust, Finder& finder)
+      : self_(self), ledger_(ledger), trust_(trust), finder_(finder) {}
 
   // One round, for names that this host does not have. Returns those that were granted.
   Task<std::vector<Grant>> attempt(std::vector<Grant> wanted);
@@ -39,7 +40,7 @@ class Ballots {
   World& world_ = self_.world;
   Ledger& ledger_;
   Trust& trust_;
-  Finder finder_{self_, ledger_, trust_};
+  Finder& finder_;
 };
 
 }  // namespace tenure::model::cache

@@ -53,15 +53,10 @@ Task<bool> refresh(Link link, int row, int group) {
 }
 
 Task<bool> sweep(Link link, int group) {
-  bool flagged = true;
-  const auto refresh_row = [&](int row) -> Task<> {
-    if (!co_await refresh(link, row, group)) flagged = false;
-  };
-  std::vector<Task<>> rows;
+  std::vector<Task<bool>> rows;
   rows.reserve(kRows);
-  for (int row = 0; row < kRows; ++row) rows.push_back(refresh_row(row));
-  co_await run_together(link.world.time.scheduler(), std::move(rows));
-  co_return flagged;
+  for (int row = 0; row < kRows; ++row) rows.push_back(refresh(link, row, group));
+  return all_succeed(link.world, std::move(rows));
 }
 
 Task<bool> call_for_a_sweep(Link link) {
@@ -74,7 +69,6 @@ Task<bool> call_for_a_sweep(Link link) {
   if (!co_await calling.finish()) co_return false;
 
   std::set<Nonce> later_calls;
-  std::set<Nonce> replies;
   for (int polls = 0; polls < kMostPolls || !world.keeps(Rule::kCallTimesOut); ++polls) {
     co_await world.time.sleep(world.time.about(4ms));
     std::optional<Nonce> call;
@@ -85,10 +79,7 @@ Task<bool> call_for_a_sweep(Link link) {
     if (!co_await poll.finish()) break;
     if (call == own) co_return co_await sweep_and_reply(link, group, own);
     if (call) later_calls.insert(*call);
-    if (!reply) continue;
-    replies.insert(*reply);
-    if (world.keeps(Rule::kReplyNamesLaterCall) ? later_calls.contains(*reply)
-                                                : replies.size() > 1) {
+    if (reply && (later_calls.contains(*reply) || !world.keeps(Rule::kReplyNamesLaterCall))) {
       world.reach("one host swept for another");
       co_return true;
     }

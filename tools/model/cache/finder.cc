@@ -4,9 +4,14 @@ namespace tenure::model::cache {
 
 Task<std::optional<Sight>> Finder::announce_and_find(Sought sought) {
   const auto majority = [this](DiskSet disks) { return world_.is_majority(disks); };
-  const Way first = world_.time.chance(world_.weather.calling) ? Way::kCall : Way::kFlagsWithPages;
   Search found;
-  for (const Way way : {first, Way::kFlagsAfterPages}) {
+  for (const bool first : {true, false, false}) {
+    if (!first && !found.counts)
+      co_await world_.time.sleep(world_.time.about(world_.time.one_of({10ms, 150ms})));
+    Way way = Way::kFlagsAfterPages;
+    if (first && majority(world_.with_a_sound_cache())) way = Way::kFlagsWithPages;
+    if (first && world_.time.chance(world_.weather.calling)) way = Way::kCall;
+    if (!ledger_.has_pages()) way = Way::kTableFlag;
     ByDisk<Flags> flags;
     const auto step = [&](Link link) { return announce(link, sought, way, flags[link.disk]); };
     const Sessions announced = co_await gather(self_, step, majority);
@@ -36,7 +41,7 @@ Task<std::optional<Sight>> Finder::find(Sought sought) {
 }
 
 Task<bool> Finder::announce(Link link, Sought sought, Way way, Flags& acknowledged) {
-  if (world_.is_plain(self_.id)) co_return co_await ledger_.await_on(link);
+  if (way == Way::kTableFlag) co_return co_await announce_unpaged(link);
   const bool pages_first =
       way == Way::kFlagsAfterPages || (way == Way::kCall && world_.keeps(Rule::kCallAfterPages));
   if (pages_first && !co_await ledger_.await_on(link)) co_return false;
@@ -44,13 +49,8 @@ Task<bool> Finder::announce(Link link, Sought sought, Way way, Flags& acknowledg
   const int own_group = group_of(self_.id);
   Flags flags;
   Trip trip(link);
-  Trip unheeded(link);
   for (int row = 0; row < kRows; ++row) {
     if (sought[row].none()) continue;
-    if (own_group >= world_.weather.open_groups) {
-      (world_.keeps(Rule::kClaimOpensGate) ? trip : unheeded)
-          .write(link.image.gates[row][own_group], true);
-    }
     if (way == Way::kCall || !world_.keeps(Rule::kClaimRaisesFlag)) continue;
     flags[row] = {trip.write_nonce(link.image.flags[row][own_group])};
     Index& early = flags[row]->early;
@@ -58,8 +58,6 @@ Task<bool> Finder::announce(Link link, Sought sought, Way way, Flags& acknowledg
       trip.read(link.image.notes[row][group], early.notes[group], Rule::kBadCellIsStale);
       if (!world_.keeps(Rule::kFlagsAfterClaim))
         trip.read(link.image.flags[row][group], early.flags[group]);
-      if (!world_.keeps(Rule::kGatesAfterClaim))
-        trip.read(link.image.gates[row][group], early.gates[group]);
     }
   }
   if (way == Way::kCall && !co_await call_for_a_sweep(link)) co_return false;
@@ -68,21 +66,61 @@ Task<bool> Finder::announce(Link link, Sought sought, Way way, Flags& acknowledg
   co_return true;
 }
 
+// Once is enough, for as long as the record says so and the connection lasts.
+Task<bool> Finder::announce_unpaged(Link link) {
+  const std::pair spell(link.session, ledger_.unpaged_since());
+  if (world_.keeps(Rule::kTableFlagAfterRecord) && !co_await ledger_.await_on(link))
+    co_return false;
+  if (table_flagged_[link.disk] != spell) {
+    Trip trip(link);
+    trip.write_nonce(link.image.table_flag);
+    if (!co_await trip.finish()) co_return false;
+    table_flagged_[link.disk] = spell;
+  }
+  co_return co_await ledger_.await_on(link);
+}
+
 Task<Finder::Search> Finder::search(Sought sought, ByDisk<Flags>& flags) {
-  Sight sight{trust_.laggards()};
-  for (int id = 0; world_.is_plain(id); ++id) sight.suspects.set(id);
-  const auto step = [&](Link link) -> Task<bool> {
+  const DiskSet sound = world_.with_a_sound_cache();
+  if (!world_.is_majority(sound)) co_return co_await search_table();
+  Sight sight{posted_laggards()};
+  const Head assumed = known_;
+  const auto step = [&](Link link) {
+    std::vector<Task<bool>> reads;
+    reads.push_back(read_head(link, assumed, known_, sight.suspects));
     for (int row = 0; row < kRows; ++row) {
       std::optional<Flagged>& own = flags[link.disk][row];
-      if (sought[row].any() && !co_await screen(link, row, sought[row], own ? &*own : nullptr, sight))
-        co_return false;
+      if (sought[row].any())
+        reads.push_back(screen(link, row, assumed.open, sought[row], own ? &*own : nullptr, sight));
     }
-    co_return true;
+    return all_succeed(world_, std::move(reads));
   };
+  const auto counts = [&](DiskSet answered) { return world_.is_majority(answered & sound); };
+  const Sessions answered = co_await gather(self_, step, counts);
+  sight.suspects.reset(self_.id);
+  co_return Search{sight, answered, counts(disks_in(answered))};
+}
+
+// With nothing assumed, every ID behind an open gate is a suspect.
+Task<Finder::Search> Finder::search_table() {
+  world_.reach("a ballot did without the cache");
+  Sight sight;
+  const auto step = [&](Link link) { return read_head(link, {}, known_, sight.suspects); };
   const auto counts = trust_.quorum();
   const Sessions answered = co_await gather(self_, step, counts);
   sight.suspects.reset(self_.id);
   co_return Search{sight, answered, counts(disks_in(answered))};
+}
+
+// An heir that says that it is paged has announced all that it inherited.
+Ids Finder::posted_laggards() const {
+  Ids ids;
+  for (int id = 0; id < kIds; ++id) {
+    const Record& record = trust_.newest(id);
+    const int posted = world_.posted_laggards[id];
+    ids[id] = posted != 0 && (record.stamp.incarnation <= posted || record.unpaged);
+  }
+  return ids;
 }
 
 }  // namespace tenure::model::cache

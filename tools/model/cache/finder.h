@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/cache/head.h"
 #include "model/cache/ledger.h"
 #include "model/cache/screen.h"
 #include "model/cache/trust.h"
@@ -19,7 +20,7 @@ class Finder {
   Task<std::optional<Sight>> find(Sought sought);
 
  private:
-  enum class Way { kFlagsWithPages, kFlagsAfterPages, kCall };
+  enum class Way { kFlagsWithPages, kFlagsAfterPages, kCall, kTableFlag };
   using Flags = ByRow<std::optional<Flagged>>;
   struct Search {
     Sight sight;
@@ -28,12 +29,18 @@ class Finder {
   };
 
   Task<bool> announce(Link link, Sought sought, Way way, Flags& acknowledged);
+  Task<bool> announce_unpaged(Link link);
   Task<Search> search(Sought sought, ByDisk<Flags>& flags);
+  Task<Search> search_table();
+  Ids posted_laggards() const;
 
   Self& self_;
   World& world_ = self_.world;
   Ledger& ledger_;
   Trust& trust_;
+  Head known_;
+  // The session and the spell without pages for which this host last raised the table's flag.
+  ByDisk<std::pair<int, int>> table_flagged_{};
 };
 
 }  // namespace tenure::model::cache

@@ -30,4 +30,13 @@ Task<Sessions> gather(Self& self, std::function<Task<bool>(Link)> step,
   co_return sessions;
 }
 
+Task<> on_a_majority(Self& self, std::function<Task<bool>(Link)> step) {
+  const auto ping = [](Link link) -> Task<bool> { co_return co_await Trip(link).finish(); };
+  const auto majority = [&](DiskSet disks) { return self.world.is_majority(disks); };
+  for (;;) {
+    const Sessions done = co_await gather(self, step, majority);
+    if (majority(unbroken(done, co_await gather(self, ping, majority)))) co_return;
+  }
+}
+
 }  // namespace tenure::model::cache

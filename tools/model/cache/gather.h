@@ -15,4 +15,7 @@ DiskSet unbroken(const Sessions& earlier, const Sessions& later);
 Task<Sessions> gather(Self& self, std::function<Task<bool>(Link)> step,
                       std::function<bool(DiskSet)> enough);
 
+// Repeats a step until a roll call shows that it has held on a majority at one and the same moment.
+Task<> on_a_majority(Self& self, std::function<Task<bool>(Link)> step);
+
 }  // namespace tenure::model::cache

@@ -17,7 +17,9 @@ class Host {
 
  private:
   Task<> live();
+  Duration rest();
   Task<> keep_losing_paths();
+  Task<> take_up_pages();
   std::vector<Grant> choose();
   Task<> hold(std::vector<Grant> grants);
   Task<> offer(Grant grant);
@@ -29,8 +31,10 @@ class Host {
   Self self_;
   Ledger ledger_{self_};
   Trust trust_{self_};
-  Ballots ballots_{self_, ledger_, trust_};
+  Finder finder_{self_, ledger_, trust_};
+  Ballots ballots_{self_, ledger_, trust_, finder_};
   bool has_had_its_turn_ = false;
+  Tasks paging_;
   Tasks tasks_;
 };
 

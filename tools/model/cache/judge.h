@@ -12,32 +12,33 @@ struct Grant {
   bool shared = false;
   Generation presents = 0;
   Generation generation = 0;
+  int id = 0;
 };
 
 // Checks the promises, from what clients are told and nothing else.
 class Judge {
  public:
-  void grant(int incarnation, const Grant& grant, Time now);
-  void release(int incarnation, int name);
+  void grant(const Grant& grant, Time now);
+  void release(int id, int name);
   // Its holders have stopped, but their writes may land until `drained`.
-  void reset(int incarnation, Time drained);
+  void reset(int id, Time drained);
+
+  const std::vector<Grant>& holders(int name) const { return leases_[name].holders; }
+  const Grant& last_writer(int name) const { return leases_[name].last_writer; }
 
   void require(bool holds, std::string_view otherwise);
   // The first thing that went wrong, if any.
   std::string_view breach() const { return breach_; }
 
  private:
-  struct Holder {
-    int incarnation;
-    bool shared;
-  };
   // Of the earlier holders that a grant must follow.
   struct Past {
     Generation generation = 0;
     Time drained = kLongAgo;
   };
   struct Lease {
-    std::vector<Holder> holders;
+    std::vector<Grant> holders;
+    Grant last_writer;
     Past everybody;
     Past writers;
   };

@@ -14,9 +14,14 @@ void Ledger::inherit(const Record& last) {
     const Time drained =
         left.state != State::kNone ? world_.fates[last.stamp.incarnation].drained : kLongAgo;
     record_.entries[name] = {.taken = left.taken, .bequest = std::max(left.bequest, drained)};
-    if (record_.entries[name].bequest <= world_.time.now()) record_.entries[name].bequest = kLongAgo;
+    if (record_.entries[name].bequest <= world_.time.now())
+      record_.entries[name].bequest = kLongAgo;
   }
-  for (int row = 0; row < kRows; ++row) compose_page(row);
+  if (last.stamp != Stamp() && world_.keeps(Rule::kHeirStartsUnpaged)) {
+    drop_pages();
+  } else {
+    write_pages();
+  }
   for (int disk = 0; disk < world_.weather.disks; ++disk) tasks_.spawn(keep_up(disk));
 }
 
@@ -25,11 +30,11 @@ void Ledger::put(int name, const Entry& entry) {
   const Entry old = std::exchange(record_.entries[name], entry);
   if (old.state == State::kHeld && entry.state != State::kHeld) raise_floor(old.generation);
   record_.highest = std::max(record_.highest, entry.generation);
-  ++record_.stamp.version;
+  touch();
+  if (!has_pages()) return;
   const bool drops = old.state != State::kNone && entry.state == State::kNone;
   const bool claims = old.state == State::kNone && entry.state == State::kClaiming;
   if (drops || claims || keys_in(row_of(name)) != keys_before) compose_page(row_of(name));
-  wanted_.notify();
 }
 
 void Ledger::raise_floor(Generation floor) {
@@ -51,11 +56,30 @@ Keys Ledger::keys_in(int row) const {
   return keys;
 }
 
+void Ledger::drop_pages() {
+  if (!std::exchange(record_.unpaged, true)) unpaged_since_ = record_.stamp.version;
+  record_.page_versions = {};
+  touch();
+}
+
+void Ledger::write_pages() {
+  touch();
+  for (int row = 0; row < kRows; ++row) compose_page(row);
+}
+
+void Ledger::say_paged() {
+  record_.unpaged = false;
+  touch();
+}
+
+void Ledger::touch() {
+  ++record_.stamp.version;
+  wanted_.notify();
+}
+
 void Ledger::compose_page(int row) {
-  const bool full = world_.strikes(world_.weather.full_page);
-  if (world_.is_plain(self_.id) || (full && !world_.keeps(Rule::kFullPageMatches))) return;
-  pages_[row] = {record_.stamp, world_.keeps(Rule::kPageHasFloor) ? record_.floor : 0,
-                 full ? ~Keys() : keys_in(row)};
+  const Generation floor = world_.keeps(Rule::kPageHasFloor) ? record_.floor : 0;
+  pages_[row] = {record_.stamp, floor, keys_in(row)};
   record_.page_versions[row] = record_.stamp.version;
 }
 
@@ -71,13 +95,7 @@ Task<bool> Ledger::await_on(Link link) {
 }
 
 Task<> Ledger::save() {
-  const auto write = [this](Link link) { return await_on(link); };
-  const auto ping = [](Link link) -> Task<bool> { co_return co_await Trip(link).finish(); };
-  const auto majority = [this](DiskSet disks) { return world_.is_majority(disks); };
-  for (;;) {
-    const Sessions written = co_await gather(self_, write, majority);
-    if (majority(unbroken(written, co_await gather(self_, ping, majority)))) co_return;
-  }
+  return on_a_majority(self_, [this](Link link) { return await_on(link); });
 }
 
 // It takes the host a while to read its pages back from a new connection, and to mend them.
@@ -92,7 +110,8 @@ Task<> Ledger::keep_up(int disk) {
     const bool whole = checks && copy.whole_in != session;
     const int failures = copy.failures;
     if (due || whole) co_await deliver({self_, disk}, whole);
-    if (copy.failures > failures) co_await wanted_.wait(world_.time.now() + world_.time.about(40ms));
+    if (copy.failures > failures)
+      co_await wanted_.wait(world_.time.now() + world_.time.about(40ms));
   }
 }
 
@@ -101,12 +120,16 @@ Task<> Ledger::deliver(Link link, bool whole) {
   const Record record = record_;
   std::bitset<kRows> resent;
   for (int name = 0; name < kNames && world_.keeps(Rule::kPageOnEachConnection); ++name) {
-    if (copy.session != link.session && record.entries[name].state == State::kClaiming)
-      resent.set(row_of(name));
+    const bool unannounced = record.unpaged || record.entries[name].state == State::kClaiming;
+    if (unannounced && copy.session != link.session) resent.set(row_of(name));
   }
   Trip trip(link);
+  Trip unheeded(link);
+  if (const int group = group_of(self_.id); world_.has_gate(group) && copy.session != link.session)
+    (world_.keeps(Rule::kClaimOpensGate) ? trip : unheeded).write(link.image.gates[group], true);
   trip.write_own(link.image.records[self_.id], record);
   for (int row = 0; row < kRows; ++row) {
+    if (record.page_versions[row] == 0) continue;
     if (whole || resent[row] || record.page_versions[row] > copy.version)
       trip.write_own(link.image.pages[row][self_.id], pages_[row]);
   }

@@ -17,9 +17,17 @@ class Ledger {
   // Pages that are written from now on have it.
   void raise_floor(Generation floor);
 
+  bool has_pages() const { return record_.page_versions.front() != 0; }
+  // The old ones stay on the disks. No ballot may be under way.
+  void drop_pages();
+  // The record goes on saying that it is unpaged, until the second call.
+  void write_pages();
+  void say_paged();
+  // Tells one spell of saying so from the next.
+  int unpaged_since() const { return unpaged_since_; }
+
   // Returns whether the disk has acknowledged the present version on that connection.
   Task<bool> await_on(Link link);
-  // Returns once a majority has had it at one and the same moment.
   Task<> save();
 
  private:
@@ -31,6 +39,7 @@ class Ledger {
   };
 
   Keys keys_in(int row) const;
+  void touch();
   void compose_page(int row);
   Task<> keep_up(int disk);
   Task<> deliver(Link link, bool whole);
@@ -39,6 +48,7 @@ class Ledger {
   Self& self_;
   World& world_ = self_.world;
   Record record_;
+  int unpaged_since_ = 0;
   ByRow<Page> pages_;
   ByDisk<Copy> copies_;
   Signal wanted_{world_.time.scheduler()};

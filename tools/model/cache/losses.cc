@@ -21,6 +21,8 @@ void restore(VirtualTime& dice, Image& image, const Image& old) {
   region(&Image::records);
   region(&Image::pages);
   region(&Image::gates);
+  region(&Image::table_flag);
+  region(&Image::table_note);
   region(&Image::flags);
   region(&Image::notes);
   region(&Image::calls);

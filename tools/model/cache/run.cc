@@ -1,6 +1,7 @@
 #include "model/cache/run.h"
 
 #include "model/cache/host.h"
+#include "model/cache/instant_rival.h"
 #include "model/cache/losses.h"
 
 namespace tenure::model::cache {
@@ -53,7 +54,7 @@ class Cluster {
     hosts_[id].reset();
     const Time verdict = world_.time.now() + a_while();
     const Time drained = verdict + a_while();
-    world_.judge.reset(incarnation, drained);
+    world_.judge.reset(id, drained);
     co_await world_.time.scheduler().sleep_until(verdict);
     world_.fates[incarnation] = {++world_.verdicts, drained};
     co_await world_.time.sleep(10 * a_while());
@@ -68,12 +69,12 @@ class Cluster {
 };
 
 bool every_note_is_fresh(const World& world) {
-  const Weather& weather = world.weather;
-  for (int disk = 0; disk < weather.disks; ++disk) {
+  for (int disk = 0; disk < world.weather.disks; ++disk) {
     const Image& image = world.disks[disk].image;
+    if (image.table_flag != image.table_note.nonce || image.table_note.unpaged.any()) return false;
     for (int row = 0; row < kRows; ++row) {
-      for (int group = weather.plain_groups; group < kGroups; ++group) {
-        const bool open = group < weather.open_groups || image.gates[row][group];
+      for (int group = 0; group < kGroups; ++group) {
+        const bool open = !world.has_gate(group) || image.gates[group];
         if (open && image.flags[row][group] != image.notes[row][group].nonce) return false;
       }
     }
@@ -82,8 +83,8 @@ bool every_note_is_fresh(const World& world) {
 }
 
 bool every_disk_is_sound(const World& world) {
-  return std::ranges::all_of(world.disks,
-                             [](const Disk& disk) { return disk.vouched_for == disk.session; });
+  return std::ranges::all_of(
+      world.disks, [](const Disk& disk) { return disk.cache_vouched_for == disk.session; });
 }
 
 }  // namespace
@@ -94,7 +95,10 @@ std::string_view run(uint64_t seed, Rule without, Tally& tally) {
   Tasks faults;
   for (int at_once = 0; world.weather.forgetful && at_once < world.weather.disks / 2; ++at_once)
     faults.spawn(keep_losing_writes(world));
-  const auto broken = [&] { return !world.judge.breach().empty(); };
+  const auto broken = [&] {
+    check_nothing_is_hidden(world);
+    return !world.judge.breach().empty();
+  };
   world.time.run_until(broken, kFaultsLast);
 
   faults.cancel();
@@ -103,9 +107,11 @@ std::string_view run(uint64_t seed, Rule without, Tally& tally) {
     const auto ended = [&] { return broken() || condition(); };
     world.judge.require(world.time.run_until(ended, kTimeToRecover), otherwise);
   };
-  expect([&] { return cluster.all_have_had_turns(); }, "a host never got the lease");
-  expect([&] { return every_disk_is_sound(world); }, "a disk never caught up");
-  expect([&] { return every_note_is_fresh(world); }, "a note stayed stale");
+  if (world.weather.calms) {
+    expect([&] { return cluster.all_have_had_turns(); }, "a host never got the lease");
+    expect([&] { return every_disk_is_sound(world); }, "a disk never caught up");
+    expect([&] { return every_note_is_fresh(world); }, "a note stayed stale");
+  }
   for (const auto& [situation, times] : world.tally) tally[situation] += times;
   return world.judge.breach();
 }

@@ -3,29 +3,27 @@
 namespace tenure::model::cache {
 namespace {
 
-using Groups = std::bitset<kGroups>;
-
 Task<> mend(Link link, int row, int group) { co_await refresh(link, row, group); }
 
 class Screen {
  public:
-  Screen(Link link, int row, Keys keys, Sight& sight)
-      : link_(link), row_(row), keys_(keys), sight_(sight) {}
+  Screen(Link link, int row, Groups open, Keys keys, Sight& sight)
+      : link_(link), row_(row), open_(open), keys_(keys), sight_(sight) {}
 
   Task<bool> run(Flagged* own) {
     if (!co_await look(own)) co_return false;
     // In a crowd, a stale group's note is on its way.
     for (pass_by_notes(); unsettled().any() && world_.time.chance(0.3); pass_by_notes()) {
       Trip trip(link_);
-      read_cells(trip, kGroups, true);
+      read_cells(trip, true);
       if (!co_await trip.finish()) co_return false;
     }
     if (const Groups rest = unsettled(); rest.any()) {
       Trip trip(link_);
       read_groups(trip, rest);
       if (!co_await trip.finish()) co_return false;
-      mend_stale(rest);
     }
+    mend_stale(own != nullptr ? Groups(read_).reset(group_of(link_.self.id)) : read_);
     search_pages();
     co_return true;
   }
@@ -34,23 +32,20 @@ class Screen {
   Task<bool> look(Flagged* own) {
     const int own_group = group_of(link_.self.id);
     Trip trip(link_);
-    for (int group = world_.weather.open_groups; group < kGroups; ++group)
-      trip.read(link_.image.gates[row_][group], index_.gates[group], Rule::kBadGateIsOpen);
-    read_cells(trip, std::max(world_.weather.open_groups, own_group + 1), own == nullptr);
+    read_cells(trip, own == nullptr);
     if (own == nullptr) co_return co_await trip.finish();
 
     index_.notes = own->early.notes;
-    read_groups(trip, matching().set(own_group));
+    read_groups(trip, (matching() & open_).set(own_group));
     if (!co_await trip.finish()) co_return false;
     own->stood = index_.flags[own_group] == own->nonce;
     if (own->stood) send_note(link_, row_, own_group, own->nonce, pages_[own_group]);
     if (!world_.keeps(Rule::kFlagsAfterClaim)) index_.flags = own->early.flags;
-    if (!world_.keeps(Rule::kGatesAfterClaim)) index_.gates = own->early.gates;
     co_return true;
   }
 
-  void read_cells(Trip& trip, int groups, bool with_notes) {
-    for (int group = 0; group < groups; ++group) {
+  void read_cells(Trip& trip, bool with_notes) {
+    for (int group = 0; group < kGroups; ++group) {
       trip.read(link_.image.flags[row_][group], index_.flags[group], Rule::kBadCellIsStale);
       if (with_notes)
         trip.read(link_.image.notes[row_][group], index_.notes[group], Rule::kBadCellIsStale);
@@ -71,12 +66,7 @@ class Screen {
     return groups;
   }
 
-  Groups unsettled() const {
-    Groups open;
-    for (int group = world_.weather.plain_groups; group < kGroups; ++group)
-      open[group] = group < world_.weather.open_groups || index_.gates[group].value_or(true);
-    return open & ~read_ & ~passed_;
-  }
+  Groups unsettled() const { return open_ & ~read_ & ~passed_; }
 
   // Any value that the flag has had since the claim will do.
   bool is_fresh(int group) const {
@@ -101,7 +91,7 @@ class Screen {
       world_.reach("a stale group was read");
       if (!world_.keeps(Rule::kNoteHasOwnNonce) && index_.flags[group]) {
         send_note(link_, row_, group, *index_.flags[group], pages_[group]);
-      } else if (world_.keeps(Rule::kReadersMend) && world_.time.chance(0.3)) {
+      } else if (world_.keeps(Rule::kReadersMend) && world_.time.chance(world_.weather.mending)) {
         link_.self.errands.spawn(mend(link_, row_, group));
       }
     }
@@ -118,6 +108,7 @@ class Screen {
   Link link_;
   World& world_ = link_.world;
   int row_;
+  Groups open_;
   Keys keys_;
   Sight& sight_;
   Index index_;
@@ -129,8 +120,8 @@ class Screen {
 
 }  // namespace
 
-Task<bool> screen(Link link, int row, Keys keys, Flagged* own, Sight& sight) {
-  Screen search(link, row, keys, sight);
+Task<bool> screen(Link link, int row, Groups open, Keys keys, Flagged* own, Sight& sight) {
+  Screen search(link, row, open, keys, sight);
   co_return co_await search.run(own);
 }
 

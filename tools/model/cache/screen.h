@@ -17,9 +17,8 @@ struct Sight {
   Generation floor = 0;  // At least each generation of those names that any other ID has had.
 };
 
-// A row's gates and cells as they were read. Those that were bad or not read are unset.
+// A row's cells as they were read. Those that were bad or not read are unset.
 struct Index {
-  ByGroup<std::optional<bool>> gates;
   ByGroup<std::optional<Nonce>> flags;
   ByGroup<std::optional<Note>> notes;
 };
@@ -32,6 +31,6 @@ struct Flagged {
 };
 
 // Adds to `sight`, and returns false if the disk fails. With `own`, it sends that flag's note.
-Task<bool> screen(Link link, int row, Keys keys, Flagged* own, Sight& sight);
+Task<bool> screen(Link link, int row, Groups open, Keys keys, Flagged* own, Sight& sight);
 
 }  // namespace tenure::model::cache

@@ -28,6 +28,7 @@ using ById = std::array<T, kIds>;
 
 using DiskSet = std::bitset<kMostDisks>;
 using Ids = std::bitset<kIds>;
+using Groups = std::bitset<kGroups>;
 using Generation = int64_t;
 using Nonce = uint64_t;
 
@@ -59,7 +60,8 @@ struct Record {
   Stamp stamp;
   Generation floor = 0;
   Generation highest = 0;
-  ByRow<int> page_versions{};
+  bool unpaged = false;        // Some entry may have no slot that a flag has announced.
+  ByRow<int> page_versions{};  // Or 0, for no page.
   std::array<Entry, kNames> entries;
 };
 
@@ -76,10 +78,18 @@ struct Note {
   Keys keys;
 };
 
+// The same for all the records.
+struct TableNote {
+  Nonce nonce = 0;
+  Ids unpaged;
+};
+
 struct Image {
+  ByGroup<bool> gates{};
+  Nonce table_flag = 0;
+  TableNote table_note;
   ById<Record> records;
   ByRow<ById<Page>> pages;
-  ByRow<ByGroup<bool>> gates{};
   ByRow<ByGroup<Nonce>> flags{};
   ByRow<ByGroup<Note>> notes;
   ByGroup<Nonce> calls{};

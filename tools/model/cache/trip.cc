@@ -10,10 +10,16 @@ Task<> land(World& world, Time when, std::function<void()> effect) {
 
 }  // namespace
 
-Time Trip::next_arrival() {
-  const Time arrival = world_.time.now() + world_.lag();
+Time Trip::arrival_after(Duration lag) {
+  const Time arrival = world_.time.now() + lag;
   last_arrival_ = std::max(last_arrival_, arrival);
   return arrival;
+}
+
+// Most of the races need one write to be slower than another host's whole ballot.
+Time Trip::next_landing() {
+  const bool slow = world_.strikes(world_.weather.slow_write);
+  return arrival_after(slow ? world_.time.about(15ms) : world_.lag());
 }
 
 bool Trip::send(const Effect& effect) {
@@ -27,7 +33,7 @@ bool Trip::send(const Effect& effect) {
   }
   // The transport may deliver it more than once before it is acknowledged.
   do {
-    world_.writes.spawn(land(world_, next_arrival(), effect));
+    world_.writes.spawn(land(world_, next_landing(), effect));
   } while (world_.strikes(world_.weather.failing));
   return true;
 }
@@ -47,7 +53,7 @@ void Trip::send_own(Effect effect) {
                              effect = std::move(effect)] {
     if (world.fates[sender].verdict == Fate::kNoVerdict) effect();
   };
-  world_.writes.spawn(land(world_, next_arrival(), unless_ended));
+  world_.writes.spawn(land(world_, next_landing(), unless_ended));
 }
 
 Task<bool> Trip::finish() {
@@ -62,6 +68,17 @@ Task<bool> Trip::finish() {
   ok_ &= link_.session == world_.disks[link_.disk].session;
   co_await scheduler.sleep(world_.lag());
   co_return ok_;
+}
+
+Task<bool> all_succeed(World& world, std::vector<Task<bool>> steps) {
+  bool succeeded = true;
+  const auto run = [&](Task<bool>& step) -> Task<> {
+    if (!co_await step) succeeded = false;
+  };
+  std::vector<Task<>> running;
+  std::ranges::transform(steps, std::back_inserter(running), std::cref(run));
+  co_await run_together(world.time.scheduler(), std::move(running));
+  co_return succeeded;
 }
 
 }  // namespace tenure::model::cache

@@ -27,7 +27,7 @@ class Trip {
   template <typename T>
   void read(const T& sector, std::optional<T>& into, std::optional<Rule> rule = {}) {
     if (!world_.strikes(world_.weather.bad)) {
-      reads_.emplace_back(next_arrival(), [&] { into = sector; });
+      reads_.emplace_back(arrival_after(world_.lag()), [&] { into = sector; });
     } else if (rule && !world_.keeps(*rule)) {
       into.emplace();
     } else {
@@ -54,7 +54,8 @@ class Trip {
  private:
   using Effect = std::function<void()>;
 
-  Time next_arrival();
+  Time arrival_after(Duration lag);
+  Time next_landing();
   bool send(const Effect& effect);
   void send_own(Effect effect);
 
@@ -65,5 +66,8 @@ class Trip {
   Time last_arrival_ = world_.time.now();
   std::vector<std::pair<Time, Effect>> reads_;
 };
+
+// Runs them side by side, each to its end.
+Task<bool> all_succeed(World& world, std::vector<Task<bool>> steps);
 
 }  // namespace tenure::model::cache

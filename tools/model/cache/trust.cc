@@ -1,14 +1,10 @@
 #include "model/cache/trust.h"
 
-#include <span>
-
-#include "model/cache/cells.h"
-
 namespace tenure::model::cache {
 
 std::function<bool(DiskSet)> Trust::quorum() const {
   DiskSet trusted;
-  for (int disk = 0; disk < kMostDisks; ++disk)
+  for (int disk = 0; disk < world_.weather.disks; ++disk)
     trusted[disk] = trusted_[disk] == world_.disks[disk].session;
   if (!world_.keeps(Rule::kUntrustedReadsAll)) trusted.set();
   if (!world_.is_majority(trusted)) world_.reach("a read needed every disk");
@@ -53,29 +49,23 @@ Task<> Trust::keep_auditing() {
 Task<> Trust::audit() {
   const ById<Saved> saved = world_.saved;
   const auto everything = [this](DiskSet disks) { return world_.is_everything(disks); };
-  ByDisk<Survey> surveys;
-  const auto read = [&](Link link) { return read_everything(link, surveys[link.disk]); };
-  const auto sweep = [this](Link link) { return sweep_everything(link); };
-
-  // A page that was seen here may never have had a flag. The sweep puts one after it.
-  const bool sweeps_last = world_.keeps(Rule::kAuditSweepsLast);
-  Sessions swept{};
-  if (!sweeps_last) swept = co_await gather(self_, sweep, everything);
+  ByDisk<Table> tables;
+  const auto read = [&](Link link) { return read_table(link, tables[link.disk]); };
   const Sessions surveyed = co_await gather(self_, read, everything);
   const bool complete = everything(disks_in(surveyed));
-  if (!world_.is_majority(disks_in(surveyed)) || !(complete || has_heard_from_all(saved))) co_return;
-  if (sweeps_last) swept = co_await gather(self_, sweep, everything);
-  const DiskSet passed = unbroken(surveyed, swept);
+  if (!world_.is_majority(disks_in(surveyed)) || !(complete || has_heard_from_all(saved)))
+    co_return;
+  const auto open = [this](Link link) { return open_gates(link); };
+  const DiskSet passed = unbroken(surveyed, co_await gather(self_, open, everything));
 
-  Ids laggards;
+  bool sound = true;
   for (int id = 0; id < kIds; ++id) {
-    DiskSet whole;
-    for (int disk = 0; disk < kMostDisks; ++disk) whole[disk] = is_whole(surveys[disk], id);
-    laggards[id] = !world_.is_majority(whole & passed) &&
-                   !post_if_dead({roster_[id].stamp, roster_[id].highest});
+    const Record& record = roster_[id];
+    DiskSet holders;
+    for (int disk = 0; disk < kMostDisks; ++disk)
+      holders[disk] = passed[disk] && tables[disk][id]->stamp >= record.stamp;
+    sound &= world_.is_majority(holders) || post_if_dead({record.stamp, record.highest});
   }
-  if (world_.keeps(Rule::kLaggardsAreSuspects)) laggards_ = laggards;
-  const bool sound = laggards.none() || !world_.keeps(Rule::kVouchWithoutLaggards);
   for (int place = 0; place < kMostDisks; ++place) {
     if (!passed[place]) continue;
     trusted_[place] = surveyed[place];
@@ -83,33 +73,24 @@ Task<> Trust::audit() {
     if (sound) disk.vouched_for = std::max(disk.vouched_for, surveyed[place]);
   }
   world_.reach(complete ? "an audit read every disk" : "an audit was blind");
-  world_.reach(sound ? "an audit led to a voucher" : "an audit found laggards");
 }
 
 // It heeds no gates, as those may have been lost too. A disk with a bad record does not count.
-Task<bool> Trust::read_everything(Link link, Survey& survey) {
+Task<bool> Trust::read_table(Link link, Table& table) {
   Trip trip(link);
-  for (int id = 0; id < kIds; ++id) {
-    trip.read(link.image.records[id], survey.records[id]);
-    for (int row = 0; row < kRows; ++row) trip.read(link.image.pages[row][id], survey.pages[row][id]);
-  }
+  for (int id = 0; id < kIds; ++id) trip.read(link.image.records[id], table[id]);
   if (!co_await trip.finish()) co_return false;
-  for (int id = 0; id < kIds; ++id) absorb(id, survey.records[id]);
-  co_return std::ranges::all_of(survey.records, &std::optional<Record>::has_value);
+  for (int id = 0; id < kIds; ++id) absorb(id, table[id]);
+  co_return std::ranges::count(table, false, &std::optional<Record>::has_value) == 0;
 }
 
-Task<bool> Trust::sweep_everything(Link link) {
-  if (!world_.keeps(Rule::kAuditSweepsEveryDisk) && trusted_[link.disk] == link.session)
-    co_return true;
-  for (int group = world_.weather.plain_groups; group < kGroups; ++group) {
-    const auto records = std::span(roster_).subspan(group * kIdsInAGroup, kIdsInAGroup);
-    if (std::ranges::count(records, Stamp(), &Record::stamp) == kIdsInAGroup) continue;
-    Trip opening(link);
-    for (int row = 0; row < kRows && world_.keeps(Rule::kAuditOpensGates); ++row)
-      opening.write(link.image.gates[row][group], true);
-    if (!co_await sweep(link, group) || !co_await opening.finish()) co_return false;
+Task<bool> Trust::open_gates(Link link) {
+  Trip trip(link);
+  for (int id = 0; id < kIds && world_.keeps(Rule::kAuditOpensGates); ++id) {
+    if (roster_[id].stamp != Stamp() && world_.has_gate(group_of(id)))
+      trip.write(link.image.gates[group_of(id)], true);
   }
-  co_return true;
+  co_return co_await trip.finish();
 }
 
 // Blind trust: the host has each record that a pulse names. For a dead host's, it stands in for the
@@ -117,18 +98,6 @@ Task<bool> Trust::sweep_everything(Link link) {
 bool Trust::has_heard_from_all(const ById<Saved>& saved) {
   for (int id = 0; id < kIds; ++id) {
     if (roster_[id].stamp < saved[id].stamp && !post_if_dead(saved[id])) return false;
-  }
-  return true;
-}
-
-bool Trust::is_whole(const Survey& survey, int id) const {
-  const Record& newest = roster_[id];
-  if (!survey.records[id] || survey.records[id]->stamp < newest.stamp) return false;
-  if (world_.is_plain(id) || !world_.keeps(Rule::kAuditChecksPages)) return true;
-  for (int row = 0; row < kRows; ++row) {
-    const std::optional<Page>& page = survey.pages[row][id];
-    if (!page || page->stamp < Stamp{newest.stamp.incarnation, newest.page_versions[row]})
-      return false;
   }
   return true;
 }

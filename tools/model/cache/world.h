@@ -14,7 +14,8 @@ using Tally = std::map<std::string_view, int64_t>;
 struct Disk {
   Image image;
   int session = 1;      // A loss breaks every connection, and begins the next.
-  int vouched_for = 1;  // The last session in which some host found it sound.
+  int vouched_for = 1;  // The last session in which some host found its records sound.
+  int cache_vouched_for = 1;
 };
 
 // The end of one incarnation.
@@ -29,6 +30,12 @@ struct Fate {
 struct Saved {
   Stamp stamp;
   Generation highest = 0;
+};
+
+struct Offer {
+  Generation generation = 0;
+  int giver = 0;  // Its incarnation.
+  bool open = false;
 };
 
 // A host that knows of a verdict has a generation clock that is at least this. It stands for the
@@ -48,9 +55,17 @@ struct World {
   }
   bool is_majority(DiskSet set) const { return 2 * static_cast<int>(set.count()) > weather.disks; }
   bool is_everything(DiskSet set) const { return static_cast<int>(set.count()) == weather.disks; }
-  bool is_plain(int id) const { return group_of(id) < weather.plain_groups; }
+  bool has_gate(int group) const { return group >= weather.open_groups; }
   Keys key_of(int name, bool reader) const {
     return Keys().set(2 * (weather.fingerprints_collide ? row_of(name) : name) + reader);
+  }
+  DiskSet with_a_sound_cache() const {
+    const auto vouched =
+        keeps(Rule::kCacheNeedsVoucher) ? &Disk::cache_vouched_for : &Disk::vouched_for;
+    DiskSet sound;
+    for (int disk = 0; disk < weather.disks; ++disk)
+      sound[disk] = disks[disk].*vouched == disks[disk].session;
+    return sound;
   }
   void reach(std::string_view situation) { ++tally[situation]; }
 
@@ -67,8 +82,10 @@ struct World {
   ById<Saved> saved;
   // The board's word for dead hosts' records that too few disks have.
   Generation posted_highest = 0;
+  // And for their pages: the last such incarnation of each ID.
+  ById<int> posted_laggards{};
   // The last offer of each name. Clients go on presenting it after it has been taken or closed.
-  std::array<Generation, kNames> offers{};
+  std::array<Offer, kNames> offers;
 
   Tasks writes;  // They outlive their senders.
 };

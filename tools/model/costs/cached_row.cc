@@ -4,7 +4,6 @@ namespace tenure::model::costs {
 namespace {
 
 constexpr Duration kOrphanedAfter = 1s;
-constexpr int kGates = 8;
 
 Task<> refresh(Fleet& fleet, Cell& cell) {
   Scheduler& scheduler = fleet.time.scheduler();
@@ -59,11 +58,11 @@ Request CachedRow::read_notes() {
 }
 
 Request CachedRow::read_flags() {
-  return {kGates + width(), [this] { see_flags(); }};
+  return {width(), [this] { see_flags(); }};
 }
 
 Request CachedRow::read_flags_and_notes() {
-  return {kGates + 2 * width(), [this] {
+  return {2 * width(), [this] {
             see_flags();
             see_notes();
           }};

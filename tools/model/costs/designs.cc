@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kFewRows = 4;
 constexpr size_t kRowsOfALargeBatch = 24;
+// Stale groups in a row.
+constexpr double kCalm = 2;
+constexpr double kCrowd = 4;
 
 Task<> read_every_id(Fleet& fleet, Host& host, size_t times) {
   const Request read{static_cast<int>(fleet.shape.hosts * fleet.shape.ids)};
@@ -42,8 +45,9 @@ Task<> by_pages(Fleet& fleet, Host& host, std::span<const Name> names) {
 Duration adapt_window(Fleet& fleet, Host& host, double stale) {
   constexpr Duration kRound = 1500us;
   constexpr double kLeastWindow = to_seconds(kRound);  // One row a second.
-  if (stale < 1) host.window = std::min<double>(2 * host.window, fleet.shape.rows);
-  if (stale >= 2) host.window = std::max(host.window / (stale * stale), kLeastWindow);
+  if (stale < kCalm) host.window = std::min(2 * host.window, Host::kMostWindow);
+  if (stale >= kCrowd)
+    host.window = std::max(host.window / std::pow(stale / kCalm, 2), kLeastWindow);
   const Duration rest = from_seconds(to_seconds(kRound) * std::max(1 / host.window - 1, 0.));
   return rest / 2 + fleet.time.scheduler().random_up_to(rest);
 }
@@ -60,10 +64,9 @@ Task<> by_paced_rows(Fleet& fleet, Host& host, std::span<const Name> names) {
       stale += (row.open() & ~row.matching()).count() / static_cast<double>(rows.size());
     }
     const Duration rest = adapt_window(fleet, host, stale);
-    if (stale >= 2 || !left.empty()) co_await fleet.time.sleep(rest);
+    if (stale >= kCrowd || !left.empty()) co_await fleet.time.sleep(rest);
     co_await settle(fleet, host, rows);
   }
-  host.window = std::min(host.window, 1.);
 }
 
 // No pacing. In a crowd each flag follows its page, and only the last to flag writes the note.
@@ -76,7 +79,7 @@ Task<> by_last_flag(Fleet& fleet, Host& host, std::span<const Name> names) {
   }
   co_await host.port.run(claims(names.size(), rows.size()));
   co_await host.port.run(for_each(rows, &CachedRow::write_flag));
-  co_await host.port.run(for_each(rows, &CachedRow::read_flags_and_notes));
+  co_await host.port.run(for_each(rows, &CachedRow::read_flags_and_notes, head()));
   Requests reads;
   for (auto& [_, row] : rows) {
     if (row.flag_stands()) row.read_groups(row.own(), reads);
@@ -102,16 +105,14 @@ Task<> by_calls_for_batches(Fleet& fleet, Host& host, std::span<const Name> name
   if (rows.size() < kRowsOfALargeBatch) co_return co_await by_paced_rows(fleet, host, names);
   co_await host.port.run(claims(names.size(), rows.size()));
   co_await call_for_a_sweep(fleet, host);
-  co_await host.port.run(for_each(rows, &CachedRow::read_flags_and_notes));
+  co_await host.port.run(for_each(rows, &CachedRow::read_flags_and_notes, head()));
   co_await settle(fleet, host, rows);
 }
 
-constexpr std::array kDesigns{Design{"filters", by_filters},
-                              Design{"pages", by_pages},
-                              Design{"paced", by_paced_rows},
-                              Design{"last-flag", by_last_flag},
-                              Design{"table", by_table_for_batches},
-                              Design{"calls", by_calls_for_batches}};
+constexpr std::array kDesigns{
+    Design{"filters", by_filters},         Design{"pages", by_pages},
+    Design{"paced", by_paced_rows},        Design{"last-flag", by_last_flag},
+    Design{"table", by_table_for_batches}, Design{"calls", by_calls_for_batches}};
 
 }  // namespace
 

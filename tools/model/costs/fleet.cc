@@ -48,7 +48,8 @@ Fleet::Fleet(const Shape& shape) : shape(shape) {
     const int group = free_ids.back() / shape.group;
     free_ids.pop_back();
     const int leases = draw_leases(time, shape, index == 0);
-    hosts.push_back({{time, array}, group, leases, false_match(leases, kRecordBits, kRecordProbes)});
+    hosts.push_back(
+        {{time, array}, group, leases, false_match(leases, kRecordBits, kRecordProbes)});
     names_in_a_note[group] += static_cast<double>(leases) / shape.rows;
   }
   for (size_t group = 0; group < groups.size(); ++group) {

@@ -10,10 +10,10 @@ using Groups = std::bitset<512>;
 
 struct Shape {
   int hosts = 2000;
-  int leases = 150;    // Of the average host.
-  bool even = false;   // Otherwise lognormal, with 2,000 on the densest host.
+  int leases = 150;   // Of the average host.
+  bool even = false;  // Otherwise lognormal, with 2,000 on the densest host.
   int rows = 48;
-  int group = 64;      // IDs in one.
+  int group = 64;       // IDs in one.
   double ids = 4. / 3;  // In open groups, for each host.
   double speed = 1;
   double latency_ms = 0.5;
@@ -49,13 +49,15 @@ struct Group {
 };
 
 struct Host {
+  static constexpr double kMostWindow = 24;
+
   Port port;
   int group = 0;
   int leases = 0;
   double false_match = 0;  // Of one name with a filter of all its leases.
   std::vector<Name> wanted;
   bool busy = false;
-  double window = 1;  // Rows in flight, for the design that paces those.
+  double window = kMostWindow;  // Rows in flight, for the design that paces those.
 };
 
 // The hosts and one array. Every array gets the same requests, so one stands for all.

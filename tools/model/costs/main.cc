@@ -32,7 +32,8 @@ int run(int argc, char** argv) {
   app.add_flag("--even", shape.even, "Every host has as many leases");
   app.add_option("--rows", shape.rows)->check(CLI::Range(1, 4096));
   app.add_option("--group", shape.group, "IDs in a group")->check(CLI::Range(32, 256));
-  app.add_option("--ids", shape.ids, "IDs in open groups, for each host")->check(CLI::Range(1., 2.));
+  app.add_option("--ids", shape.ids, "IDs in open groups, for each host")
+      ->check(CLI::Range(1., 2.));
   app.add_option("--speed", shape.speed, "1 is 50,000 IOPS and 1,000 MiB/s")
       ->check(CLI::Range(0.01, 100.));
   app.add_option("--latency", shape.latency_ms, "In ms")->check(CLI::Range(0.01, 1000.));

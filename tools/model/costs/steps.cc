@@ -45,7 +45,7 @@ Task<> claim_and_look(Host& host, Rows& rows, size_t names) {
   const Requests writes = for_each(rows, &CachedRow::write_flag, claims(names, rows.size()));
   co_await host.port.run(for_each(rows, &CachedRow::read_notes, writes));
   for (const bool last_try : {false, true}) {
-    Requests reads = for_each(rows, &CachedRow::read_flags);
+    Requests reads = for_each(rows, &CachedRow::read_flags, head());
     for (auto& [_, row] : rows) {
       row.reopen();
       row.read_groups(row.own() | row.matching(), reads);

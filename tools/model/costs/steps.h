@@ -14,6 +14,8 @@ using Rows = std::map<int, CachedRow>;
 Rows rows_of(Fleet& fleet, Host& host, std::span<const Name> names);
 // Adds one request for each row.
 Requests for_each(Rows& rows, Request (CachedRow::*make)(), Requests requests = {});
+// The gates and the table's flag and note, which go with a round's first read of flags.
+inline Requests head() { return {Request{10}}; }
 // The pages, and unless there are no names, the record and the entries.
 Requests claims(size_t names, size_t rows);
 
