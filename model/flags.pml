@@ -21,7 +21,7 @@
  * without read_after_flag breaks one_holder
  * without note_has_own_nonce breaks one_holder
  * without call_after_pages breaks one_holder
- * without sweep_after_call breaks one_holder
+ * without sweep_after_call breaks one_holder NEIGHBOURS=2
  * without reply_after_flags breaks one_holder
  * without reply_names_later_call breaks one_holder
  * without table_flag_after_record breaks one_holder
