@@ -70,6 +70,7 @@ struct AcquireResult {
   std::string reason;              // A sentence for the user, unless granted.
   DiskSet disks;                   // For kUnavailable: those that have not drained, or do not vote.
   std::optional<Silence> silence;  // Of the host that is in the way.
+  bool clean = false;  // It took an offer that was clean on all its image disks: see Node.
 };
 
 // What is known of a holder's image writes when its lease is released.

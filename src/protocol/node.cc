@@ -458,6 +458,14 @@ Result<Generation> Node::offer(const std::string& lease, std::function<void()> d
   return impl_->leases().offer(lease, std::move(done), user);
 }
 
+DiskSet Node::drain_for_clean_offer(Time watched, DiskSet image_disks) {
+  return impl_->leases().drain_for_clean_offer(watched, image_disks);
+}
+
+Result<Generation> Node::offer_clean(const std::string& lease, std::function<void()> done) {
+  return impl_->leases().offer(lease, std::move(done), 0, true);
+}
+
 bool Node::may_present_share(const std::string& lease, uint32_t user) const {
   return impl_->leases().may_present_share(lease, user);
 }

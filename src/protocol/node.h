@@ -89,6 +89,11 @@ class Node {
   // An offered share keeps out only writers, and stays open however often it is presented.
   // `user` is as in AcquireRequest.
   Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0);
+  // A guest cannot say that its writes have ended, so both ends of its handover drain, unless the
+  // offer is *clean*. The caller may make it so if the guest has no write in flight, none has
+  // failed since `watched`, and the first call, which starts the drain checks, returns no disk.
+  DiskSet drain_for_clean_offer(Time watched, DiskSet image_disks);
+  Result<Generation> offer_clean(const std::string& lease, std::function<void()> done);
   // An offer of a share is in the names of only the first two unprivileged users that make one.
   bool may_present_share(const std::string& lease, uint32_t user) const;
   // Close an offer once it has been taken, or to free the lease: until then it keeps others out.

@@ -123,11 +123,12 @@ struct Bid {
   std::vector<EarlierWriter> writers;
   Time won_at;
   bool shown_as_won = false;
-  Time keeps_claim_until;      // Once it has won, and waits for their writes. It may be put off.
-  HostId giver = 0;            // Was seen to offer the generation presented.
-  DiskSet drained;             // For the giver's grant, or the share's that it joins.
-  Generation taken = 0;        // Offers up to this generation have been taken.
-  Generation offer_date = 0;   // As in Entry.
+  Time keeps_claim_until;     // Once it has won, and waits for their writes. It may be put off.
+  HostId giver = 0;           // Was seen to offer the generation presented.
+  DiskSet drained;            // For the giver's grant, or the share's that it joins.
+  Generation taken = 0;       // Offers up to this generation have been taken.
+  Generation offer_date = 0;  // As in Entry.
+  bool offer_is_clean = false;
   bool found_offer = false;    // Its ballot has shown the generation presented to be on offer.
   bool may_be_taken = false;   // By a dead host whose area could not be read.
   Generation must_exceed = 0;  // The highest floor or generation that a suspect has shown.

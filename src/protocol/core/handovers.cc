@@ -144,7 +144,8 @@ void Handovers::rest(const std::string& lease) {
                    .offered_by = open.user,
                    .drained = open.drained,
                    .image_disks = open.drained,
-                   .pid = open.pid});
+                   .pid = open.pid,
+                   .clean = open.clean});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {

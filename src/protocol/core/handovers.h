@@ -29,6 +29,7 @@ class Handovers {
     Generation date = 0;
     Time made = kLongAgo;
     uint32_t pid = 0;
+    bool clean = false;  // As in Entry. A restart forgets it, which costs only a drain.
   };
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,

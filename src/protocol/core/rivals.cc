@@ -142,6 +142,7 @@ Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (!may_take(bid.user, entry->offered_by)) co_return Outcome{Kind::kForbidden};
   bid.giver = id;
   bid.offer_date = entry->ticket;
+  bid.offer_is_clean = entry->clean;
   bid.drained = entry->drained;
   co_return std::nullopt;
 }

@@ -13,11 +13,14 @@ constexpr uint64_t kTicketMask = (uint64_t{1} << kTicketBits) - 1;
 // The image disks follow the ticket, and then what the entry covers.
 constexpr int kCoversShift = 62;
 static_assert(kTicketBits + kMaxDisks <= kCoversShift);
+constexpr uint64_t kClean = uint64_t{1} << 40;
 
 // An offer and an abandoned entry stand in no queue, and have other uses for the ticket's place.
 uint64_t pack_ticket(const Entry& entry) {
-  if (entry.is_open_offer())
-    return (entry.offered_by & UINT32_MAX) | entry.drained.to_ullong() << 32;
+  if (entry.is_open_offer()) {
+    return (entry.offered_by & UINT32_MAX) | entry.drained.to_ullong() << 32 |
+           (entry.clean ? kClean : 0);
+  }
   if (entry.is_abandoned()) return entry.undrained.to_ullong() | entry.connected.to_ullong() << 8;
   return entry.ticket & kTicketMask;
 }
@@ -27,6 +30,7 @@ void unpack_ticket(uint64_t packed, Entry& entry) {
   if (entry.is_open_offer()) {
     entry.offered_by = static_cast<uint32_t>(packed);
     entry.drained = packed >> 32;
+    entry.clean = (packed & kClean) != 0;
   } else if (entry.is_abandoned()) {
     entry.undrained = packed;
     entry.connected = packed >> 8;

@@ -53,6 +53,7 @@ struct Entry {
   DiskSet undrained;  // Those of `image_disks` on which its writes may still land.
   DiskSet connected;  // Those of `undrained` to which its host may still deliver some.
   Covers covers = Covers::kNothing;
+  bool clean = false;  // Of an open offer, and stored beside `drained`: see Node::offer_clean.
 
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
   bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }

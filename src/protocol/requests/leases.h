@@ -41,7 +41,9 @@ class Leases {
 
   void keep_until(const std::string& name, Generation generation, std::string what);
 
-  Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
+  Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user,
+                           bool clean = false);
+  DiskSet drain_for_clean_offer(Time watched, DiskSet image_disks);
   bool may_present_share(const std::string& name, uint32_t user) const {
     return shares_ && shares_->may_present(name, user);
   }

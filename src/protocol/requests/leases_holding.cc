@@ -14,7 +14,11 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.image_disks = bid.image_disks;
   move(bid.lease, lease, State::kHeld);
   watches_.announce(bid.lease);
-  withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
+  const bool covers_its_disks =
+      bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");
+  withdraw(id)({.outcome = AcquireResult::Outcome::kGranted,
+                .generation = bid.generation,
+                .clean = bid.offer_is_clean && covers_its_disks});
   for (const auto& done : closers) done();
 }
 
@@ -117,8 +121,20 @@ void Leases::on_strays_changed(const std::string& name, std::vector<std::functio
   await_write(lease, done);
 }
 
-Result<Generation> Leases::offer(const std::string& name, std::function<void()> done,
-                                 uint32_t user) {
+DiskSet Leases::drain_for_clean_offer(Time watched, DiskSet image_disks) {
+  if (!scheduler_.defends("clean-offer-drains-first")) watched = kLongAgo;
+  DiskSet undrained;
+  for (const size_t place : places_in(image_disks & disks_.all())) {
+    Time since = watched;
+    if (scheduler_.defends("clean-offer-minds-broken-paths"))
+      since = std::max(since, disks_[place].disk().last_path_break());
+    if (since != kLongAgo) undrained |= disks_.drain_since(since, DiskSet().set(place));
+  }
+  return undrained;
+}
+
+Result<Generation> Leases::offer(const std::string& name, std::function<void()> done, uint32_t user,
+                                 bool clean) {
   if (shares_ && shares_->has_reader(name)) {
     drain_for_reader(name, ImageWrites::kEnded, done);
     shares_->offer(name, user, std::move(done));
@@ -128,7 +144,10 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
   if (lease == nullptr) return failure("this host does not hold that lease");
   if (may_have_strays(*lease, lease->image_disks, ImageWrites::kEnded))
     strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
-  handovers_->open_offer(name, {lease->holder.generation, user, lease->image_disks});
+  handovers_->open_offer(name, {.generation = lease->holder.generation,
+                                .user = user,
+                                .drained = lease->image_disks,
+                                .clean = clean});
   move(name, *lease, State::kOffered);
   await_write(*lease, std::move(done));
   return lease->holder.generation;
