@@ -14,9 +14,9 @@ from small_cluster import PATIENCE
 SQUASHED = "/usr/bin/setpriv", "--bounding-set", "-dac_override,-dac_read_search"
 QEMUS_USER = 64055
 QUOTES = {"'": "&apos;", '"': "&quot;"}
-# It is libvirtd's child until it has registered. Then it opens and closes images, line by line.
+# It is libvirtd's child until it has registered. Then it opens, locks and closes images, by line.
 CHILD = """
-import ctypes, os, sys
+import ctypes, fcntl, os, struct, sys
 input()
 if sys.argv[1]:
     library = ctypes.CDLL(sys.argv[1])
@@ -25,7 +25,11 @@ if sys.argv[1]:
 print("started", flush=True)
 images = {}
 for line in map(str.strip, sys.stdin):
-    if images.pop(line, None) is None:
+    if line.startswith("F_"):
+        kind, image = line.split(" ", 1)
+        fcntl.fcntl(images[image], fcntl.F_OFD_SETLK,
+                    struct.pack("hhqqq", getattr(fcntl, kind), 0, 101, 1, 0))
+    elif images.pop(line, None) is None:
         images[line] = open(line.removesuffix(" rb"), "rb" if line.endswith(" rb") else "r+b")
     print("done", flush=True)
 """
@@ -134,6 +138,13 @@ class Qemu:
         """Opens the image, or closes it. With " rb" after its path, it is only read."""
         self.tell(image)
         assert self.process.stdout.readline() == "done\n"
+
+    def lock(self, image):
+        """As QEMU does for as long as it may write to an image that it has open."""
+        self.toggle(f"F_RDLCK {image}")
+
+    def unlock(self, image):
+        self.toggle(f"F_UNLCK {image}")
 
 
 class Libvirtd:

@@ -42,6 +42,15 @@ class Proxy {
   // when all their image disks have drained. Whoever presents one must first know that the process
   // will write no more. A hold() that wins another process's offer waits for a drain too.
   Expected<> offer_all() const;
+  // For a QEMU that is about to migrate. `images` are all that it writes and another host can
+  // reach. It drains their disks now, so that the next offer_all() need not: if no write fails
+  // meanwhile, the offers open as soon as QEMU has unlocked its images, and are *clean*. A failure
+  // says why they may not be, and does no harm.
+  Expected<> prepare_to_leave(const std::vector<std::string>& images,
+                              std::chrono::microseconds wait) const;
+  // A hold() that needs no drain after a clean offer. The caller must know that the giver has not
+  // written since it made the offer.
+  Expected<> take_over(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // A hold() of every lease that it has offered, for the image disks that each has.
   Expected<> take_back(std::chrono::microseconds wait) const;
   // Returns once the image disks have drained. Leases that the process lacks are ignored.

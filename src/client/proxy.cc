@@ -46,7 +46,7 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
   };
   std::optional<Expected<Answer>> answer;
   request.asker = getpid();
-  request.images = locate_devices(request.leases);
+  if (request.images.empty()) request.images = locate_devices(request.leases);
   const auto asked =
       conversation.ask<Answer>(std::move(request), [&](auto given) { answer = std::move(given); });
   if (!asked) return tl::make_unexpected(asked.error());
@@ -105,6 +105,22 @@ Expected<> Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microsecond
 
 Expected<> Proxy::offer_all() const {
   return change(socket_path_, {.pid = pid_, .action = Action::kOfferAll});
+}
+
+Expected<> Proxy::prepare_to_leave(const std::vector<std::string>& images,
+                                   std::chrono::microseconds wait) const {
+  return change(socket_path_, {.pid = pid_,
+                               .action = Action::kPrepareToLeave,
+                               .wait_us = on_wire(wait),
+                               .images = locate_paths(images)});
+}
+
+Expected<> Proxy::take_over(std::vector<LeaseRequest> leases,
+                            std::chrono::microseconds wait) const {
+  return change(socket_path_, {.pid = pid_,
+                               .action = Action::kTakeOver,
+                               .leases = std::move(leases),
+                               .wait_us = on_wire(wait)});
 }
 
 Expected<> Proxy::take_back(std::chrono::microseconds wait) const {

@@ -8,7 +8,8 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
-  sessions/connection.cc sessions/door.cc turns.cc)
+  sessions/connection.cc sessions/door.cc turns.cc
+  wards/failure_counts.cc wards/open_images.cc wards/write_watch.cc)
 target_link_libraries(clients PUBLIC config images platform protocol wire
   PRIVATE PkgConfig::devmapper PkgConfig::mnl PkgConfig::xxhash)
 
@@ -21,9 +22,10 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   sessions/session_images.cc sessions/session_notes.cc sessions/session_offspring.cc
   sessions/session_release.cc sessions/session_reports.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
-  wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc)
+  wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc
+  wards/departure.cc)
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/device_arrays_test.cc holders/late_writes_test.cc
-  holders/mounts_test.cc LIBRARIES clients)
+  holders/mounts_test.cc wards/failure_counts_test.cc LIBRARIES clients)

@@ -77,6 +77,12 @@ class Host {
                            uint32_t user = 0) {
     return node_.offer(lease, std::move(done), user);
   }
+  DiskSet drain_for_clean_offer(Time watched, DiskSet image_disks) {
+    return node_.drain_for_clean_offer(watched, image_disks);
+  }
+  Result<Generation> offer_clean(const std::string& lease) {
+    return node_.offer_clean(lease, [] {});
+  }
   bool may_present_share(const std::string& lease, uint32_t user) const {
     return node_.may_present_share(lease, user);
   }

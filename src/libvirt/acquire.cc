@@ -211,7 +211,7 @@ Expected<> add_named(const GuestStatus& guest, const Settings& settings, const N
 }
 
 Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
-                const std::optional<State>& state, bool may_need_pin) {
+                const std::optional<State>& state, bool may_need_pin, bool switches = false) {
   if (leases.empty()) return {};
   if (!state) {
     return hold_through_gates(std::move(leases), proxy, kWaitForStart,
@@ -226,7 +226,8 @@ Expected<> hold(const Proxy& proxy, std::vector<LeaseRequest> leases,
     const uint64_t generation = generation_in(*state, lease.name);
     if (generation != 0 && !is_shared_now(lease)) lease.presents = generation;
   }
-  return hold_through_gates(std::move(leases), proxy, kWaitForResume);
+  return hold_through_gates(std::move(leases), proxy, kWaitForResume,
+                            switches ? &Proxy::take_over : &Proxy::hold);
 }
 
 // A resume would come with the state.
@@ -312,7 +313,9 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   // The end of a block job may still be releasing some.
   if (done && !guest->is_starting() && !guest->is_arriving()) await_releases(leases, proxy);
   describe(*guest, settings, leases);
-  if (done) done = hold(proxy, leases, state, may_need_pin);
+  // libvirt resumes a guest within its migration only if it ran when that began. Its source then
+  // took back any older offer, so this one was made at the switch, and no write has followed it.
+  if (done) done = hold(proxy, leases, state, may_need_pin, guest->is_arriving());
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);
   if (!state) std::ranges::for_each(fresh, drop_page_cache);

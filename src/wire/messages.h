@@ -162,7 +162,16 @@ struct Watch {
 // Acts on another process's leases: see tenure/proxy.h. ProcessHoldings answers kList, and Done the
 // rest.
 struct ForProcess {
-  enum class Action : uint8_t { kList, kHold, kOfferAll, kRelease, kAdd, kTakeBack };
+  enum class Action : uint8_t {
+    kList,
+    kHold,
+    kOfferAll,
+    kRelease,
+    kAdd,
+    kTakeBack,
+    kPrepareToLeave,
+    kTakeOver
+  };
 
   Id id = 0;
   int32_t asker = 0;  // The sender's own process ID, which shows that both ends number alike.
@@ -170,7 +179,7 @@ struct ForProcess {
   Action action = Action::kList;
   std::vector<LeaseRequest> leases;  // For kRelease, `presents` is the generation, or 0 for any.
   uint64_t wait_us = 0;
-  std::vector<Located> images;  // Only those that are block devices.
+  std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
 };
 
 struct Decision {

@@ -6,7 +6,7 @@ import sys
 
 from qemu.suite import run_suite
 from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, main_job,
-                 outliving_writes, paths, queues, resent_writes, wrong_luns)
+                 migrations, outliving_writes, paths, queues, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
@@ -21,6 +21,7 @@ STORIES = [
     *outliving_writes.STORIES,
     *cut_off_holder.STORIES,
     *guests_images.STORIES,
+    *migrations.STORIES,
 ]
 
 if __name__ == "__main__":

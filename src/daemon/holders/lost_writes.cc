@@ -21,6 +21,14 @@ bool tells_of_a_lost_write(std::string_view record) {
       kPhrases, [&](auto phrase) { return record.find(phrase) != std::string_view::npos; });
 }
 
+// As in "I/O error, dev nvme0c1n1, sector 8", or "nvme nvme1: queue 2: timeout request".
+bool tells_of_a_failed_request(std::string_view record) {
+  constexpr auto kPhrases =
+      std::to_array<std::string_view>({" error, dev ", ";nvme", ";block nvme"});
+  return std::ranges::any_of(
+      kPhrases, [&](auto phrase) { return record.find(phrase) != std::string_view::npos; });
+}
+
 struct Record {
   uint64_t number = 0;
   Duration stamp{};
@@ -82,6 +90,14 @@ bool LostWrites::any_lately(uint64_t since_us, Duration came) {
          static_cast<uint64_t>((read_clock(CLOCK_REALTIME) - age).count()) >= since_us;
 }
 
+// After a few such lines, Linux leaves out the rest for this long, whichever device they are about.
+Time LostWrites::last_failed_request() {
+  constexpr Duration kLongestMuting = 5s + 100ms;
+  if (!log_.is_open()) return kNever;
+  catch_up();
+  return last_complaint_ + kLongestMuting;
+}
+
 void LostWrites::look_back() {
   known_from_ = {};
   if (const std::optional<Duration> age = age_of_last_in_log())
@@ -104,10 +120,12 @@ void LostWrites::catch_up() {
   for (int count = 0; count < kMostRecords; ++count) {
     const ssize_t bytes = read(log_.native_handle(), record.data(), record.size());
     if (bytes == 0 || (bytes < 0 && errno != EPIPE)) return;
-    if (bytes < 0 || tells_of_a_lost_write({record.data(), static_cast<size_t>(bytes)}))
-      last_ = boot_time();
+    const std::string_view text(record.data(), std::max<ssize_t>(bytes, 0));
+    if (bytes < 0 || tells_of_a_lost_write(text)) last_ = boot_time();
+    if (bytes < 0 || tells_of_a_failed_request(text)) last_complaint_ = host_now();
   }
   lseek(log_.native_handle(), 0, SEEK_END);
+  last_complaint_ = host_now();
   last_ = boot_time();
 }
 

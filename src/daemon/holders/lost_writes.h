@@ -22,6 +22,9 @@ class LostWrites {
   // Whether there was one in the last minutes, and since that time by the wall clock. The holder
   // `came` so long after the boot, which may have been before this daemon did.
   bool any_lately(uint64_t since_us, Duration came);
+  // No request to a block device has failed after this time, which may be a few seconds ahead.
+  // kNever if the log cannot be read.
+  Time last_failed_request();
 
  private:
   void follow();
@@ -31,6 +34,7 @@ class LostWrites {
   asio::posix::stream_descriptor log_;
   std::optional<Duration> last_;  // Since boot.
   Duration known_from_ = boot_time();
+  Time last_complaint_ = host_now();
   Lifetime lifetime_;
 };
 

@@ -307,6 +307,8 @@ KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
       .first->second;
 }
 
+Time Peer::last_failed_request() { return peers_.lost_writes_.last_failed_request(); }
+
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
   peers_.old_sockets_.await_closed(std::move(inodes), std::move(closed));
 }

@@ -84,6 +84,8 @@ class Peer {
   // has failed lately. `delay` is as in KernelWrites.
   void on_writes_ended(LateWrites::Scope scope, std::function<void(bool failed)> ended,
                        Delay delay);
+  // As in LostWrites.
+  Time last_failed_request();
   // As in OldSockets.
   void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
   void kill_all();

@@ -23,8 +23,9 @@ constexpr Duration kUnopenedOffersOutliveWard = 25s;
 
 }  // namespace
 
-Ward::Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle)
-    : loop_(loop), host_(host), peer_(std::move(peer)), idle_(std::move(idle)) {
+Ward::Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
+           std::function<void()> idle)
+    : loop_(loop), host_(host), threads_(threads), peer_(std::move(peer)), idle_(std::move(idle)) {
   peer_->on_exit([this] { log_crash(); });
   peer_->on_all_gone([this] { on_gone(); }, [this] { return only_images(); });
 }
@@ -46,9 +47,12 @@ std::vector<Holding> Ward::holdings() const {
   return holdings;
 }
 
-void Ward::note_grant(const AcquireRequest& request, Generation generation) {
+void Ward::note_grant(const AcquireRequest& request, Generation generation, bool clean) {
   Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
-  if (request.presents != 0 && lease.generation == 0) note_handover(lease);
+  if (lease.generation == 0 || lease.image_disks != request.image_disks)
+    forget_departure("it has gained an image since it prepared to leave");
+  if (request.presents != 0 && lease.generation == 0 && !(clean && hold_->believes_clean_offers))
+    note_handover(lease);
   lease.generation = generation;
   lease.awaited_until = kLongAgo;
   lease.image_disks = request.image_disks;
@@ -77,11 +81,12 @@ void Ward::offer_all(Answer answer) {
     if (!holding.shared && !holding.offered) offer(holding.name);
   }
   open_drained_offers();
+  if (departure_) departure_->await_last_write();
   answer({});
 }
 
-void Ward::open_offer(const std::string& name) {
-  const Result<Generation> offered = host_.offer(name, [] {});
+void Ward::open_offer(const std::string& name, bool clean) {
+  const Result<Generation> offered = clean ? host_.offer_clean(name) : host_.offer(name, [] {});
   Lease& lease = leases_.at(name);
   lease.offered = offered.has_value();
   lease.offer_after = kNever;
@@ -187,6 +192,7 @@ void Ward::log_crash() {
 void Ward::on_gone() {
   gone_ = true;
   gone_at_ = host_now();
+  forget_departure("it has ended");
   for (const auto& [name, generation] : std::exchange(released_, {}))
     host_.notebook().erase(Notebook::Kind::kReleased, key_of(name));
   // An offer that it won now would be lost to its giver.

@@ -11,6 +11,7 @@
 
 #include "daemon/holders/peer.h"
 #include "daemon/host.h"
+#include "daemon/wards/departure.h"
 
 namespace tenure {
 
@@ -18,7 +19,8 @@ namespace tenure {
 //
 // Unlike a client, it counts as a writer of the leases that it has offered: QEMU says that it has
 // stopped before its writes have ended, and runs block jobs while paused. Nor can it vouch that
-// none of them has failed, so its handovers are drained for: see ward_drains.cc.
+// none of them has failed, so its handovers are drained for, unless a Departure shows that there
+// is no need: see ward_drains.cc.
 class Ward {
  public:
   using Answer = std::function<void(Expected<>)>;
@@ -27,10 +29,12 @@ class Ward {
     std::map<std::string, BlockDevice> devices;  // Of the images that are block devices, by lease.
     uint64_t token =
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
+    bool believes_clean_offers = false;  // See Proxy::take_over.
   };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
-  Ward(EventLoop& loop, Host& host, std::unique_ptr<Peer> peer, std::function<void()> idle);
+  Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
+       std::function<void()> idle);
 
   Peer& peer() { return *peer_; }
   bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
@@ -40,6 +44,7 @@ class Ward {
   bool in_turn(std::function<void()> change);
   // Call these only from a change.
   void hold(const std::vector<LeaseRequest>& leases, const Use& use, Duration wait, Answer answer);
+  void prepare_to_leave(std::vector<Location> images, Duration wait, const Answer& answer);
   void offer_all(Answer answer);
   void take_back(uint64_t token, Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
@@ -97,6 +102,7 @@ class Ward {
     void (Ward::*next)() = nullptr;  // The step that waits for a drain, if one does.
     std::optional<Error> error;
     std::map<std::string, Guarded> guarded;
+    bool believes_clean_offers = false;
   };
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
@@ -116,15 +122,17 @@ class Ward {
   void note(const std::string& name);
   std::string key_of(const std::string& name) const;
   void note_release(const std::string& name, Generation generation);
-  void note_grant(const AcquireRequest& request, Generation generation);
+  void note_grant(const AcquireRequest& request, Generation generation, bool clean = false);
   void offer(const std::string& name);
-  void open_offer(const std::string& name);
+  void open_offer(const std::string& name, bool clean);
   // The times of a handover are given for the default drain, and grow by this with a longer one.
   // Until the drain is known, a taker assumes the least and a giver the most.
   Duration takers_extra() const { return host_.drain().value_or(kDrain) - kDrain; }
   Duration givers_extra() const { return host_.drain().value_or(kMostDrain) - kDrain; }
   bool has_drained(const Lease& lease, Time since);
   void open_drained_offers();
+  void open_clean_offers(Time looked);
+  void forget_departure(const std::string& why);
   void note_handover(Lease& lease);
   void follow_drains();
   bool await_own_offers();
@@ -144,6 +152,7 @@ class Ward {
 
   EventLoop& loop_;
   Host& host_;
+  IoThreads& threads_;
   std::unique_ptr<Peer> peer_;
   std::function<void()> idle_;
   std::map<std::string, Lease> leases_;
@@ -152,6 +161,7 @@ class Ward {
   std::map<std::string, Generation> released_;
   std::vector<std::string> closing_;  // Those whose releases an earlier daemon began.
   std::optional<OpenHold> hold_;
+  std::optional<Departure> departure_;
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;
   Time gone_at_;

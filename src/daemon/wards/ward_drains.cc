@@ -1,9 +1,11 @@
 // The drain checks of a ward's handover.
 //
-// A write that has failed may still land, and nothing shows whether a process had one. So both ends
-// check the image disks, side by side. The giver does before its offer opens, as only its own check
-// follows what its host has yet to deliver. The taker does before its hold succeeds, as only it
-// knows when the giver has made its last write.
+// A write that has failed may still land, and a process does not say whether it had one. So both
+// ends check the image disks, side by side. The giver does before its offer opens, as only its own
+// check follows what its host has yet to deliver. The taker does before its hold succeeds, as only
+// it knows when the giver has made its last write.
+//
+// Neither does if the giver's Departure has shown that no write can still land.
 
 #include <algorithm>
 
@@ -47,11 +49,49 @@ void Ward::open_drained_offers() {
     due &= has_drained(lease, lease.offer_after) || (quiet && lease.offer_after <= loop_.now());
   }
   if (due) {
-    for (const std::string& name : offers) open_offer(name);
+    forget_departure("its offers are open");
+    for (const std::string& name : offers) open_offer(name, false);
   } else if (gone_ && !std::exchange(awaits_quiet_, true)) {
     const auto ended = [this](bool) { quiet_since_ = loop_.now(); };
     peer_->on_writes_ended({.written = peer_->written_as_a_guest()}, ended, [](const auto&) {});
   }
+}
+
+void Ward::prepare_to_leave(std::vector<Location> images, Duration wait, const Answer& answer) {
+  forget_departure("it prepares to leave again");
+  DiskSet image_disks;
+  for (const auto& [name, lease] : leases_) {
+    if (!lease.shared) image_disks |= lease.image_disks.value_or(~DiskSet());
+  }
+  if (gone_ || image_disks.none()) return answer({});
+  const auto ready = [answer](const Result<>& outcome) {
+    answer(outcome ? Expected<>() : refuse("", outcome.error()));
+  };
+  departure_.emplace(loop_, host_, threads_, *peer_,
+                     Departure::Plan{.images = std::move(images),
+                                     .image_disks = image_disks,
+                                     .ready_by = loop_.now() + wait + takers_extra(),
+                                     .ready = ready,
+                                     .clean = std::bind_front(&Ward::open_clean_offers, this)});
+}
+
+void Ward::open_clean_offers(Time looked) {
+  std::vector<std::string> offers;
+  for (const auto& [name, lease] : leases_) {
+    if (!lease.is_offering()) continue;
+    if (lease.offer_after > looked) return;
+    offers.push_back(name);
+  }
+  departure_.reset();
+  if (offers.empty()) return;
+  for (const std::string& name : offers) open_offer(name, true);
+  loop_.scheduler().log(LogLevel::kInfo, "process {} has ended its writes, so its offers are clean",
+                        peer_->pid());
+}
+
+void Ward::forget_departure(const std::string& why) {
+  if (departure_) departure_->report_ready(failure("{}", why));
+  departure_.reset();
 }
 
 void Ward::note_handover(Lease& lease) {
@@ -86,6 +126,7 @@ bool Ward::await_own_offers() {
     const Time begins = std::max(own->second.offer_after, hold_->asked);
     if (loop_.now() < (begins <= hold_->asked + patience ? begins : hold_->asked) + patience)
       return true;
+    forget_departure("it has resumed");
     own->second.offer_after = kNever;
     own->second.taken_by = hold_->token;
     own->second.was_offer = true;

@@ -47,6 +47,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
                 Answer answer) {
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
+  hold.believes_clean_offers = use.believes_clean_offers;
   const auto fail = [&](const Expected<>& refusal) {
     undo_earlier_attempt(use.token);
     answer(refusal);
@@ -148,7 +149,7 @@ void Ward::take_presented() {
     const auto on_result = [this, &request, decided](AcquireResult result) {
       hold_->presenting.erase(request.lease);
       if (result.outcome == AcquireResult::Outcome::kGranted) {
-        note_grant(request, result.generation);
+        note_grant(request, result.generation, result.clean);
       } else {
         if (const auto own = leases_.find(request.lease); own != leases_.end()) {
           own->second.outdated = result.outcome == AcquireResult::Outcome::kOutdated;

@@ -20,14 +20,27 @@ std::map<std::string, BlockDevice> devices_in(const wire::ForProcess& request) {
   return devices;
 }
 
+std::vector<Location> images_in(const wire::ForProcess& request) {
+  std::vector<Location> images;
+  std::ranges::transform(request.images, std::back_inserter(images), &wire::Located::location);
+  return images;
+}
+
 void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
             const Ward::Answer& answer) {
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
   switch (request.action) {
     case Action::kHold:
     case Action::kAdd:
-      return ward.hold(request.leases, {request.action == Action::kAdd, devices_in(request), token},
+    case Action::kTakeOver:
+      return ward.hold(request.leases,
+                       {.is_new = request.action == Action::kAdd,
+                        .devices = devices_in(request),
+                        .token = token,
+                        .believes_clean_offers = request.action == Action::kTakeOver},
                        wait, answer);
+    case Action::kPrepareToLeave:
+      return ward.prepare_to_leave(images_in(request), wait, answer);
     case Action::kOfferAll:
       return ward.offer_all(answer);
     case Action::kTakeBack:
@@ -80,7 +93,7 @@ Ward& Wards::add(std::unique_ptr<Peer> peer) {
   const auto idle = [this, pid] { sweep(pid); };
   return wards_
       .emplace(std::piecewise_construct, std::tuple(pid),
-               std::forward_as_tuple(loop_, host_, std::move(peer), idle))
+               std::forward_as_tuple(loop_, host_, threads_, std::move(peer), idle))
       ->second;
 }
 

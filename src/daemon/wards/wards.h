@@ -31,6 +31,7 @@ class Wards {
   Host& host_;
   Turns& turns_;
   Peers& peers_;
+  IoThreads threads_{loop_.io(), {.threads = 8, .later = 4}};
   // A number can be reused while its last process's leases are still being released.
   std::multimap<pid_t, Ward> wards_;
 };

@@ -3,11 +3,27 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "libvirt/arrays.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
 
 namespace tenure::libvirt {
+namespace {
+
+// The guest runs meanwhile. A drain that takes longer goes on beside the copy of its memory.
+constexpr std::chrono::seconds kWaitForDrain{10};
+
+// If this fails, the migration drains at its switch, and the daemon's log says why.
+void prepare_clean_offers(const GuestStatus& guest, const Settings& settings) {
+  std::vector<std::string> images;
+  for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
+    if (disk.path.empty() || !settings.storage_of(disk.path).local) images.push_back(disk.image());
+  }
+  (void)Proxy(guest.pid).prepare_to_leave(images, kWaitForDrain);
+}
+
+}  // namespace
 
 Result<> check_may_leave(const std::string& name) {
   const Libvirtd libvirtd;
@@ -15,6 +31,7 @@ Result<> check_may_leave(const std::string& name) {
   const FileDescriptor turn = libvirtd.take_turn(name);  // The hook may be changing leases.
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || guest->is_leaving()) return {};
+  if (guest->state == "running") prepare_clean_offers(*guest, settings);
   if (!guest->stays_paused()) return {};
   const auto needed = leases_of(*guest, settings).value_or(std::vector<LeaseRequest>());
   const auto holdings = Proxy(guest->pid).list();

@@ -177,7 +177,22 @@ int virDomainMigratePerform3Params(void* domain, const char* peer, void* paramet
   return call(__func__, domain, peer, parameters, count, cookie, size, reply, reply_size, flags);
 }
 
-// So is this, the first call at a migration's destination that names the disks to copy.
+// Clients that pass no parameters call these in their place.
+char* virDomainMigrateBegin3(void* domain, const char* xml, char** reply, int* reply_size,
+                             unsigned long flags, const char* name, unsigned long speed) {
+  if (!may_leave(domain, flags)) return nullptr;
+  return call<char*>(__func__, domain, xml, reply, reply_size, flags, name, speed);
+}
+
+int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, int size,
+                             char** reply, int* reply_size, const char* peer, const char* uri,
+                             unsigned long flags, const char* name, unsigned long speed) {
+  if ((flags & kMigratePeerToPeer) != 0 && !may_leave(domain, flags)) return -1;
+  return call(__func__, domain, xml, cookie, size, reply, reply_size, peer, uri, flags, name,
+              speed);
+}
+
+// This is private too: the first call at a migration's destination that names the disks to copy.
 int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters, int count,
                                    const char* cookie, int size, char** reply, int* reply_size,
                                    char** uri, unsigned flags) {

@@ -6,6 +6,7 @@
 #include <sys/statfs.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -30,6 +31,23 @@ std::string option_of(const std::string& options, const std::string& name) {
   return "";
 }
 
+// As in "WRITE: 9 9 0 41 12 1 5 7 0": the requests that have ended, how often they were sent, their
+// timeouts, and last their errors. Empty for any other line.
+std::string failed_writes_in(const std::string& line) {
+  constexpr auto kWrites =
+      std::to_array<std::string_view>({"WRITE:", "COMMIT:", "SETATTR:", "ALLOCATE:", "DEALLOCATE:",
+                                       "ZERO_RANGE:", "COPY:", "CLONE:"});
+  const size_t first = line.find_first_not_of(" \t");
+  const auto is_kind = [&](std::string_view kind) {
+    return line.compare(first, kind.size(), kind) == 0;
+  };
+  if (first == std::string::npos || std::ranges::none_of(kWrites, is_kind)) return "";
+  std::istringstream words(line.substr(line.find(':') + 1));
+  std::array<uint64_t, 9> counts{};
+  for (uint64_t& count : counts) words >> count;
+  return words ? fmt::format("{} {} {}, ", counts[1] - counts[0], counts[2], counts[8]) : "";
+}
+
 void add_folders(const fs::path& path, int links_left, std::vector<fs::path>& folders) {
   std::error_code ignored;
   fs::path reached = path.root_path();
@@ -49,13 +67,18 @@ void add_folders(const fs::path& path, int links_left, std::vector<fs::path>& fo
 }  // namespace
 
 // As in "41 28 0:45 / /srv/locks rw,relatime - nfs4 10.0.1.1:/ rw".
+std::string mount_point_of(uint64_t mount, const fs::path& process) {
+  std::ifstream mounts(process / "mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.starts_with(std::to_string(mount) + ' ')) return word_of(line, 4);
+  }
+  return "";
+}
+
 Result<NfsWatch> NfsWatch::start(uint64_t mount, const fs::path& process) {
   NfsWatch watch;
   watch.statistics_ = process / "mountstats";
-  std::ifstream mounts(process / "mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (word_of(line, 0) == std::to_string(mount)) watch.mount_point_ = word_of(line, 4);
-  }
+  watch.mount_point_ = mount_point_of(mount, process);
   watch.connections_ = watch.connections();
   if (!watch.connections_.empty()) return watch;
   return failure("{} shows no connection to its NFS server: mount it over TCP or RDMA",
@@ -80,6 +103,7 @@ std::multimap<std::string, NfsMount> nfs_mounts(const fs::path& statistics) {
     if (line.starts_with("\topts:")) options = word_of(line, 1);
     // It ends with "pnfs=not configured", or as in "pnfs=LAYOUT_FLEX_FILES".
     if (line.starts_with("\tnfsv4:")) layout = option_of(word_of(line, 1), "pnfs");
+    if (last != mounts.end()) last->second.failed_writes += failed_writes_in(line);
     if (!line.starts_with("\txprt:")) continue;
     if (last == mounts.end()) last = mounts.emplace(word_of(device, 4), NfsMount());
     NfsMount& mount = last->second;

@@ -23,10 +23,15 @@ struct NfsMount {
   bool read_only = false;
   bool is_parallel = false;  // With pNFS it writes to data servers, on connections of their own.
   std::vector<Transport> transports;
+  // For each kind of request that changes a file: how many were resent, timed out and failed.
+  std::string failed_writes;
 };
 // Those in /proc/self/mountstats, by their mount points, which are escaped. A mount comes after
 // any that it covers.
 std::multimap<std::string, NfsMount> nfs_mounts(const std::filesystem::path& statistics);
+
+// Of the mount that has that ID, and escaped likewise. `process` is a folder such as /proc/self.
+std::string mount_point_of(uint64_t mount, const std::filesystem::path& process);
 
 // For each NFS mount point in /proc/self/mountstats, how often each of its transports has
 // connected.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sim/seed/plan.h"
+#include "sim/world/faults.h"
 
 namespace tenure::sim {
 
@@ -12,6 +13,8 @@ class Load {
  public:
   Load(World& world, const Plan& plan);
 
+  // Until this is called, a migration brings no fault of its own.
+  void fail_guests_writes(Faults& faults) { faults_ = &faults; }
   void start();
   void stop() { ++run_; }
 
@@ -40,6 +43,7 @@ class Load {
   void hand_over(Boot& boot);
   void present_early(Boot& boot);
   void move(HostNumber from, const std::string& lease);
+  void migrate(HostNumber from, const Clients::Holding& guest);
   void disturb(HostNumber giver, const std::string& lease, Generation generation);
 
   World& world_;
@@ -54,6 +58,7 @@ class Load {
   const double waiting_;  // The chance that a request waits.
   const double keeping_;  // The chance that a holder does not release by itself.
   uint32_t run_ = 0;
+  Faults* faults_ = nullptr;
 };
 
 }  // namespace tenure::sim

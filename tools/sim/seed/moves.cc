@@ -37,8 +37,10 @@ void Load::present_early(Boot& /*boot*/) {
 
 void Load::move(HostNumber from, const std::string& lease) {
   const Setup& setup = world_.setup();
-  const Generation generation =
-      world_.boot(from)->clients().holdings().find(lease)->second.generation;
+  const Clients::Holding& holding = world_.boot(from)->clients().holdings().find(lease)->second;
+  const Generation generation = holding.generation;
+  const bool may_be_a_guest = holding.writer != nullptr && !holding.ask.shared && !holding.ending;
+  if (may_be_a_guest && !holding.is_leaving && random_.chance(0.3)) return migrate(from, holding);
   const auto adjust = [this, run = run_](Ask& ask) {
     if (random_.chance(0.4)) ask.hold = random_.any_scale(1us, 10ms);
     if (random_.chance(0.2)) ask.wait = 0s;
@@ -58,6 +60,28 @@ void Load::move(HostNumber from, const std::string& lease) {
                           .closes = random_.chance(0.6),
                           .adjust = adjust});
   disturb(from, lease, generation);
+}
+
+// A guest prepares a clean offer, and copies its memory. A write may fail before or after the
+// first.
+void Load::migrate(HostNumber from, const Clients::Holding& guest) {
+  const std::string lease = guest.ask.lease;
+  const Duration every = *guest.ask.write_every;
+  const auto if_still_there = [=, this](Duration delay, std::function<void(Clients&)> act) {
+    later(delay, [=, this](Boot&) {
+      Boot* boot = world_.boot(from);
+      if (boot != nullptr && boot->clients().holdings().contains(lease)) act(boot->clients());
+    });
+  };
+  if (faults_ != nullptr && random_.chance(0.5)) {
+    faults_->cut({from}, {judge::image_disk(lease, world_.setup().disks)}, Cut::kErrorsThatLand,
+                 every, Traffic::kWrites);
+  }
+  const Duration begins = random_.pick<Duration>({0s, every});
+  if_still_there(begins, [lease, multipath = random_.chance(0.5)](Clients& clients) {
+    clients.prepare_to_leave(lease, multipath);
+  });
+  if_still_there(every + random_.any_scale(1ms, 3s), [=, this](Clients&) { move(from, lease); });
 }
 
 // Third hosts poll, others present the generation at any time, and the giver may give up.

@@ -25,6 +25,7 @@ void play(World& world, Story& story, const Plan& plan) {
     if (nemesis) nemesis->host_is_starting(host);
   });
   Load load(world, plan);
+  if (nemesis) load.fail_guests_writes(story);
 
   load.start();
   if (nemesis) {

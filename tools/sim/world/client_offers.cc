@@ -34,7 +34,8 @@ void Clients::send_offer(Holding holding) {
   ask.done = {};
   ask.only_grants = false;
   offers_.insert_or_assign(lease, Offer{ask});
-  tell({.lease = lease, .held = -1, .offered = 1, .act = [this, lease] { daemon_->offer(lease); }});
+  const auto act = [this, lease, clean = holding.is_leaving] { daemon_->offer(lease, clean); };
+  tell({.lease = lease, .held = -1, .offered = 1, .act = act});
   holding.on_offer(ask);
 }
 

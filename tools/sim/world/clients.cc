@@ -177,7 +177,10 @@ void Clients::finish(uint64_t number) {
   const auto holding = find(number);
   if (holding == holdings_.end() || std::exchange(holding->second.ending, true)) return;
   if (holding->second.writer == nullptr) return end(number, ImageWrites::kEnded);
-  holding->second.writer->finish([this, number](ImageWrites writes) { end(number, writes); });
+  holding->second.writer->finish([this, number](ImageWrites writes) {
+    const bool may_be_clean = writes == ImageWrites::kEnded && find(number)->second.is_leaving;
+    may_be_clean ? end_when_clean(number, context_.now() + 5s) : end(number, writes);
+  });
 }
 
 void Clients::crash_holder(const std::string& lease) {

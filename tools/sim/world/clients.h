@@ -40,6 +40,10 @@ class Clients {
     Ask ask;
     Call take_back = 0;
   };
+  struct Departure {
+    const Daemon* watcher = nullptr;
+    Time watched;
+  };
   struct Holding {
     Generation generation = 0;
     Ask ask;
@@ -47,6 +51,8 @@ class Clients {
     ImageWriter* writer = nullptr;
     bool ending = false;
     uint64_t number = 0;
+    bool is_leaving = false;
+    Departure departure;
   };
   struct Watch {
     Node::WatchId id = 0;
@@ -81,6 +87,9 @@ class Clients {
   void release_all();
   // Offers the lease once its writes have ended. If they had to be aborted, it is released.
   void offer(const std::string& lease, OnOffer offered);
+  // Its offer will then be clean, or a release. If multipath `resends` its writes, they no longer
+  // fail, and a path breaks instead.
+  void prepare_to_leave(const std::string& lease, bool resends = false);
   // These do nothing once that offer is closed.
   void take_back(const std::string& lease, Generation generation);
   void close_offer(const std::string& lease, std::optional<Generation> generation = {});
@@ -148,6 +157,8 @@ class Clients {
   void forgo(uint64_t number);
   void finish(uint64_t number);
   void end(uint64_t number, ImageWrites writes);
+  void end_when_clean(uint64_t number, Instant deadline);
+  DiskSet image_disks_of(const Holding& holding) const;
   void send_offer(Holding holding);
   void send_release(const std::string& lease, Generation generation, ImageWrites writes);
 

@@ -227,6 +227,12 @@ void Connection::abandon_writes(uint64_t up_to) {
   }
 }
 
+void Connection::abandon_failed_writes() {
+  for (const RequestPtr& write : writes_) {
+    if (write->refused && !waiting_.contains(write->id)) abandon(write);
+  }
+}
+
 void Connection::abandon(const RequestPtr& write) {
   if (!write->ended && !std::exchange(write->abandoned, true)) array_.abandon(write);
 }

@@ -55,6 +55,8 @@ class Connection final : public Disk {
   // It is only told of, and limits nothing.
   void set_queue_depth(size_t depth) { depth_ = depth; }
   // By the process's own clock.
+  // As the kernel does for a guest: it sends no more of a write whose error it has returned.
+  void abandon_failed_writes();
   void set_last_path_break(Time time) { path_break_ = time; }
   // The writes that this host may still send.
   auto kept_writes() const {

@@ -122,6 +122,7 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       commit();
       conduct_->grants(request, result.generation, asked);
+      if (result.clean) context_.reach("sim: a clean offer is taken");
       context_.traps.pass(name_.host, Moment::kGrant);
     }
     if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_->calls_outdated(request);
@@ -141,13 +142,14 @@ void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
   }
 }
 
-void Daemon::offer(const std::string& lease) {
+void Daemon::offer(const std::string& lease, bool clean) {
   context_.traps.pass(name_.host, Moment::kRelease);
   conduct_->offers(lease);
   const auto done = [this, lease, generation = context_.ledger.leases[lease].generation] {
     process().emit([=, this] { conduct_->has_offered(lease, generation); });
   };
-  const Result<Generation> begun = node_->offer(lease, done);
+  const Result<Generation> begun =
+      clean ? node_->offer_clean(lease, done) : node_->offer(lease, done);
   if (!begun) context_.fail("host {} refused to offer {}: {}", name_.host, lease, begun.error());
 }
 

@@ -47,11 +47,12 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
   Instant last_landing();
 
   // These run in the daemon's process, and so do their callbacks.
+  Time now() { return runtime_.now(); }
   Node& node() { return *node_; }
   Together& together() { return *together_; }
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void release(const std::string& lease, ImageWrites writes, Step done);
-  void offer(const std::string& lease);
+  void offer(const std::string& lease, bool clean = false);
   void close_offer(const std::string& lease, Generation generation, const Step& done);
   Result<> leave(Step done);
   void commit() { notebook_->commit(); }

@@ -28,9 +28,18 @@ void ImageWriter::write() {
   if (in_flight_ == kQueueDepth || connection_.connection() == 0) return;
   ++in_flight_;
   connection_.write_image(tag_, [this](Result<> written) {
-    failed_ = failed_ || !written;
+    if (!written && watched_) connection_.abandon_failed_writes();
+    if (!written && resent_) resent_();
+    failed_ = failed_ || (!written && !resent_);
     if (--in_flight_ == 0) conclude();
   });
+}
+
+void ImageWriter::watch(Step resent) {
+  connection_.abandon_failed_writes();
+  watched_ = true;
+  failed_ = false;
+  resent_ = std::move(resent);
 }
 
 void ImageWriter::finish(std::function<void(ImageWrites)> done) {

@@ -16,6 +16,8 @@ class ImageWriter {
 
   // Waits for the writes in flight, and aborts them if one has failed or patience runs out.
   void finish(std::function<void(ImageWrites)> done);
+  // Forgets the failures so far. Any `resent` runs in the place of each later one.
+  void watch(Step resent);
   // Stops at once, as when its process dies.
   void abort();
   void sever(DiskNumber disk, Duration delay);
@@ -36,6 +38,8 @@ class ImageWriter {
   uint32_t in_flight_ = 0;
   std::function<void(ImageWrites)> finished_;
   bool failed_ = false;
+  bool watched_ = false;
+  Step resent_;
 };
 
 }  // namespace tenure::sim

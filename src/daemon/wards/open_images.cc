@@ -1,0 +1,61 @@
+#include "daemon/wards/open_images.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <sstream>
+
+#include "daemon/holders/procfs.h"
+
+namespace tenure {
+namespace {
+
+constexpr uint64_t kWritersByte = 101;
+
+// A lock's line ends with its first byte and its last, as in
+// "lock:  1: OFDLCK ADVISORY  READ -1 00:06:412 100 101".
+bool has_writers_lock(const std::string& fdinfo) {
+  std::istringstream words(fdinfo);
+  for (std::string word; words >> word;) {
+    if (word != "OFDLCK") continue;
+    uint64_t first = 0;
+    std::string last;
+    words >> word >> word >> word >> word >> first >> last;
+    if (first <= kWritersByte && (last == "EOF" || std::stoull(last) >= kWritersByte)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// libvirt gives each QEMU a /dev of its own, so only a device's number is the same. NFS shows a
+// file as deleted once it has looked its name up afresh.
+bool OpenImage::is_at(const Location& image) const {
+  if (image.kind == Location::Kind::kDevice) return device == image.device.number;
+  return device == 0 && inode == image.inode &&
+         (path == image.file || path == image.file + " (deleted)");
+}
+
+std::vector<OpenImage> images_open_in(pid_t pid) {
+  const std::filesystem::path process = fmt::format("/proc/{}", pid);
+  std::vector<OpenImage> images;
+  for (const std::filesystem::path& link : procfs::listing_of(process / "fd")) {
+    struct statx file{};
+    if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID,
+              &file) != 0 ||
+        !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
+      continue;
+    std::error_code closed;
+    images.push_back(
+        {.path = read_symlink(link, closed),
+         .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
+         .inode = file.stx_ino,
+         .mount = file.stx_mnt_id,
+         .may_write = has_writers_lock(procfs::text_of(process / "fdinfo" / link.filename()))});
+  }
+  return images;
+}
+
+}  // namespace tenure
