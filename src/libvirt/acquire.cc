@@ -276,7 +276,9 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (guest && guest->is_starting()) state.reset();
   if (!guest) return hold(proxy, std::move(leases), state, may_need_pin);
 
-  const Settings settings = libvirtd.settings();
+  Settings settings = libvirtd.settings();
+  // A guest that migrates stands still meanwhile.
+  settings.known_storage = std::make_shared<std::map<std::string, Storage>>();
   const bool running = guest->state == "running";
   const bool may_be_plug = !state && looks_like_a_disks_plug(*guest, leases);
   if (is_one_too_many(*guest, settings, leases, may_be_plug)) {

@@ -57,6 +57,14 @@ std::string unescaped(std::string name) {
 
 }  // namespace
 
+Storage Settings::storage_of(const std::string& image) const {
+  if (known_storage && known_storage->contains(image)) return known_storage->at(image);
+  Storage found =
+      tenure::storage_of(image, root, tenure ? tenure->image_disks.names : ImageNames());
+  if (known_storage) known_storage->emplace(image, found);
+  return found;
+}
+
 // libvirtd leaves a guest's files behind while it is down, and the number may have been reused. An
 // emulator gets "-name guest=NAME,...", with each comma of the name doubled.
 bool Libvirtd::Qemu::runs() const {

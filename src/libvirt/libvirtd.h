@@ -4,6 +4,8 @@
 // of its own calls, where asking it would deadlock.
 
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,10 +28,10 @@ struct Settings {
   std::string lease_folder;
   Result<Config> tenure;
   std::filesystem::path root;  // Of /proc and /sys.
+  // If set, each image is looked at only once. So it is only for a call that changes none.
+  std::shared_ptr<std::map<std::string, Storage>> known_storage;
 
-  Storage storage_of(const std::string& image) const {
-    return tenure::storage_of(image, root, tenure ? tenure->image_disks.names : ImageNames());
-  }
+  Storage storage_of(const std::string& image) const;
 };
 
 inline constexpr std::string_view kPreload = "/tenure-libvirt-preload.so";

@@ -133,6 +133,7 @@ class Ward {
   void open_drained_offers();
   void open_clean_offers(Time looked);
   void forget_departure(const std::string& why);
+  void check_beside_giver();
   void note_handover(Lease& lease);
   void follow_drains();
   bool await_own_offers();
@@ -169,6 +170,7 @@ class Ward {
   Time quiet_since_ = kNever;  // When the kernel had ended the writes of a process that has gone.
   Alarm close_offers_{loop_.io(), [this] { give_up_what_is_due(); }};
   Alarm look_at_drains_{loop_.io(), [this] { follow_drains(); }};
+  Alarm check_beside_giver_{loop_.io(), [this] { check_beside_giver(); }};
 };
 
 }  // namespace tenure

@@ -94,6 +94,14 @@ void Ward::forget_departure(const std::string& why) {
   departure_.reset();
 }
 
+void Ward::check_beside_giver() {
+  if (!hold_) return;
+  for (const AcquireRequest& request : hold_->presented) {
+    if (!leases_.contains(request.lease))
+      host_.drain_since(hold_->asked, request.image_disks.value_or(~DiskSet()));
+  }
+}
+
 void Ward::note_handover(Lease& lease) {
   hold_->won = loop_.now();
   lease.use_after = std::max(hold_->asked, hold_->won - kCheckBeforeGrant - takers_extra());

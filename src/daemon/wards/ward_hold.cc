@@ -10,6 +10,8 @@ namespace tenure {
 namespace {
 
 constexpr size_t kMostChanges = 64;
+// A clean offer is usually won by then. It needs no check, whose probes would delay its ballot.
+constexpr Duration kQuickHandover = 50ms;
 
 // Unset stands for every disk.
 bool covers(const std::optional<DiskSet>& held, const std::optional<DiskSet>& asked) {
@@ -131,6 +133,7 @@ void Ward::take_presented() {
     hold_->next = &Ward::take_presented;
     return;
   }
+  check_beside_giver_.set(loop_.now() + (hold_->believes_clean_offers ? kQuickHandover : 0us));
   const auto decided = after(hold_->presented.size() + 1, [this] { await_givers_writes(); });
   for (const AcquireRequest& request : hold_->presented) {
     if (const auto own = leases_.find(request.lease);
@@ -143,9 +146,6 @@ void Ward::take_presented() {
       decided();
       continue;
     }
-    // So that the check runs while the giver makes its own.
-    if (!leases_.contains(request.lease))
-      host_.drain_since(hold_->asked, request.image_disks.value_or(~DiskSet()));
     const auto on_result = [this, &request, decided](AcquireResult result) {
       hold_->presenting.erase(request.lease);
       if (result.outcome == AcquireResult::Outcome::kGranted) {
