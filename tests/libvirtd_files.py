@@ -26,8 +26,8 @@ print("started", flush=True)
 images = {}
 for line in map(str.strip, sys.stdin):
     if line.startswith("F_"):
-        kind, image = line.split(" ", 1)
-        fcntl.fcntl(images[image], fcntl.F_OFD_SETLK,
+        call, kind, image = line.split(" ", 2)
+        fcntl.fcntl(images[image], getattr(fcntl, call),
                     struct.pack("hhqqq", getattr(fcntl, kind), 0, 101, 1, 0))
     elif images.pop(line, None) is None:
         images[line] = open(line.removesuffix(" rb"), "rb" if line.endswith(" rb") else "r+b")
@@ -139,12 +139,12 @@ class Qemu:
         self.tell(image)
         assert self.process.stdout.readline() == "done\n"
 
-    def lock(self, image):
+    def lock(self, image, call="F_OFD_SETLK"):
         """As QEMU does for as long as it may write to an image that it has open."""
-        self.toggle(f"F_RDLCK {image}")
+        self.toggle(f"{call} F_RDLCK {image}")
 
     def unlock(self, image):
-        self.toggle(f"F_UNLCK {image}")
+        self.toggle(f"F_OFD_SETLK F_UNLCK {image}")
 
 
 class Libvirtd:

@@ -124,13 +124,16 @@ def test_it_must_let_go_of_its_shareable_disks_too(cluster, move):
 
 
 @pytest.mark.parametrize("doubt", ["its last write fails", "QEMU dies", "QEMU closes the image",
-                                   "QEMU never locked it", "a network disk", "a plug"])
+                                   "QEMU never locked it", "a network disk", "a plug",
+                                   "NFS shows the lock as another kind"])
 def test_any_doubt_makes_the_source_drain(cluster, move, doubt):
     on_rbd = network_disk("rbd", "pool/data")
     move.start(*[on_rbd] * (doubt == "a network disk"))
     if doubt == "QEMU never locked it":
         move.qemu.unlock(move.image)
     move.begin()
+    if doubt == "NFS shows the lock as another kind":
+        move.qemu.lock(move.image, "F_SETLK")
     if doubt == "a plug":
         assert Guard(move.alpha, "plug", "vm", xml=on_rbd).refusal is None
     with image_array_stalled(cluster):

@@ -11,6 +11,7 @@ from san.rig import FILES, IMAGE, ISCSI, LINKS, LUN_SECTORS, NVME, San, Transpor
 
 DRAIN = 20
 HELD = 8
+NO_DRAIN = "has arrived with no drain"
 A_VOLUME = f"dmsetup create vg-vm --uuid LVM-vm --table '0 {LUN_SECTORS} linear {IMAGE} 0'"
 
 
@@ -94,9 +95,9 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
     pauses["a held write"] = guest.last_pause()
     san.array.mend(lun)
     expect(pauses["a held write"] >= HELD, f"both hosts had a write in flight: {pauses}")
-    expect(pauses["no fault"] < DRAIN / 2, f"a clean migration waited for a drain: {pauses}")
     for host in san.hosts:
         expect_text("its offers are clean", host.log())
+        expect_text(NO_DRAIN, host.log())
 
     with guest.migrating():
         set_failing(san, nfs, True)
@@ -116,6 +117,7 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
     expect(pauses["a failed write"] >= DRAIN and arrived.before - broke >= DRAIN,
            f"a write could still have landed: {pauses}")
     for host in san.hosts:
+        expect(host.log().count(NO_DRAIN) == 1, f"{host.name} skipped a drain that was needed")
         host.expect_no_reset()
     return ", ".join(f"{took:.2f} s with {fault}" for fault, took in pauses.items())
 

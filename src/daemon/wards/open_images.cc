@@ -15,11 +15,11 @@ namespace {
 constexpr uint64_t kWritersByte = 101;
 
 // A lock's line ends with its first byte and its last, as in
-// "lock:  1: OFDLCK ADVISORY  READ -1 00:06:412 100 101".
+// "lock:  1: OFDLCK ADVISORY  READ -1 00:06:412 100 101". NFS may show that same lock as POSIX.
 bool has_writers_lock(const std::string& fdinfo) {
   std::istringstream words(fdinfo);
   for (std::string word; words >> word;) {
-    if (word != "OFDLCK") continue;
+    if (word != "OFDLCK" && word != "POSIX") continue;
     uint64_t first = 0;
     std::string last;
     words >> word >> word >> word >> word >> first >> last;
@@ -30,12 +30,10 @@ bool has_writers_lock(const std::string& fdinfo) {
 
 }  // namespace
 
-// libvirt gives each QEMU a /dev of its own, so only a device's number is the same. NFS shows a
-// file as deleted once it has looked its name up afresh.
+// libvirt gives each QEMU a /dev of its own, so only a device's number is the same.
 bool OpenImage::is_at(const Location& image) const {
   if (image.kind == Location::Kind::kDevice) return device == image.device.number;
-  return device == 0 && inode == image.inode &&
-         (path == image.file || path == image.file + " (deleted)");
+  return device == 0 && inode == image.inode && path == image.file;
 }
 
 std::vector<OpenImage> images_open_in(pid_t pid) {

@@ -211,6 +211,9 @@ void Ward::end_hold() {
   for (auto& [name, lease] : leases_) {
     if (!error && std::exchange(lease.taken_by, 0) != 0) note(name);
   }
+  if (!error && hold_->believes_clean_offers && !hold_->presented.empty() &&
+      hold_->won == hold_->asked)
+    loop_.scheduler().log(LogLevel::kInfo, "process {} has arrived with no drain", peer_->pid());
   const OpenHold ended = *std::exchange(hold_, std::nullopt);
   host_.monitor().decided(ended.error ? std::optional(ended.error->code) : std::nullopt,
                           loop_.now() - ended.asked, ended.fresh.size() + ended.presented.size());
