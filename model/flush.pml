@@ -1,5 +1,5 @@
 /* One ID's record and one sector of its area, on three disks: io/mirror.cc, quorum_read.cc
- * and core/areas.cc.
+ * and core/area.cc.
  *
  * It checks all that ballots.pml assumes of disks: whatever a claimant accepts is no older than
  * the version that was saved when its reads began. An ID's next holder is to the disks the same

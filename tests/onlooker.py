@@ -21,8 +21,12 @@ def pulse_sector(host_id, slot):
     return record_sector(IDS + 1) + slot * IDS + host_id - 1
 
 
+def page_sector(host_id, row):
+    return pulse_sector(1, 6) + row * IDS + host_id - 1
+
+
 def area_sector(host_id):
-    return pulse_sector(1, 6) + 1024 * (host_id - 1)
+    return page_sector(1, 48) + 1024 * (host_id - 1)
 
 
 def overwrite(path, sector, data=b"\xa5" * SECTOR):

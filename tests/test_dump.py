@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from onlooker import (HEADER, IDS, SECTOR, area_sector, door_sector, holders, outside, overwrite,
                       pulse_sector, record_sector, take)
-from small_cluster import eventually
+from small_cluster import RawClient, eventually
 from test_paths import make_files, needs_loop_devices, size_needed
 
 NAME = 'vm "1"\u2028\u202e[0m'
@@ -202,3 +202,21 @@ def test_pulses_show_which_disk_lacks_renewals_and_how_long_a_host_is_silent(clu
     assert status["disks"][1]["detail"] == "it lacks the last renewals of 1 of the live hosts"
     ages = {host["name"]: host["silent_for"] for host in status["hosts"]}
     assert ages["beta"] > ages["alpha"] + 3
+
+
+def test_a_dense_host_has_pages_and_every_command_finds_its_leases(cluster):
+    cluster.format()
+    alpha, beta = cluster.join("alpha", "beta")
+    names = [f"vm-{number}" for number in range(1000)]
+    client = RawClient(alpha.socket)
+    client.send("acquire", 1, [[name, None, 0, False, ""] for name in names], 30_000_000)
+    eventually(lambda: holders(outside(cluster)) == dict.fromkeys(names, "alpha"))
+    eventually(lambda: holders(beta.status()) == dict.fromkeys(names, "alpha"))
+    assert holders(beta.status("vm-500")) == {"vm-500": "alpha"}
+    assert not beta.gets("vm-999")
+    assert beta.gets("vm-1000", wait=30)
+
+    def slots():
+        pages = sectors(dump(cluster, *cluster.disks, "--host", "alpha"), "page")
+        return sum(page["copies"][0]["fields"]["slots"] for page in pages if page["agreed"])
+    eventually(lambda: slots() == len(names))

@@ -97,14 +97,14 @@ def test_a_hundred_hosts_fit_on_the_disks_that_they_had(cluster):
     """That cluster had no hosts, so its one disk is small when compressed."""
     file = unpack(FIRST, cluster.folder / "hundred")
     done = cluster.tenure("maintain", file)
-    assert "127 host IDs" in done.stdout and "so that it fits on them: 7" in done.stdout, done
+    assert "121 host IDs" in done.stdout and "so that it fits on them: 13" in done.stdout, done
     cluster.disks = [file]
     assert cluster.join("alpha")[0].gets("vm")
 
 
-def test_those_of_format_2_keep_every_id_and_get_the_timers_that_are_given(cluster):
+def test_those_of_format_2_fit_too_and_get_the_timers_that_are_given(cluster):
     file = unpack(SECOND, cluster.folder / "hundred")
     done = cluster.tenure("maintain", file, "--renew", "10", "--fence", "44")
-    assert "134 host IDs, renewals every 10 s, fence time 44 s" in done.stdout, done
+    assert "129 host IDs, renewals every 10 s, fence time 44 s" in done.stdout, done
     cluster.disks = [file]
     assert cluster.join("alpha")[0].gets("vm")

@@ -44,7 +44,10 @@ class Lister {
            {Layout::kHeaders.first, Layout::kHeaders.first + 1, layout().marks()})
         add(sector);
     }
-    for (const HostId id : ids) add_host(id);
+    for (const HostId id : ids) {
+      add_host(id);
+      if (!options_.hosts.empty() && options_.leases.empty()) co_await add_pages(id);
+    }
     if (whole && !options_.only_disagreements) co_await add_bells();
     co_return std::move(sectors_);
   }
@@ -85,6 +88,17 @@ class Lister {
     for (SectorNo sector = area.first; sector < area.end(); ++sector) {
       if (options_.leases.empty() || may_have_lease(sector)) add(sector);
     }
+  }
+
+  // Those that its record names. Each is a request, so a dump of every host leaves them out.
+  Task<> add_pages(HostId id) {
+    const Record record = group_.record(id).value_or(Record());
+    std::vector<Range> pages;
+    for (size_t row = 0; row < Layout::kRows; ++row) {
+      if (record.page_stamp(row)) pages.push_back({layout().page(id, row)});
+    }
+    co_await group_.read(pages);
+    for (const Range page : pages) add(page.first);
   }
 
   // They are only hints, and a format leaves them as they were, so no state of one is damage.

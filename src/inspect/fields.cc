@@ -4,6 +4,7 @@
 
 #include "protocol/layout/entry.h"
 #include "protocol/layout/notices.h"
+#include "protocol/layout/page.h"
 #include "protocol/layout/pulse.h"
 #include "protocol/layout/record.h"
 
@@ -71,7 +72,8 @@ Json marks(const Marks& marks) {
 
 Json record(const Record& record) {
   const auto& [stamp, renewal, left, inherited, misses_a_disk, replacements, area_sectors, changes,
-               floor, highest, renewed, vouched, filter, host_name] = record;
+               floor, highest, renewed, vouched, stripe_ages, page_ages, filter, host_name] =
+      record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
   return {{"host_name", host_name},
@@ -89,7 +91,16 @@ Json record(const Record& record) {
           {"highest", highest},
           {"renewed", renewed},
           {"vouched", vouched},
-          {"filter_bits", filter_bits}};
+          {"filter_bits", filter_bits},
+          {"pages", Layout::kRows - std::ranges::count(page_ages, 0)}};
+}
+
+Json page(const Page& page) {
+  return {{"epoch", page.stamp.epoch},
+          {"salt", page.stamp.incarnation().salt},
+          {"version", page.stamp.count()},
+          {"floor", page.floor},
+          {"slots", page.slots.size()}};
 }
 
 Json pulse(const Pulse& pulse) {
@@ -184,6 +195,8 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
       return pulse(decode_pulse(sector));
     case Part::Kind::kOther:
       return {{"epoch", stamp.epoch}, {"version", stamp.version}};
+    case Part::Kind::kPage:
+      return page(decode_page(sector));
     case Part::Kind::kArea:
       return area(sector);
     case Part::Kind::kBell:

@@ -100,17 +100,15 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
     if (!record) return failure("{}", describe_unknown_record(id));
     const Epoch epoch = record->stamp.epoch;
     const bool dead = is_retired(group, id, epoch);
-    Area area{.as_of = record->stamp, .complete = true};
-    const Range range{group.cluster.layout.area(id), record->area_sectors};
-    for (SectorNo sector = range.first; sector < range.end(); ++sector) {
-      const std::optional<SectorView> copy = group.newest(sector);
-      const Stamp stamp = copy ? stamp_of(*copy) : Stamp();
-      // The damaged copy may be the one that has a grant.
-      if (!dead && stamp < record->stamp && group.is_damaged(sector))
-        return failure("{}", describe_damage(sector, id));
-      if (stamp < record->stamp) area.up_to_date = false;
-      if (stamp.incarnation() > record->stamp.incarnation()) area.complete = false;
-      if (stamp.incarnation() == record->stamp.incarnation()) decode_entries(*copy, area.entries);
+    Area area = Area::of(*record);
+    for (size_t index = 0; index < record->area_sectors; ++index) {
+      const SectorNo sector = group.cluster.layout.area(id) + index;
+      area.add(sector, group.newest(sector), record->area_stamp(index));
+    }
+    sort_by_name(area.entries);
+    // The damaged copy may be the one that has a grant.
+    for (const SectorNo sector : area.behind) {
+      if (!dead && group.is_damaged(sector)) return failure("{}", describe_damage(sector, id));
     }
     directory.add(id, *record, area, dead, undrained(group, id, epoch), leases);
   }

@@ -18,14 +18,16 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (layout.pulses().contains(sector))
     return {Kind::kPulse,
             static_cast<HostId>((sector - layout.pulses().first) % layout.host_ids + 1)};
-  if (sector < layout.area(1)) return {Kind::kOther};
+  if (layout.pages().contains(sector))
+    return {Kind::kPage,
+            static_cast<HostId>((sector - layout.pages().first) % layout.host_ids + 1)};
   if (sector >= layout.bells().first) return {Kind::kBell};
   return {Kind::kArea, id(layout.area(1), Layout::kAreaSectors)};
 }
 
 std::string_view Part::name() const {
-  constexpr std::array kNames{"header", "nonce", "door", "notices", "marks",
-                              "record", "pulse", "area", "bell",    "other"};
+  constexpr std::array kNames{"header", "nonce", "door", "notices", "marks", "record",
+                              "pulse",  "page",  "area", "bell",    "other"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

@@ -19,6 +19,7 @@ struct Part {
     kMarks,
     kRecord,
     kPulse,
+    kPage,
     kArea,
     kBell,
     kOther

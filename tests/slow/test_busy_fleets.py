@@ -14,7 +14,6 @@ def test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads(bin_dir, t
     assert_fails_over(simulate(bin_dir, tmp_path, cluster, [*storm, *churn, slow]), 150, 75)
 
 
-@open_bug("K21: a full filter matches every name, so each ballot reads many areas")
 def test_an_acquire_is_as_quick_among_dense_hosts(bin_dir, tmp_path):
     def usual_wait(leases_each):
         hosts = range(100)

@@ -43,6 +43,9 @@ foreach(index RANGE 7)
 endforeach()
 # Seeds from here on also draw the rare faults.
 add_test(NAME Seeds.From12000 COMMAND tenure-sim seeds --from 12000 --count ${slice} --jobs 1)
+# And from here on, hosts hold hundreds of leases each.
+math(EXPR dense "${slice} / 5")
+add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dense} --jobs 1)
 foreach(from 0 1500 12000)
   add_test(NAME Seeds.OnLunsFrom${from}
     COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 1)

@@ -57,10 +57,10 @@ Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
   return {.copies = old.copies, .admitted = old.copies};
 }
 
-// An upgrade can need a few MiB more. Half of the spare IDs may go to make room.
+// An upgrade needs about 5% more room for each ID. Half of the spare IDs may go to make it.
 Layout trim_to_fit(Layout layout, SectorNo size) {
-  for (Layout less = layout; less.host_ids >= layout.host_ids - layout.host_ids / 8;
-       --less.host_ids) {
+  const HostId fewest = std::max<HostId>(layout.host_ids - std::max(layout.host_ids / 8, 1U), 2);
+  for (Layout less = layout; less.host_ids >= fewest; --less.host_ids) {
     if (less.sectors() <= size) return less;
   }
   return layout;

@@ -23,6 +23,8 @@ class BallotPolicy {
   virtual Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) = 0;
   virtual Task<Time> run_read(Task<Time> read) = 0;
 
+  // Whether pages are read while the claim is written, though some may prove needless or old.
+  virtual bool reads_pages_early() const = 0;
   // Whether one read of the table is quicker than waiting for each suspect in turn.
   virtual bool reads_table_again(const Bid& bid) const = 0;
   // Whether the bid keeps its claim open, and waits for this rival to withdraw.

@@ -62,6 +62,7 @@ bool Ballots::may_grant(const Bid& bid) const {
 }
 
 Task<std::optional<Outcome>> Ballots::claim_and_read(Bid& bid) {
+  co_await areas_.pages().await_turn();
   co_await policy_.await_turn_to_claim(bid);
   bid.writers.clear();
   bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
@@ -69,14 +70,16 @@ Task<std::optional<Outcome>> Ballots::claim_and_read(Bid& bid) {
   bid.stage = Stage::kClaiming;
   // A reader that joins others has no entry to write, but must still reach a majority.
   claims_written_by_ = member_.mirror().touch();
+  if (policy_.reads_pages_early()) rivals_.sift_ahead(bid);
   bid.read_at = co_await policy_.run_first_round(bid, next_round());
   bid.has_read_table = true;
+  const std::map<HostId, Stamp> writers = possible_writers(bid);
   if (auto reader = co_await list_suspects(bid)) {
     withdraw(bid);
     co_return reader;
   }
   bid.reads_again =
-      may_follow_a_writer(bid) && scheduler_.defends("share-looks-again-after-a-writer");
+      may_follow_a_writer(bid, writers) && scheduler_.defends("share-looks-again-after-a-writer");
   co_return std::nullopt;
 }
 
@@ -164,6 +167,7 @@ Task<std::optional<Time>> Ballots::read_with_roll_call(Mirror::Version claims) {
 
 // Call it after a read of the table. Returns a reader that is in the way, if any.
 Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
+  co_await rivals_.sift(bid);
   if (auto silent = co_await find_silent_reader(disks_, roster_, areas_, rivals_, bid))
     co_return silent;
   // Whoever claims from now on will see our claim, so the suspects can only get fewer.
@@ -173,11 +177,24 @@ Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
   co_return std::nullopt;
 }
 
-// A writer whose ballot is under way may yet pass a reader that dies after this one's read.
-bool Ballots::may_follow_a_writer(const Bid& bid) const {
-  if (!bid.shared || bid.drains().none()) return false;
-  return std::ranges::any_of(roster_.filters().showing(bid.key, kExclusiveStates), [&](HostId id) {
-    return roster_.in_use(id) || roster_.board().retired_at(id) > bid.read_at;
+// For a reader that must drain: the hosts that may be writers, with the records that say so.
+std::map<HostId, Stamp> Ballots::possible_writers(const Bid& bid) const {
+  std::map<HostId, Stamp> writers;
+  if (!bid.shared || bid.drains().none()) return writers;
+  for (const HostId id : areas_.pages().showing(bid.key, kExclusiveStates)) {
+    if (roster_.in_use(id) || roster_.board().retired_at(id) > bid.read_at)
+      writers.emplace(id, roster_.record(id).stamp);
+  }
+  return writers;
+}
+
+// A writer whose ballot is under way may yet pass a reader that dies after this one's read. Only a
+// page of the same record shows that a host was no such writer.
+bool Ballots::may_follow_a_writer(const Bid& bid, const std::map<HostId, Stamp>& writers) const {
+  const std::map<HostId, Stamp> left = possible_writers(bid);
+  return std::ranges::any_of(writers, [&](const auto& writer) {
+    const auto& [id, record] = writer;
+    return left.contains(id) || roster_.record(id).stamp != record;
   });
 }
 
@@ -210,7 +227,7 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid) {
   rivals_.sort_suspects(bid, bid.suspects);
   for (size_t next = 0, seen = 0; next < bid.suspects.size(); ++seen) {
     const HostId id = bid.suspects[next];
-    rivals_.read_ahead(std::span(bid.suspects).subspan(next), seen);
+    rivals_.read_ahead(bid, std::span(bid.suspects).subspan(next), seen);
     const Epoch epoch = roster_.record(id).stamp.epoch;
     if (std::optional<Outcome> rival = co_await clear(bid, id)) {
       if (!policy_.outlasts(bid, *rival)) co_return rival;
@@ -275,6 +292,7 @@ Task<> Ballots::raise_generation(Bid& bid) {
 
 Task<std::optional<Outcome>> Ballots::foresee_drain(Bid& bid) {
   if (rivals_.showing(bid, {EntryState::kAwaitingDrain}).empty()) co_return std::nullopt;
+  co_await rivals_.sift(bid);
   bid.writers.clear();
   bid.read_at = kLongAgo + 1us;
   for (const HostId id : rivals_.suspects_of(bid)) {

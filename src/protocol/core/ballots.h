@@ -44,7 +44,8 @@ class Ballots {
   Task<std::optional<Time>> read_with_roll_call(Mirror::Version claims);
 
   Task<std::optional<Outcome>> list_suspects(Bid& bid);
-  bool may_follow_a_writer(const Bid& bid) const;
+  std::map<HostId, Stamp> possible_writers(const Bid& bid) const;
+  bool may_follow_a_writer(const Bid& bid, const std::map<HostId, Stamp>& writers) const;
   Task<std::optional<Outcome>> find_obstacle(Bid& bid);
   Task<std::optional<Outcome>> clear_suspects(Bid& bid);
   Task<std::optional<Outcome>> clear(Bid& bid, HostId id);

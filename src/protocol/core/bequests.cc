@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/core/area.h"
+
 namespace tenure {
 
 Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, HostId id) {
@@ -9,18 +11,11 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   if (roster.drained(id) == disks.all() || roster.hidden().contains(id) || record.area_sectors == 0)
     co_return std::nullopt;
   if (!roster.strays().filter(id).empty()) co_return std::nullopt;
-  const Range area{disks.layout().area(id), record.area_sectors};
-  const Stamp stamp = record.stamp;
+  const Range whole{disks.layout().area(id), record.area_sectors};
   const bool inherited = record.inherited;
-  ReadOptions options(From::kMajority);
-  options.enough = stamp;
-  const Reading reading = co_await read(disks, area, options);
-  std::vector<Entry> entries;
-  for (SectorNo sector = area.first; sector < area.end(); ++sector) {
-    const std::optional<SectorView> copy = reading.newest(sector, stamp.incarnation());
-    if (!copy || stamp_of(*copy) < stamp) co_return std::nullopt;
-    decode_entries(*copy, entries);
-  }
+  const Area area = co_await read_area(disks, id, record, whole, From::kMajority);
+  if (!area.complete || !area.up_to_date) co_return std::nullopt;
+  const std::vector<Entry>& entries = area.entries;
   if (inherited && !lists_bequests(entries)) co_return std::nullopt;
   // No lease has an empty name. With this one, a list of no leases differs from no list.
   Bequests bequests{{"", DiskSet()}};
@@ -50,8 +45,8 @@ bool lists_bequests(std::span<const Entry> entries) {
 }
 
 DiskSet bequeathed(std::span<const Entry> entries, std::string_view lease) {
-  const auto found = std::ranges::find_if(
-      entries, [&](const Entry& entry) { return entry.is_bequest() && entry.lease == lease; });
+  entries = entries_named(entries, lease);
+  const auto found = std::ranges::find_if(entries, &Entry::is_bequest);
   return found != entries.end() ? found->image_disks : DiskSet();
 }
 

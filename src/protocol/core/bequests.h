@@ -24,7 +24,7 @@ std::vector<Entry> entries_for(const Bequests& bequests);
 
 // Whether the entries, which must be of one epoch, include the whole list.
 bool lists_bequests(std::span<const Entry> entries);
-// Where the earlier holders of that lease wrote, by a whole list.
+// Where the earlier holders of that lease wrote, by a whole list that is sorted by name.
 DiskSet bequeathed(std::span<const Entry> entries, std::string_view lease);
 
 }  // namespace tenure

@@ -24,7 +24,7 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
   EarlierWriter writer = on_every_disk(id);
   const Stamp last = roster_.record(id).stamp;
   if (matters(bid, id)) {
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
+    const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
     const Record& record = roster_.record(id);
     if (record.stamp == last && area->as_of == last && shows_every_grant(*area) &&
         !covers_others(record, *area)) {
@@ -44,7 +44,7 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
 
 Task<> DrainDuties::note_predecessors(Bid& bid, HostId id) {
   if (!matters(bid, id)) co_return;
-  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
   note_predecessors(
       bid, id, lists_bequests(area->entries) ? bequeathed(area->entries, bid.lease) : disks_.all());
 }

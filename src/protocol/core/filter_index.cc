@@ -44,15 +44,6 @@ std::vector<HostId> FilterIndex::matches(const Filter::Positions& positions) con
   return ids;
 }
 
-std::set<HostId> FilterIndex::showing(const LeaseKey& key,
-                                      std::span<const EntryState> states) const {
-  std::set<HostId> ids;
-  for (const EntryState state : states) {
-    for (const HostId id : matches(Filter::positions(key, state))) ids.insert(id);
-  }
-  return ids;
-}
-
 uint64_t FilterIndex::Block::match(const Filter::Positions& positions) {
   uint64_t bits = 0;
   if (++lookups < kTransposeAfter) {

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
-#include <span>
 #include <vector>
 
 #include "protocol/layout/filter.h"
@@ -24,8 +22,6 @@ class FilterIndex {
   bool matches(HostId id, const Filter::Positions& positions) const;
   // In rising order.
   std::vector<HostId> matches(const Filter::Positions& positions) const;
-  // Those that show the lease in any of the states.
-  std::set<HostId> showing(const LeaseKey& key, std::span<const EntryState> states) const;
 
  private:
   struct Block {

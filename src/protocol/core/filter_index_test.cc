@@ -17,15 +17,15 @@ bool covers(const Filter& filter, const Filter::Positions& positions) {
   });
 }
 
-// Theory gives 0.01% false matches for 150 entries.
+// Theory gives 0.03% false matches for 128 entries, from which a host has pages too.
 TEST(Filter, CoversItsEntriesAndFewOtherNamesOrStates) {
   Filter filter;
-  for (uint32_t number = 0; number < 150; ++number) filter.add(lease(number));
+  for (uint32_t number = 0; number < 128; ++number) filter.add(lease(number));
   int false_matches = 0;
   for (uint32_t number = 0; number < 50'000; ++number) {
     const bool covered = covers(filter, lease(number));
-    ASSERT_TRUE(covered || number >= 150);
-    false_matches += covered && number >= 150 ? 1 : 0;
+    ASSERT_TRUE(covered || number >= 128);
+    false_matches += covered && number >= 128 ? 1 : 0;
     false_matches += covers(filter, lease(number, EntryState::kClaiming)) ? 1 : 0;
   }
   EXPECT_LT(false_matches, 30);

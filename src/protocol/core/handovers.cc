@@ -225,10 +225,11 @@ Task<> Handovers::watch_offers() {
 }
 
 Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) {
-  const Filter::Positions spent = Filter::positions(LeaseKey::of(lease), EntryState::kSpent);
-  for (const HostId id : roster_.filters().matches(spent)) {
+  static constexpr std::array kSpent{EntryState::kSpent};
+  const LeaseKey key = LeaseKey::of(lease);
+  for (const HostId id : co_await areas_.sifted(key, kSpent)) {
     const bool dead = !roster_.in_use(id);
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
+    const std::shared_ptr<const Area> area = co_await areas_.read(id, key);
     const Entry* entry = area->find(lease);
     if (entry == nullptr || entry->taken < generation) continue;
     if (dead || entry->state != EntryState::kClaiming) co_return true;
@@ -244,7 +245,9 @@ Task<> Handovers::settle_debts() {
     const Generations old = debts_;
     co_await scheduler_.sleep(kFirstLookAfter);
     std::set<HostId> givers;
-    for (const auto& [lease, generation] : old) givers.merge(givers_of(lease));
+    for (const auto& [lease, generation] : old) {
+      for (const HostId giver : co_await givers_of(lease)) givers.insert(giver);
+    }
     std::set<HostId> dead;
     for (const HostId giver : givers) {
       if (!roster_.in_use(giver)) dead.insert(giver);
@@ -254,22 +257,23 @@ Task<> Handovers::settle_debts() {
     if (!dead.empty()) co_await member_.mirror().await_durable(member_.mirror().touch());
     for (const auto& [lease, generation] : old) {
       bool open = false;
-      for (const HostId giver : givers_of(lease))
+      for (const HostId giver : co_await givers_of(lease))
         open = open || (!dead.contains(giver) && co_await may_offer(giver, lease, generation));
       if (!open && taken(lease) == generation) forget_debt(lease);
     }
   }
 }
 
-std::set<HostId> Handovers::givers_of(const std::string& lease) const {
-  std::set<HostId> givers = roster_.filters().showing(LeaseKey::of(lease), kExclusiveStates);
-  givers.erase(member_.id());
-  return givers;
+Task<std::vector<HostId>> Handovers::givers_of(const std::string& lease) {
+  std::vector<HostId> givers =
+      co_await areas_.sifted(LeaseKey::of(lease), kExclusiveStates, member_.id());
+  std::erase(givers, member_.id());
+  co_return givers;
 }
 
 // A claim may be a take-back, which leaves the offer open if it fails.
 Task<bool> Handovers::may_offer(HostId giver, const std::string& lease, Generation up_to) {
-  const std::shared_ptr<const Area> area = co_await areas_.read(giver);
+  const std::shared_ptr<const Area> area = co_await areas_.read(giver, LeaseKey::of(lease));
   if (!area->complete || !area->up_to_date) co_return true;
   const Entry* entry = area->find(lease);
   if (entry == nullptr || entry->generation == 0 || entry->is_a_readers() || entry->is_abandoned())

@@ -67,7 +67,7 @@ class Handovers {
   Task<bool> is_taken(const std::string& lease, Generation generation);
 
   Task<> settle_debts();
-  std::set<HostId> givers_of(const std::string& lease) const;
+  Task<std::vector<HostId>> givers_of(const std::string& lease);
   Task<bool> may_offer(HostId giver, const std::string& lease, Generation up_to);
   void forget_debt(const std::string& lease);
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "protocol/layout/entry.h"
+#include "protocol/layout/page.h"
 #include "protocol/layout/record.h"
 
 namespace tenure {
@@ -35,51 +36,68 @@ class Ledger {
   std::vector<Entry> entries() const;
 
   // Values are not counted.
-  size_t size() const { return slots_.size(); }
+  size_t size() const { return items_.size(); }
   // How many would fit in all, if the rest were as long as the longest.
   size_t capacity() const;
   bool has_offers() const;
   size_t in_line() const { return in_line_; }
   // It takes over the generation of each entry that stops being held.
   Generation floor() const { return floor_; }
+  uint32_t changes() const { return changes_; }
 
-  // Fills in what the record says of the area, and encodes the area.
-  void compose(Record& record, ExtentBuilder& area) const;
+  // For the Publisher.
+  using Sectors = std::bitset<Layout::kAreaSectors>;
+  struct Edits {
+    Sectors sectors;
+    Rows rows;
+  };
+  Edits take_unpublished() { return std::exchange(unpublished_, {}); }
+  size_t sectors_in_use() const;
+  const std::vector<Slot>& slots(size_t row) const { return slots_[row]; }
+  void add_watches_to(Filter& filter) const;
+  void add_sector_to(Filter& filter, size_t index) const;
   void compose_sector(size_t index, Stamp stamp, ExtentBuilder& out) const;
-  // The sectors that have changed since the last call.
+
+  // For the notebook: the sectors that have changed since the last call.
   std::vector<size_t> take_changed_sectors();
 
  private:
-  struct Slot {
+  struct Item {
     Entry entry;
     size_t sector;
     LeaseKey key;
     std::string value;
     bool offers = false;  // It is an offer, or a claim that stands in an offer's place.
+
+    Slot slot() const { return Slot::of(entry, key, sector); }
   };
-  using Slots = std::map<std::string, Slot, std::less<>>;
+  using Items = std::map<std::string, Item, std::less<>>;
   struct Sector {
-    std::vector<const Slot*> slots;
+    std::vector<const Item*> items;
     size_t free = kEntryBytesPerSector;
     bool changed = false;
   };
 
   std::optional<size_t> find_room(size_t bytes, size_t first) const;
   std::optional<size_t> make_room(size_t bytes, size_t first);
-  void add_slot(Slots& slots, const Entry& entry, size_t sector);
-  void remove_slot(Slots& slots, std::string_view lease);
+  void add_item(Items& items, const Entry& entry, size_t sector);
+  void remove_item(Items& items, std::string_view lease);
   bool put_value(const Entry& entry, size_t sector);
   bool put_bequest(const Entry& entry, size_t sector);
+  void add_slot(size_t row, Slot slot);
+  void remove_slot(size_t row, Slot slot);
   void note_change(size_t sector);
   void supersede(const Entry& old, const Entry& entry);
 
-  Slots slots_;
-  Slots values_;
-  Slots bequests_;
+  Items items_;
+  Items values_;
+  Items bequests_;
   std::map<std::string, LeaseKey> watched_;
   size_t in_line_ = 0;
   std::vector<Sector> sectors_;
   std::vector<size_t> changed_sectors_;
+  std::array<std::vector<Slot>, Layout::kRows> slots_;
+  Edits unpublished_;
   Generation floor_;
   uint32_t changes_;
 };

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "protocol/core/filter_index.h"
+#include "protocol/core/publisher.h"
 #include "protocol/layout/layout.h"
 
 namespace tenure {
@@ -14,15 +15,18 @@ using Held = std::pair<EntryState, Generation>;
 
 // What another host would read.
 struct Published {
-  explicit Published(const Ledger& ledger) {
-    ExtentBuilder out(1, 0);
-    ledger.compose(record, out);
-    const Extent area = out.finish();
-    EXPECT_EQ(area.data->size(), record.area_sectors * kSectorBytes);
+  explicit Published(Ledger& ledger) {
+    const Layout layout{1};
+    Bytes area;
+    for (const Extent& extent : Publisher(1, layout, 1).publish(ledger, record, 0)) {
+      if (extent.first >= layout.area(1))
+        area.insert(area.end(), extent.data->begin(), extent.data->end());
+    }
+    EXPECT_EQ(area.size(), record.area_sectors * kSectorBytes);
     for (size_t index = 0; index < record.area_sectors; ++index) {
       std::vector<Entry> decoded;
-      EXPECT_EQ(decode_entries(sector_at(*area.data, index), decoded), record.floor);
-      EXPECT_EQ(stamp_of(sector_at(*area.data, index)), record.stamp);
+      EXPECT_EQ(decode_entries(sector_at(area, index), decoded), record.floor);
+      EXPECT_EQ(stamp_of(sector_at(area, index)), record.stamp);
       for (const Entry& entry : decoded) {
         entries.emplace(entry.lease, Held{entry.state, entry.generation});
         sectors.emplace(entry.lease, index);

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSignOffPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
+// Each is a request, which the claims of that version would wait for.
+constexpr size_t kMostPagesOnSlowDisks = 2;
 // A read-back comes just ahead of a pulse, so that it also opens the WriteGate for it.
 constexpr Duration kLeastReadBackLead = 5ms;
 constexpr Duration kMostReadBackLead = 100ms;
@@ -56,7 +58,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
                       [this](size_t place) { return may_write(place); },
                       [this](size_t d) {
                         return disks_[d].has_ended({disks_.layout().record(id_)}) &&
-                               disks_[d].has_ended(area());
+                               disks_[d].has_ended(pages_and_area());
                       },
                       [&recovery](size_t place) { recovery.report_loss(place); },
                       [this] { commit_progress(); }}),
@@ -87,10 +89,14 @@ bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && (drained_ | roster_.drained(id_))[place];
 }
 
+Range Membership::pages_and_area() const {
+  return Range::between(disks_.layout().page(id_, 0), disks_.layout().area(id_ + 1));
+}
+
 DiskSet Membership::draining() const {
   return disks_.where([this](size_t d) {
     return disks_[d].has_abandoned_writes({disks_.layout().record(id_)}) ||
-           disks_[d].has_abandoned_writes(area());
+           disks_[d].has_abandoned_writes(pages_and_area());
   });
 }
 
@@ -240,6 +246,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
       offers_renewed_ = sent;
       chores.spawn(vouch_for_renewal());
     }
+    if (publisher_.owes_pages() && !pulses_.needs_a_slow_disk()) mirror_.touch();
     // An answer that comes after the expiry revives nothing.
     if (!co_await pulses_.await_majority() || !live()) break;
     date_ = sent;
@@ -277,12 +284,8 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.replacements = roster_.board().marks().replacements();
   record_.highest = roster_.clock().next();
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
-  ExtentBuilder record(disks_.cluster().id, disks_.layout().record(id_));
-  ExtentBuilder area(disks_.cluster().id, disks_.layout().area(id_));
-  ledger_.compose(record_, area);
-  encode_record(record_, record);
-  if (record_.area_sectors == 0) return {record.finish()};
-  return {record.finish(), area.finish()};
+  const bool is_quick = disks_.is_majority(disks_.answering() & ~disks_.slow());
+  return publisher_.publish(ledger_, record_, is_quick ? Layout::kRows : kMostPagesOnSlowDisks);
 }
 
 }  // namespace tenure

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "protocol/core/ledger.h"
+#include "protocol/core/publisher.h"
 #include "protocol/core/pulses.h"
 #include "protocol/core/roster.h"
 #include "protocol/io/mirror.h"
@@ -90,7 +90,8 @@ class Membership {
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();
   bool may_write(size_t place) const;
-  Range area() const { return {disks_.layout().area(id_), Layout::kAreaSectors}; }
+  // Its pages and its area, with other hosts' between them.
+  Range pages_and_area() const;
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);
@@ -113,6 +114,7 @@ class Membership {
   DiskSet drained_;  // For those holders.
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
+  Publisher publisher_{disks_.cluster().id, disks_.layout(), id_};
   Time armed_;             // The date of renewal 0.
   Time date_;              // When the last renewal that a majority acknowledged was first sent.
   Time renewed_;           // When the newest renewal was, acknowledged or not.

@@ -11,25 +11,18 @@ using Kind = Outcome::Kind;
 
 namespace {
 
-// Whether each sector is as new as the record, or no disk has a newer copy.
+// Whether each sector is as new as the record says, or no disk has a newer copy.
 bool is_fully_seen(const Area& area) {
-  if (area.up_to_date) return true;
-  const Reading& reading = *area.source;
-  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
-    const bool is_behind = reading.at_least(sector, area.as_of).none();
-    if (is_behind && !reading.is_exhaustive(sector, unused_on(reading, sector))) return false;
-  }
-  return true;
+  return std::ranges::all_of(area.behind, [&](SectorNo sector) {
+    return area.source->is_exhaustive(sector, unused_on(*area.source, sector));
+  });
 }
 
 // Whether some sector is missing, or an earlier holder's.
 bool has_older_epochs(const Area& area) {
-  if (area.up_to_date) return false;
-  const Reading& reading = *area.source;
-  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
-    if (reading.at_least(sector, {area.as_of.epoch, 0}).none()) return true;
-  }
-  return false;
+  return std::ranges::any_of(area.behind, [&](SectorNo sector) {
+    return area.source->at_least(sector, {area.as_of.epoch, 0}).none();
+  });
 }
 
 Generation taken_in_any_epoch(const Reading& area, std::string_view lease) {
@@ -106,7 +99,7 @@ Task<std::optional<Outcome>> OfferCheck::check_share(Bid& bid) {
   const std::vector<HostId> ids = rivals_.showing(
       bid, {EntryState::kOfferingShare, EntryState::kSharing, EntryState::kClaimingShare});
   for (size_t i = 0; i < ids.size(); ++i) {
-    rivals_.read_ahead(std::span(ids).subspan(i), i);
+    rivals_.read_ahead(bid, std::span(ids).subspan(i), i);
     std::optional<Outcome> giver = co_await presented_share(bid, ids[i]);
     if (giver && giver->state == EntryState::kOfferingShare) {
       co_await prove_records(disks_, roster_, {disks_.layout().record(ids[i])});
@@ -122,7 +115,7 @@ Task<std::optional<Outcome>> OfferCheck::check_share(Bid& bid) {
 
 // The host, if it has the share that is presented or its area cannot be read.
 Task<std::optional<Outcome>> OfferCheck::presented_share(Bid& bid, HostId id) {
-  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
   if (roster_.retired(id, area->as_of.epoch)) co_return std::nullopt;
   if (!area->complete || !area->up_to_date) co_return rivals_.describe(id, *area);
   const Entry* entry = area->find(bid.lease);

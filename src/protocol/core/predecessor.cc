@@ -21,16 +21,16 @@ Task<> read_record(Disks& disks, Roster& roster, HostId id) {
 Task<std::optional<TakenOffers>> read_taken_offers(Disks& disks, const Roster& roster, HostId id) {
   if (roster.hidden().contains(id)) co_return std::nullopt;
   if (roster.strays().filter(id).may_have(EntryState::kSpent)) co_return std::nullopt;
-  const Record& record = roster.record(id);
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the roster's may change.
+  const Record record = roster.record(id);
   TakenOffers offers;
   if (!record.filter.may_have(EntryState::kSpent) || record.area_sectors == 0) co_return offers;
 
-  const Stamp stamp = record.stamp;
   const Range area{disks.layout().area(id), record.area_sectors};
   const Reading reading = co_await read(disks, area, From::kAll);
   for (uint32_t i = 0; i < area.count; ++i) {
     // The record may have landed without its area, whose sectors are then older or still blank.
-    const bool behind = reading.at_least(area.first + i, stamp).none();
+    const bool behind = reading.at_least(area.first + i, record.area_stamp(i)).none();
     if (behind && !disks.is_everything(reading.answered())) co_return std::nullopt;
     std::vector<Entry> entries;
     if (const auto sector = reading.newest(area.first + i)) decode_entries(*sector, entries);

@@ -27,15 +27,18 @@ bool matches_its_record(const Area& area) {
 
 }  // namespace
 
+Task<> Rivals::sift(const Bid& bid) {
+  co_await areas_.sifted(bid.key, suspect_states(bid, true), own_id_);
+}
+
+void Rivals::sift_ahead(const Bid& bid) {
+  areas_.sift_ahead(bid.key, showing(bid, {EntryState::kHeld}));
+}
+
 std::vector<HostId> Rivals::suspects_of(const Bid& bid) const {
-  std::vector<HostId> ids;
-  for (const EntryState state : suspect_states(bid, true)) {
-    const std::vector<HostId> matches = roster_.filters().matches(bid.as(state));
-    ids.insert(ids.end(), matches.begin(), matches.end());
-  }
+  std::vector<HostId> ids = areas_.pages().showing(bid.key, suspect_states(bid, true));
   if (bid.shared) std::erase_if(ids, [&](HostId id) { return !is_suspect(bid, id); });
   sort_suspects(bid, ids);
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   return ids;
 }
 
@@ -43,7 +46,7 @@ bool Rivals::is_suspect(const Bid& bid, HostId id) const {
   const bool covers_the_dead = !roster_.in_use(id) || roster_.record(id).inherited;
   const bool undrained = covers_the_dead && (bid.drains() & ~roster_.drained(id)).any();
   return std::ranges::any_of(suspect_states(bid, undrained), [&](EntryState state) {
-    return roster_.filters().matches(id, bid.as(state));
+    return areas_.pages().may_show(id, bid.key, state);
   });
 }
 
@@ -71,21 +74,21 @@ std::vector<HostId> Rivals::showing(const Bid& bid,
                                     std::initializer_list<EntryState> states) const {
   std::vector<HostId> ids;
   for (const EntryState state : states) {
-    std::ranges::copy_if(roster_.filters().matches(bid.as(state)), std::back_inserter(ids),
+    std::ranges::copy_if(areas_.pages().showing(bid.key, {&state, 1}), std::back_inserter(ids),
                          [this](HostId id) { return is_other(id); });
   }
   return ids;
 }
 
 bool Rivals::may_have_taken(const Bid& bid, HostId id) const {
-  return bid.takes_offer() && roster_.filters().matches(id, bid.as(EntryState::kSpent));
+  return bid.takes_offer() && areas_.pages().may_show(id, bid.key, EntryState::kSpent);
 }
 
 // In waves that double: the more hosts have been passed, the more are likely to be needed.
-void Rivals::read_ahead(std::span<const HostId> ids, size_t seen) {
+void Rivals::read_ahead(const Bid& bid, std::span<const HostId> ids, size_t seen) {
   if (!std::has_single_bit(seen)) return;
   for (const HostId id : ids.first(std::min(ids.size(), 4 * seen))) {
-    if (is_other(id)) areas_.prefetch(id);
+    if (is_other(id)) areas_.prefetch(id, bid.key);
   }
 }
 
@@ -108,7 +111,7 @@ Outcome Rivals::describe(HostId id, const Area& area, const Entry* entry) const 
 
 Task<std::optional<Outcome>> Rivals::examine(Bid& bid, HostId id) {
   if (id == own_id_) co_return std::nullopt;
-  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
   const Outcome unread = describe(id, *area);
   if (!area->complete || area->as_of.epoch != roster_.record(id).stamp.epoch) {
     scheduler_.reached("ballots: a suspect's area could not be read");
@@ -163,6 +166,7 @@ std::vector<HostId> Rivals::contenders(const Bid& bid) const {
 }
 
 Task<std::vector<Outcome>> Rivals::line_ahead(Bid& bid) {
+  co_await areas_.sift(bid.key, contenders(bid));
   std::vector<HostId> ids = contenders(bid);
   std::erase_if(ids, [&](HostId id) { return bid.behind.contains(id); });
   bid.unread = ids.size() - std::min(ids.size(), kMostWaitersRead);
@@ -171,8 +175,8 @@ Task<std::vector<Outcome>> Rivals::line_ahead(Bid& bid) {
   for (size_t next = 0; next < ids.size(); ++next) {
     const HostId id = ids[next];
     for (size_t i = next; i < std::min(ids.size(), next + kWaitersReadAtOnce); ++i)
-      areas_.prefetch(ids[i]);
-    const std::shared_ptr<const Area> area = co_await areas_.read(id);
+      areas_.prefetch(ids[i], bid.key);
+    const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
     const Entry* entry = area->find(bid.lease);
     if (entry == nullptr || entry->state == EntryState::kSpent || entry->is_offer()) continue;
     if (entry->state == EntryState::kAwaitingDrain || entry->is_abandoned()) continue;

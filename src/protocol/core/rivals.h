@@ -12,6 +12,11 @@ class Rivals {
   Rivals(Scheduler& scheduler, Roster& roster, Areas& areas, DrainDuties& duties, HostId own_id)
       : scheduler_(scheduler), roster_(roster), areas_(areas), duties_(duties), own_id_(own_id) {}
 
+  // Reads pages, so that the calls below leave out hosts whose filters match only by chance.
+  Task<> sift(const Bid& bid);
+  // Starts on that by the records at hand, which mostly name the same pages as the next ones will.
+  void sift_ahead(const Bid& bid);
+
   // The hosts whose filters say that they may hold or claim the lease, or have taken an offer of
   // it. Likely holders come first.
   std::vector<HostId> suspects_of(const Bid& bid) const;
@@ -25,7 +30,7 @@ class Rivals {
 
   // Call it before each of a series of reads, with the hosts that are left and how many have
   // passed.
-  void read_ahead(std::span<const HostId> ids, size_t seen);
+  void read_ahead(const Bid& bid, std::span<const HostId> ids, size_t seen);
   // What the live host's entry for the lease means for the bid, if anything.
   Task<std::optional<Outcome>> examine(Bid& bid, HostId id);
   // The other live hosts whose filters show them waiting for the lease or claiming it.

@@ -32,7 +32,7 @@ Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Ar
   if (!keep_silent(timers.expiry)) co_return std::nullopt;
   for (const HostId id : ids) {
     // Its filter may match by chance, or for an earlier holder of its ID.
-    const std::shared_ptr<const Area> area = co_await areas.read(id);
+    const std::shared_ptr<const Area> area = co_await areas.read(id, bid.key);
     const Record& record = roster.record(id);
     const bool is_current = area->complete && area->up_to_date && area->as_of == record.stamp;
     if (is_current && area->find(bid.lease) == nullptr) continue;

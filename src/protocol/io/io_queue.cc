@@ -137,6 +137,10 @@ uint32_t IoQueue::room(Lane lane, uint32_t sectors) const {
   return free >= std::min(cost_of(sectors), kLeastWindow) ? std::min(sectors, free) : 0;
 }
 
+bool IoQueue::admits_a_page(Lane lane) const {
+  return delay_ < kQuick && !is_slow() && state(lane).in_flight < 2 * kLeastWindow;
+}
+
 Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {
   if (lane == Lane::kPulse) co_return sectors;
   std::list<Signal*>& line = state(lane).line;

@@ -238,8 +238,10 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
     const OnExit sent([&] { queued_writes_ -= began.second == drops_ ? 1 : 0; });
     for (const Extent& extent : extents) {
       for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
-        const Range range =
-            rest.take(co_await queue().admit(lane, std::min(rest.count, kLargestWrite)));
+        uint32_t room = 1;
+        if (!cluster_ || !cluster_->layout.pages().overlaps(rest) || !queue().admits_a_page(lane))
+          room = co_await queue().admit(lane, std::min(rest.count, kLargestWrite));
+        const Range range = rest.take(room);
         while (!is_cleared() && began.first == session_) co_await gate_.knock();
         tally->ok = tally->ok && began == std::pair(session_, drops_) &&
                     (contents == Contents::kNew ? may_write(range) : session_ != 0);

@@ -10,6 +10,21 @@ namespace {
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kLinger = 1ms;
 
+bool is_page(const Layout& layout, const Extent& extent) {
+  return layout.pages().contains(extent.first);
+}
+
+// `range` must begin and end with an extent, and have no gap between them.
+Extent join(std::span<const Extent> extents, Range range) {
+  const auto first = std::ranges::lower_bound(extents, range.first, {}, &Extent::first);
+  if (range_of(*first) == range) return *first;
+  Bytes bytes;
+  bytes.reserve(range.count * kSectorBytes);
+  for (auto part = first; part != extents.end() && part->first < range.end(); ++part)
+    bytes.insert(bytes.end(), part->data->begin(), part->data->end());
+  return {range.first, std::make_shared<const Bytes>(std::move(bytes))};
+}
+
 }  // namespace
 
 Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
@@ -162,14 +177,37 @@ Task<> Mirror::keep_up(size_t place) {
   }
 }
 
+// A new connection gets the whole area, which is one request. Pages are a request each, and readers
+// can do without them, so they are sent again only once some sector is found lacking.
+std::vector<Extent> Mirror::writes_for(size_t place, const Copy& copy) const {
+  const Version last = damaged_[place] ? 0 : copies_[place].version;
+  const bool is_new_connection = !has(place, last);
+  std::vector<Extent> pages;
+  Ranges area;
+  for (const Extent& extent : std::span(copy.extents).subspan(1)) {
+    const bool has_changed = extent.stamp().version > last;
+    if (is_page(disks_.layout(), extent)) {
+      if (has_changed) pages.push_back(extent);
+    } else if (has_changed || is_new_connection) {
+      area.add(range_of(extent));
+    }
+  }
+  std::vector<Extent> writes{copy.extents.front()};
+  for (const Range range : area) writes.push_back(join(copy.extents, range));
+  writes.insert(writes.end(), pages.begin(), pages.end());
+  return writes;
+}
+
 Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
   Link& link = disks_[place];
+  const bool mends = damaged_[place];
   copy.session = link.session();
   progress_.composed = composed_;
   progress_.unended.set(place);
   source_.on_progress();
-  if (!co_await link.write(copy.extents, lane(place), contents)) co_return false;
+  if (!co_await link.write(writes_for(place, copy), lane(place), contents)) co_return false;
 
+  if (mends) damaged_.reset(place);
   progress_.acknowledged[place] = copy.version;
   progress_.acknowledged_by[place] = link.label().copy;
   copies_[place] = std::move(copy);
@@ -206,13 +244,27 @@ Task<> Mirror::keep_checking(size_t place) {
   }
 }
 
+// The record, the area, and one page by turns.
+std::vector<Extent> Mirror::next_to_check(size_t place) {
+  std::vector<Extent> extents = copies_[place].extents;
+  const size_t turn = checks_[place]++ % Layout::kRows;
+  size_t pages = 0;
+  std::erase_if(extents, [&](const Extent& extent) {
+    return is_page(disks_.layout(), extent) && pages++ != turn;
+  });
+  return extents;
+}
+
 // Returns whether the disk answered.
 Task<bool> Mirror::check(size_t place, Lane lane) {
   Link& link = disks_[place];
-  const std::vector<Extent> acknowledged = copies_[place].extents;
+  const std::vector<Extent> acknowledged = next_to_check(place);
+  if (!acknowledged.front().data) co_return true;
   // A new disk has not lost what the one that it replaced acknowledged.
-  if (!acknowledged.front().data || link.label().copy > progress_.acknowledged_by[place])
+  if (link.label().copy > progress_.acknowledged_by[place]) {
+    damaged_.set(place);
     co_return true;
+  }
   Ranges ranges;
   for (const Extent& extent : acknowledged) ranges.add(range_of(extent));
   Reading reading(disks_.cluster(), ranges, disks_.scheduler().now());
@@ -223,11 +275,15 @@ Task<bool> Mirror::check(size_t place, Lane lane) {
   }
   reading.add(place, std::move(found));
 
-  const Stamp stamp = stamp_of(sector_at(*acknowledged.front().data, 0));
   for (const Extent& extent : acknowledged) {
     for (SectorNo sector = extent.first; sector < range_of(extent).end(); ++sector) {
-      if (reading.at_least(sector, stamp)[place]) continue;
-      if (reading.intact(sector)[place]) {
+      if (reading.as_new_as(sector, extent.stamp())) continue;
+      damaged_.set(place);
+      // Another incarnation has written there. While its record stands too, it may still be
+      // running.
+      const bool is_outranked = reading.at_least(sector, extent.stamp())[place];
+      if (is_outranked && sector == acknowledged.front().first) co_return true;
+      if (!is_outranked && reading.intact(sector)[place] && !is_page(disks_.layout(), extent)) {
         copies_[place] = {};
         source_.on_loss(place);
         co_return true;

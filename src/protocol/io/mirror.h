@@ -10,8 +10,8 @@ namespace tenure {
 
 // Keeps the sectors that only this host writes up to date on every disk.
 //
-// Each version rewrites them all, so a disk that acknowledges one lacks nothing, whatever it missed
-// or forgot. A disk gets one version at a time, so no two writes to a sector that differ are
+// A disk is sent what has changed since the last version that it acknowledged, or everything if it
+// may have lost some. It gets one version at a time, so no two writes to a sector that differ are
 // ever in flight together.
 // A disk that falls behind skips to the newest version, and delays no other.
 class Mirror {
@@ -19,7 +19,8 @@ class Mirror {
   using Version = uint64_t;
 
   struct Source {
-    // Encodes the sectors as they are now.
+    // Encodes the record, the pages and the area, in that order. Each extent is stamped with the
+    // version in which it last changed.
     std::function<std::vector<Extent>(Version)> compose;
     // Whether these sectors are this host's to write, and earlier holders' writes have ended.
     std::function<bool(size_t place)> may_write;
@@ -85,11 +86,13 @@ class Mirror {
   Task<> write_what_is_owed();
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
+  std::vector<Extent> writes_for(size_t place, const Copy& copy) const;
   Task<bool> deliver(size_t place, Copy copy, Link::Contents contents);
   Lane lane(size_t place) const;
   void note_progress(size_t place);
   void note_saved();
   Task<> keep_checking(size_t place);
+  std::vector<Extent> next_to_check(size_t place);
   Task<bool> check(size_t place, Lane lane);
 
   Disks& disks_;
@@ -106,6 +109,8 @@ class Mirror {
   std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
   Copy saved_;
   DiskSet unchecked_;
+  DiskSet damaged_;  // They may lack a sector that they acknowledged.
+  std::array<size_t, kMaxDisks> checks_{};
   // When a ballot first waited for each disk, since it last acknowledged a version.
   std::array<std::optional<Time>, kMaxDisks> awaited_since_;
   Progress progress_;

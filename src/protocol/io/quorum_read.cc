@@ -64,7 +64,7 @@ class QuorumRead {
   Duration least_hedge() const { return kLeastHedge + reading_.sectors() * kLeastHedgePerSector; }
 
   bool satisfied() const {
-    if (options_.enough && reading_.is_as_new_as(*options_.enough)) return true;
+    if (options_.enough && options_.enough(reading_)) return true;
     if (asks_all()) {
       // A disk that has long been silent is asked, but not waited for.
       const DiskSet awaited = disks_.answering() & ~reading_.answered();

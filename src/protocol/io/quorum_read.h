@@ -31,8 +31,8 @@ struct ReadOptions {
   DiskSet unpaced;
   // Once a majority has answered, kAll and kEvery do not wait for these.
   DiskSet passed_over;
-  // The read ends early, and proves nothing, once it has a copy of every sector that is this new.
-  std::optional<Stamp> enough;
+  // The read ends early, and proves nothing, once this holds of the answers so far.
+  std::function<bool(const Reading&)> enough;
   // Once a majority has answered, kEvery waits this long, or else a third of the fence time.
   std::optional<Duration> patience;
   // A copy that is not intact is an answer too, so no further disk is asked for its sake.

@@ -48,14 +48,9 @@ DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
   return disks;
 }
 
-bool Reading::is_as_new_as(Stamp stamp) const {
-  for (const Range range : ranges_) {
-    for (SectorNo sector = range.first; sector < range.end(); ++sector) {
-      const std::optional<SectorView> copy = newest(sector, stamp.incarnation());
-      if (!copy || stamp_of(*copy) < stamp) return false;
-    }
-  }
-  return true;
+std::optional<SectorView> Reading::as_new_as(SectorNo sector, Stamp stamp) const {
+  const std::optional<SectorView> copy = newest(sector, stamp.incarnation());
+  return copy && stamp_of(*copy) >= stamp ? copy : std::nullopt;
 }
 
 std::optional<SectorView> Reading::newest(SectorNo sector,

@@ -36,8 +36,8 @@ class Reading {
     return sector_at(*copies_[place], ranges_.before(sector));
   }
   DiskSet at_least(SectorNo sector, Stamp stamp) const;
-  // Whether every sector has such a copy from the same incarnation.
-  bool is_as_new_as(Stamp stamp) const;
+  // The newest such copy that the same incarnation wrote.
+  std::optional<SectorView> as_new_as(SectorNo sector, Stamp stamp) const;
   // The intact copy with the highest stamp, of all or of those that one incarnation wrote.
   std::optional<SectorView> newest(SectorNo sector, std::optional<Incarnation> writer = {}) const;
 

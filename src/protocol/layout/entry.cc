@@ -1,5 +1,7 @@
 #include "protocol/layout/entry.h"
 
+#include <algorithm>
+
 namespace tenure {
 namespace {
 
@@ -77,6 +79,12 @@ std::string_view name_of(EntryState state) {
 std::string_view name_of(Phase phase) {
   static constexpr std::array kNames{"granted", "taking", "ending", "abandoned"};
   return kNames[static_cast<size_t>(phase)];
+}
+
+void sort_by_name(std::vector<Entry>& entries) { std::ranges::sort(entries, {}, &Entry::lease); }
+
+std::span<const Entry> entries_named(std::span<const Entry> entries, std::string_view lease) {
+  return std::ranges::equal_range(entries, lease, {}, &Entry::lease);
 }
 
 void add_to_filter(const Entry& entry, const LeaseKey& key, Filter& filter) {

@@ -109,6 +109,10 @@ static_assert(kShortNameBytes == 94, "the manual gives this number");
 std::string_view name_of(EntryState state);
 std::string_view name_of(Phase phase);
 
+void sort_by_name(std::vector<Entry>& entries);
+// One lease's, among entries that are so sorted.
+std::span<const Entry> entries_named(std::span<const Entry> entries, std::string_view lease);
+
 // Sets the bits by which others find the entry.
 void add_to_filter(const Entry& entry, const LeaseKey& key, Filter& filter);
 

@@ -38,11 +38,12 @@ struct LeaseKey {
   uint64_t high = 0;
 
   static LeaseKey of(std::string_view lease);
+  bool operator==(const LeaseKey&) const = default;
 };
 
 // A Bloom filter over a host's entries, each hashed together with its state.
 struct Filter {
-  static constexpr size_t kWords = 48;
+  static constexpr size_t kWords = 36;
   static constexpr size_t kBits = 64 * kWords;
   // The first few bits say which states occur at all, which spares most hosts most false matches.
   static constexpr size_t kStateBits = 16;

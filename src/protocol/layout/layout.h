@@ -34,7 +34,7 @@ struct Range {
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
 //   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks |
-//   records | pulses | areas | bells | margin
+//   records | pulses | pages | areas | bells | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -49,6 +49,7 @@ struct Layout {
   static_assert(kHeaders.first >= kMargin);
   static constexpr size_t kPulseSlots = 6;
   static constexpr HostId kNoticesPerPage = 19;
+  static constexpr size_t kRows = 48;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;
 
@@ -69,7 +70,10 @@ struct Layout {
   // Slot by slot, so that one read takes in the same slot of many IDs.
   SectorNo pulse(HostId id, size_t slot) const { return table().end() + slot * host_ids + id - 1; }
   Range pulses() const { return Range::between(pulse(1, 0), pulse(1, kPulseSlots)); }
-  SectorNo area(HostId id) const { return pulses().end() + SectorNo{id - 1} * kAreaSectors; }
+  // Row by row, likewise.
+  SectorNo page(HostId id, size_t row) const { return pulses().end() + row * host_ids + id - 1; }
+  Range pages() const { return Range::between(page(1, 0), page(1, kRows)); }
+  SectorNo area(HostId id) const { return pages().end() + SectorNo{id - 1} * kAreaSectors; }
   Range bells() const { return {area(host_ids + 1), kBells}; }
 
   // The notices and the marks.

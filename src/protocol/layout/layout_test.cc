@@ -57,6 +57,7 @@ TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
                                  {layout.area(id), Layout::kAreaSectors}});
       for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
         parts.push_back({layout.pulse(id, slot)});
+      for (size_t row = 0; row < Layout::kRows; ++row) parts.push_back({layout.page(id, row)});
       if (id % Layout::kNoticesPerPage == 1) parts.push_back({layout.notice_page(id)});
       EXPECT_TRUE(layout.board().contains(layout.notice_page(id)));
       EXPECT_TRUE(layout.table().contains(layout.record(id)));
@@ -86,7 +87,8 @@ TEST_F(LayoutTest, ASectorIsIntactOnlyUnchangedInItsPlaceAndCluster) {
 TEST_F(LayoutTest, RecordsComeBackAsWritten) {
   const auto fields = [](const Record& r) {
     return std::tie(r.stamp, r.renewal, r.left, r.inherited, r.area_sectors, r.changes, r.floor,
-                    r.highest, r.renewed, r.vouched, r.filter.words, r.host_name);
+                    r.highest, r.renewed, r.vouched, r.stripe_ages, r.page_ages, r.filter.words,
+                    r.host_name);
   };
   for (int round = 0; round < kRounds; ++round) {
     Record record{.stamp = {word(), random()},
@@ -100,6 +102,8 @@ TEST_F(LayoutTest, RecordsComeBackAsWritten) {
                   .renewed = random(),
                   .vouched = random(),
                   .host_name = text(round % (kMaxHostNameBytes + 1))};
+    std::ranges::generate(record.stripe_ages, std::ref(random));
+    std::ranges::generate(record.page_ages, std::ref(random));
     std::ranges::generate(record.filter.words, std::ref(random));
     encode_record(record, out);
     ASSERT_TRUE(fields(decode_record(finish())) == fields(record)) << round;

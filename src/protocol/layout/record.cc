@@ -1,12 +1,21 @@
 #include "protocol/layout/record.h"
 
 #include <algorithm>
-
-#include "protocol/layout/layout.h"
+#include <bit>
 
 namespace tenure {
 
-static_assert(4 + 1 + 2 + 4 + 4 * 8 + sizeof(Filter) + 1 + kMaxHostNameBytes <= kPayloadBytes);
+static_assert(4 + 1 + 2 + 4 + 4 * 8 + Record::kStripes + Layout::kRows + sizeof(Filter) + 1 +
+                  kMaxHostNameBytes <=
+              kPayloadBytes);
+
+uint32_t Record::stripe_sectors() const {
+  return std::bit_ceil((area_sectors + kStripes - 1) / kStripes);
+}
+
+Stamp Record::area_stamp(size_t sector) const {
+  return {stamp.epoch, stamp.version - stripe_ages[sector / stripe_sectors()]};
+}
 
 void encode_record(const Record& record, ExtentBuilder& out) {
   out.begin_sector(record.stamp).put(record.renewal);
@@ -18,6 +27,7 @@ void encode_record(const Record& record, ExtentBuilder& out) {
       .put(record.highest)
       .put(record.renewed)
       .put(record.vouched);
+  out.put_bytes(record.stripe_ages).put_bytes(record.page_ages);
   for (const uint64_t word : record.filter.words) out.put(word);
   out.put_text(record.host_name);
 }
@@ -38,8 +48,13 @@ Record decode_record(SectorView sector) {
                 .highest = fields.get<Generation>(),
                 .renewed = fields.get<Generation>(),
                 .vouched = fields.get<Generation>()};
-  // Every ballot decodes most of the table, so the filter is copied whole.
-  std::memcpy(record.filter.words.data(), fields.get_bytes(sizeof(Filter)).data(), sizeof(Filter));
+  // Every ballot decodes most of the table, so the arrays are copied whole.
+  const auto get_array = [&fields](auto& array) {
+    std::memcpy(array.data(), fields.get_bytes(sizeof array).data(), sizeof array);
+  };
+  get_array(record.stripe_ages);
+  get_array(record.page_ages);
+  get_array(record.filter.words);
   for (uint64_t& word : record.filter.words) word = le64toh(word);
   record.host_name = fields.get_text();
   return record;

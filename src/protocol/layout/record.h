@@ -1,14 +1,35 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <string>
 
 #include "protocol/layout/filter.h"
+#include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
 
 namespace tenure {
 
 // What the holder of a host ID says of itself and of its area. Nobody else writes it.
+//
+// A version writes only the pages that changed, and the *stripes* of the area that did. So the
+// record names the version of each, by its *age*: how many versions ago it was written. A copy that
+// is older than that has been lost or has yet to land, and no reader believes it.
 struct Record {
+  static constexpr size_t kStripes = 32;
+  static constexpr uint8_t kGreatestAge = 254;
+
+  // A stripe is one sector until the area has more than kStripes.
+  uint32_t stripe_sectors() const;
+  // Of a sector that is in use, counted from the start of the area.
+  Stamp area_stamp(size_t sector) const;
+  // Unset if only the area lists that row's names: see Publisher.
+  std::optional<Stamp> page_stamp(size_t row) const {
+    if (page_ages[row] == 0) return std::nullopt;
+    return Stamp{stamp.epoch, stamp.version + 1 - page_ages[row]};
+  }
+  bool has_pages() const { return page_ages != decltype(page_ages){}; }
+
   Stamp stamp;
   uint32_t renewal = 0;
   bool left = false;
@@ -23,6 +44,8 @@ struct Record {
   Generation highest = 0;
   Generation renewed = 0;  // The generation clock at the renewal.
   Generation vouched = 0;  // The `renewed` of an earlier version, which a majority acknowledged.
+  std::array<uint8_t, kStripes> stripe_ages{};
+  std::array<uint8_t, Layout::kRows> page_ages{};  // One more than each, or 0 for no page.
   Filter filter;
   std::string host_name;
 };

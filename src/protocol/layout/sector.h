@@ -75,6 +75,9 @@ inline SectorView sector_at(const Bytes& bytes, size_t index) {
 
 // Sectors that are written with one request.
 struct Extent {
+  // Of the first.
+  Stamp stamp() const { return stamp_of(sector_at(*data, 0)); }
+
   SectorNo first = 0;
   Buffer data;
 };

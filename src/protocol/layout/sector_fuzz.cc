@@ -7,6 +7,7 @@
 #include "protocol/layout/entry.h"
 #include "protocol/layout/header.h"
 #include "protocol/layout/notices.h"
+#include "protocol/layout/page.h"
 #include "protocol/layout/record.h"
 #include "protocol/layout/reseal.h"
 
@@ -67,6 +68,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Bytes bytes = altered(Bytes(kSectorBytes), {data, size});
   const SectorView sector = sector_at(bytes, 0);
   demand(is_intact(sector, 0, Layout::kHeaders.first));
+  demand(decode_page(sector).slots.size() <= Page::kMostSlots);
   demand(decode_record(sector).area_sectors <= Layout::kAreaSectors);
   check_round_trip(sector, decode_record, encode_record);
   check_round_trip(sector, decode_notices, encode_notices);

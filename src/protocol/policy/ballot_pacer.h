@@ -17,6 +17,7 @@ class BallotPacer final : public BallotPolicy {
   Task<Time> run_first_round(Bid& bid, Task<Time> round) override;
   Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) override;
   Task<Time> run_read(Task<Time> read) override { return voting_.watch(std::move(read)); }
+  bool reads_pages_early() const override { return !disks_.is_majority(disks_.slow()); }
   bool reads_table_again(const Bid& bid) const override;
   bool outlasts(const Bid& bid, const Outcome& rival) const override;
   bool keeps_claim_for(Bid& bid, const Outcome& undrained) const override;

@@ -71,7 +71,10 @@ Task<std::optional<Outcome>> ContentionPolicy::confirmed_holder(Bid& bid, HostId
 Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
-  if (crowd) co_await scout_.glance();
+  if (crowd) {
+    co_await scout_.glance();
+    co_await ballots_.rivals().sift(bid);
+  }
 
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
   if (bid.waits) {

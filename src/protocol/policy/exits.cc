@@ -54,7 +54,7 @@ Task<bool> Exits::has_left(const Bid& bid, Outcome& other) {
   other.seen = record.stamp;
   if (std::exchange(other.changes, record.changes) == record.changes) co_return false;
   if (!may_stand(bid, other)) co_return true;
-  const std::shared_ptr<const Area> area = co_await areas_.read(id);
+  const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
   const Entry* entry = area->find(bid.lease);
   co_return entry == nullptr || !area->up_to_date || !still_stands(bid, other, *entry);
 }

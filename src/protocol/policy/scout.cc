@@ -31,6 +31,7 @@ Task<bool> Scout::read(Range range) {
 }
 
 Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
+  co_await areas_.pages().await_turn();
   std::vector<HostId> ids = rivals_.showing(bid, {EntryState::kHeld});
   if (!bid.shared) {
     std::vector<HostId> readers = rivals_.showing(bid, {EntryState::kSharing});
@@ -40,9 +41,15 @@ Task<std::optional<Outcome>> Scout::confirmed_holder(Bid& bid) {
     ids.insert(ids.end(), readers.begin(), readers.end());
   }
   ++askers_;
+  // A page is as good as proof, and a filter that needs one is worth nothing without it.
+  const size_t row = row_of(bid.key);
+  const auto has_page = [&](HostId id) { return areas_.pages().find(id, row) != nullptr; };
+  std::erase_if(ids, [&](HostId id) {
+    return areas_.pages().lacks(id, row) && roster_.record(id).area_sectors > kRequestCost;
+  });
   for (const HostId id : ids) ++matches_[id];
   const Hosts likely = co_await likely_holders_.next();
-  std::erase_if(ids, [&](HostId id) { return !likely->contains(id); });
+  std::erase_if(ids, [&](HostId id) { return !likely->contains(id) && !has_page(id); });
   for (const HostId id : ids) {
     // A waiter expects a holder, and on busy disks must be done with this before the holder dies.
     if (!bid.waits && !holds(co_await rivals_.examine(bid, id))) continue;
@@ -79,11 +86,12 @@ Task<Scout::Hosts> Scout::weigh_matches() {
 }
 
 Task<std::optional<Outcome>> Scout::known_rival(Bid& bid) {
-  const Filter::Positions sharing = bid.as(EntryState::kSharing);
+  co_await rivals_.sift(bid);
   size_t readers = 0;
   for (const HostId id : rivals_.suspects_of(bid)) {
     if (!rivals_.is_other(id)) continue;
-    if (roster_.filters().matches(id, sharing) && ++readers > kMostReadersTried) continue;
+    if (areas_.pages().may_show(id, bid.key, EntryState::kSharing) && ++readers > kMostReadersTried)
+      continue;
     const std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
     if (rival) co_return rival;
   }

@@ -13,16 +13,22 @@ namespace {
 constexpr size_t kReadAhead = 16;
 constexpr int kMostRereads = 3;
 
-// Those whose filters show one of the leases, or that have any entry if none is named.
-std::vector<HostId> hosts_concerned(const Roster& roster, const std::vector<std::string>& leases) {
+// Those that may show one of the leases, or that have any entry if none is named.
+Task<std::vector<HostId>> hosts_concerned(Scheduler& scheduler, const Roster& roster, Areas& areas,
+                                          const std::vector<std::string>& leases) {
   std::set<HostId> ids;
-  for (const std::string& lease : leases)
-    ids.merge(roster.filters().showing(LeaseKey::of(lease), kHoldingStates));
+  const auto add_hosts_of = [&](LeaseKey lease) -> Task<> {
+    for (const HostId id : co_await areas.sifted(lease, kHoldingStates)) ids.insert(id);
+  };
+  std::vector<Task<>> searches;
+  searches.reserve(leases.size());
+  for (const std::string& lease : leases) searches.push_back(add_hosts_of(LeaseKey::of(lease)));
+  co_await run_together(scheduler, std::move(searches));
   for (HostId id = 1; leases.empty() && id <= roster.size(); ++id) {
     const Record& record = roster.record(id);
     if (record.area_sectors > 0 || has_held(record.filter)) ids.insert(id);
   }
-  return {ids.begin(), ids.end()};
+  co_return std::vector(ids.begin(), ids.end());
 }
 
 Holder holder_of(const Holder& host, const Entry& entry) {
@@ -49,8 +55,8 @@ bool lacks_a_value(const Area& area) {
 std::optional<SectorNo> damaged_sector(const Area& area) {
   if (area.complete) return std::nullopt;
   const Reading& reading = *area.source;
-  for (SectorNo sector = reading.range().first; sector < reading.range().end(); ++sector) {
-    if (reading.at_least(sector, area.as_of).any() || reading.proves(sector)) continue;
+  for (const SectorNo sector : area.behind) {
+    if (reading.proves(sector)) continue;
     if ((reading.intact(sector) | unused_on(reading, sector)) != reading.answered()) return sector;
   }
   return std::nullopt;
@@ -86,9 +92,8 @@ std::vector<Entry> current_entries(const Area& area, const Filter& filter) {
 const Entry* find_value(std::span<const Entry> entries, const Entry& holding) {
   const Entry* newest = nullptr;
   if (!holding.has_value) return newest;
-  for (const Entry& entry : entries) {
-    const bool fits = entry.state == EntryState::kValue && entry.generation == holding.generation &&
-                      entry.lease == holding.lease;
+  for (const Entry& entry : entries_named(entries, holding.lease)) {
+    const bool fits = entry.state == EntryState::kValue && entry.generation == holding.generation;
     if (fits && (newest == nullptr || entry.ticket > newest->ticket)) newest = &entry;
   }
   return newest;
@@ -252,18 +257,19 @@ std::optional<std::string> Directory::writer_to(size_t place) const {
 Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
                                        const std::vector<std::string>& leases) {
   const auto undrained = [&](HostId id) { return disks.all() & ~roster.drained(id); };
-  std::vector<HostId> ids = hosts_concerned(roster, leases);
+  std::vector<HostId> ids = co_await hosts_concerned(disks.scheduler(), roster, areas, leases);
   std::erase_if(ids, [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); });
+  const auto only = leases.size() == 1 ? std::optional(LeaseKey::of(leases[0])) : std::nullopt;
   Directory directory;
   for (size_t i = 0; i < ids.size(); ++i) {
     const HostId id = ids[i];
     for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next)
-      areas.prefetch(ids[next]);
-    std::shared_ptr<const Area> area = co_await areas.read(id);
+      areas.prefetch(ids[next], only);
+    std::shared_ptr<const Area> area = co_await areas.read(id, only);
     for (int tries = 0; roster.in_use(id) && tries < kMostRereads && lacks_a_value(*area);
          ++tries) {
       co_await areas.refresh(id);
-      area = co_await areas.read(id);
+      area = co_await areas.read(id, only);
     }
     const bool dead = roster.retired(id, area->as_of.epoch);
     if (const std::optional<SectorNo> sector = damaged_sector(*area); sector && !dead)

@@ -21,14 +21,15 @@ bool has_held(const Filter& filter);
 // from when the area was last this large.
 std::vector<Entry> current_entries(const Area& area, const Filter& filter);
 
-// The value that goes with a holder's entry, among its host's entries. Null if it has none, or if
-// the area was read in mid-write.
+// The value that goes with a holder's entry, among its host's sorted entries. Null if it has none,
+// or if the area was read in mid-write.
 const Entry* find_value(std::span<const Entry> entries, const Entry& holding);
 
 // Works out who holds what from hosts' entries, which may be read at different moments.
 class Directory {
  public:
-  // Add hosts in the order of their IDs. The generation in `host` is not used.
+  // Add hosts in the order of their IDs, with their entries sorted by name. The generation in
+  // `host` is not used.
   void add(const Holder& host, std::span<const Entry> entries);
   // The same for a host that may be dead, or answer for dead holders of its ID. Their writes may
   // still land on `undrained`. A filter can be asked only about the leases that are `named`.

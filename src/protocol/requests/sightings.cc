@@ -42,8 +42,9 @@ bool Sightings::is_sure() const {
 }
 
 Task<bool> Sightings::update() {
+  const std::vector<HostId> shown = co_await areas_.sifted(key_, kStatesSeen);
   if (roster_.strays().holder_of({&status_.lease, 1})) co_return false;
-  std::set<HostId> ids = roster_.filters().showing(key_, kStatesSeen);
+  std::set<HostId> ids(shown.begin(), shown.end());
   // A record from before the area that showed a holder cannot show that it has gone.
   for (const auto& [id, sighting] : hosts_) {
     if (sighting.status.holder && roster_.record(id).stamp < sighting.newest) ids.insert(id);

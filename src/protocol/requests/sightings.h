@@ -46,6 +46,7 @@ class Sightings {
   Poller& poller_;
   NewestTerms& told_;
   const LeaseKey key_;
+  const Pages::Pin pin_{areas_.pages(), Rows().set(row_of(key_))};
   std::map<HostId, Sighting> hosts_;
   LeaseStatus status_;
   bool behind_ = false;  // The disks show less than has been told already.

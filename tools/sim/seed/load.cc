@@ -12,6 +12,7 @@ Load::Load(World& world, const Plan& plan)
       sharing_(plan.sharing),
       watching_(plan.watching),
       rare_(plan.rare),
+      dense_(plan.dense),
       acts_{&Load::acquire, &Load::acquire},
       pace_(random_.any_scale(world.setup().timers.fence / 60, world.setup().timers.fence / 4)),
       longest_hold_(random_.any_scale(20ms, world.setup().timers.fence)),
@@ -35,6 +36,7 @@ void Load::act_later(uint32_t run) {
   world_.context().timeline.after(random_.up_to(2 * pace_), [this, run] {
     if (run != run_) return;
     if (Boot* boot = world_.boot(random_.below(world_.setup().hosts))) {
+      if (dense_) shift_ballast(*boot);
       (this->*random_.pick(acts_))(*boot);
     }
     act_later(run);
@@ -139,6 +141,23 @@ void Load::read_in_company(Boot& boot) {
 void Load::watch(Boot& boot) {
   const std::string lease = random_.pick(leases_);
   random_.chance(0.85) ? boot.clients().watch(lease) : boot.clients().unwatch(lease);
+}
+
+// Ballast is leases that no other host wants. A host takes on hundreds at once, and then mostly
+// changes a few, so that its pages and stripes are of many ages.
+void Load::shift_ballast(Boot& boot) {
+  constexpr size_t kMostInASeed = 4000;
+  std::vector<std::string>& ballast = ballast_[&boot];
+  const size_t more = ballast.empty() ? random_.pick({140, 600, 1000}) : random_.below(3);
+  const size_t fewer = random_.chance(0.02) ? ballast.size() : random_.below(3);
+  for (size_t i = 0; i < fewer && !ballast.empty(); ++i, ballast.pop_back()) {
+    std::swap(ballast[random_.below(ballast.size())], ballast.back());
+    boot.clients().release(ballast.back());
+  }
+  for (size_t i = 0; i < more && ballast_taken_ < kMostInASeed; ++i) {
+    ballast.push_back(fmt::format("ballast-{}", ballast_taken_++));
+    boot.clients().acquire({.lease = ballast.back()});
+  }
 }
 
 void Load::publish(Boot& /*boot*/) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,7 @@ class Load {
   void read_in_company(Boot& boot);
   void watch(Boot& boot);
   void publish(Boot& boot);
+  void shift_ballast(Boot& boot);
 
   Duration any_delay();
   void later(Duration delay, std::function<void(Boot&)> act);
@@ -52,6 +54,7 @@ class Load {
   const double sharing_;
   const bool watching_;
   const bool rare_;
+  const bool dense_;
   std::vector<Act> acts_;
   const Duration pace_;
   const Duration longest_hold_;
@@ -59,6 +62,8 @@ class Load {
   const double keeping_;  // The chance that a holder does not release by itself.
   uint32_t run_ = 0;
   Faults* faults_ = nullptr;
+  std::map<const Boot*, std::vector<std::string>> ballast_;
+  size_t ballast_taken_ = 0;
 };
 
 }  // namespace tenure::sim

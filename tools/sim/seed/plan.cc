@@ -71,6 +71,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.maintenance = random.chance(0.1);
   plan.rare = seed >= kFirstRareSeed && !plan.drills && random.chance(0.6);
   if (plan.rare && plan.forgetting && random.chance(0.3)) plan.setup.disks = 5;
+  plan.dense = seed >= kFirstDenseSeed && !plan.drills;
   return plan;
 }
 
@@ -84,13 +85,14 @@ std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
       "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
-      "s; {} queues{}{}{}{}{}{}{}",
+      "s; {} queues{}{}{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), name_of(setup.queue), plan.drills ? "; drills" : "",
       plan.forgetting ? "; forgetting" : "", plan.sharing > 0 ? "; sharing" : "",
       plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
-      plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "");
+      plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "",
+      plan.dense ? "; dense" : "");
 }
 
 bool is_election(std::string_view lease) { return lease.starts_with(kElection); }

@@ -24,7 +24,11 @@ struct Plan {
   // Whether it also draws errors on single sectors, two disks that forget, a disk that hangs or is
   // declared gone, early presenters, and requests that name more disks than they write to.
   bool rare = false;
+  // Whether hosts also hold enough other leases to fill their filters, and so keep pages.
+  bool dense = false;
 };
+
+inline constexpr uint64_t kFirstDenseSeed = 1'000'000;
 
 Plan make_plan(uint64_t seed, Tracing tracing);
 // Makes the disks block devices: hosts look before they write, and cannot abort a write.

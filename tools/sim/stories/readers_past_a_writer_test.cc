@@ -107,7 +107,8 @@ TEST_F(ReadersPastAWriter, WaitForAReaderWhoseIdHasANewHolder) {
 TEST(ReadersPastASlowWriter, WaitForAReaderThatEndedDuringTheirBallot) {
   Stage stage({.hostility = {.lingering = 1, .session_life = 20s}});
   ASSERT_THAT(stage.acquire(kRival, "other"), granted());
-  stage.wait(2min);
+  // Between two renewals, so that a host's next read is its ballot's.
+  stage.wait(2min + 300ms);
   const std::string lease = image_on(kA);
   const Ask reader{.lease = lease, .wait = 2min, .write_every = 500ms, .shared = true};
   ASSERT_THAT(stage.await(stage.ask(kHolder, reader)), granted());

@@ -122,7 +122,8 @@ TEST_P(RepeatedEpochs, LetTheLiveHostTakeMoreLeasesAndHandOneOver) {
   const Generation offered = cluster.acquire(kRival, image_on(kB), 1min).generation;
   cluster.world.start(kWitness);
   ASSERT_TRUE(cluster.joins(kWitness));
-  cluster.wait(10s);
+  // The witness may have had that ID too in the lost history, and then needs a verdict first.
+  cluster.wait(kFailover);
   EXPECT_EQ(cluster.holder_of(lease, kWitness).value().id, id);
   EXPECT_THAT(
       cluster.await(cluster.ask(kRival, {.lease = "leader-0", .wait = 10s, .election = true})),

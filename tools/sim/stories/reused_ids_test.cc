@@ -84,6 +84,26 @@ TEST_F(ReusedId, DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost) {
   expect_to_wait_for_c("old");
 }
 
+TEST_F(ReusedId, HasPagesThatShowItsPredecessorsLeases) {
+  ASSERT_THAT(get(kHolder, unmapped("old")), granted());
+  lose_c_and_reboot();
+  hold_many("vm-", true);
+  expect_to_wait_for_c("old");
+}
+
+TEST_F(ReusedId, HasNoPagesWhileItCannotListItsPredecessorsLeases) {
+  ASSERT_THAT(get(kHolder, unmapped("old")), granted());
+  stage.wait(1s);
+  stage.kill_host(kHolder);
+  stage.wait(1s);
+  for (const DiskNumber disk : {kA, kB}) stage.corrupt(disk, stage.layout().area(*id));
+  stage.kill_disk(kC);
+  stage.world.start(kHolder, {.host_id = id});
+  ASSERT_TRUE(stage.joins(kHolder));
+  hold_many("vm-", true);
+  expect_to_wait_for_c("old");
+}
+
 TEST_F(ReusedId, HoldsUpNoNameThatItsPredecessorNeverHad) {
   ASSERT_THAT(get(kHolder, unmapped("old")), granted());
   hold_many("vm-", false);

@@ -11,8 +11,6 @@ using testing::Not;
 TEST(Writes, OfALargeAreaAreSplit) {
   constexpr uint64_t kLargest = 32 << 10;
   Stage cluster({.hosts = 1});
-  for (int lease = 0; lease < 2000; ++lease)
-    cluster.campaign(kHolder, fmt::format("{:040}", lease));
   cluster.wait(10s);
 
   std::vector<uint64_t> sizes;
@@ -22,6 +20,8 @@ TEST(Writes, OfALargeAreaAreSplit) {
   for (const DiskNumber disk : {kA, kB, kC}) cluster.world.array(disk).take_io();
   for (uint32_t nth = 1; nth <= 12; ++nth)
     cluster.when(kHolder, Moment::kWriteLanded, measure, nth);
+  for (int lease = 0; lease < 2000; ++lease)
+    cluster.campaign(kHolder, fmt::format("{:040}", lease));
   ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
   cluster.world.context().traps.clear();
 
