@@ -10,9 +10,9 @@ Any doubt stopped every grant for a fence time ([H35](bugs/H35.md), [H54](bugs/H
 
 | Option | For | Against |
 | --- | --- | --- |
-| No epochs: 64 random bits, one door that ages, and a verdict for each incarnation | No special case for blind hosts. Closes [I1](bugs/I1.md). | A notice has room for one verdict, so any older record on a returning array holds up its leases for each new daemon. Stamps have no order, which every read relies on. Eight more bytes in each sector leave no room for the longest name with the longest value. |
+| No epochs: 64 random bits, one door that ages, and a verdict for each incarnation | No special case for blind hosts. Closes [I1](bugs/I1.md) and [I3](bugs/I3.md). | A notice has room for one verdict, so any older record on a returning array holds up its leases for each new daemon. Stamps have no order, which every read relies on. Eight more bytes in each sector leave no room for the longest name with the longest value. |
 | Epochs with a salt, and every verdict must name its host | Closes I1 | The same waits, with no assumption broken, whenever a verdict is lost or an heir dies in its first write. Nobody could believe the board's drains for an inherited filter. |
-| **Epochs with a salt, and a verdict must name a blind host** | The claim and its proof stay. A fleet that joined with every array up pays nothing. | One bit says who was blind. I1 stays. |
+| **Epochs with a salt, and a verdict must name a blind host** | The claim and its proof stay. A fleet that joined with every array up pays nothing. | One bit says who was blind. I1 and I3 stay. |
 
 The first two were weighed on paper only. Two holders of one epoch draw the same salt once in 8 million times, and it takes a broken assumption for there to be two.
 
@@ -22,6 +22,7 @@ The first two were weighed on paper only. Two holders of one epoch draw the same
 - **Taking any record with no verdict for the ID's holder.** Status would show long-dead holders after a rolling restart of the arrays. A stray must be seen to renew first.
 - **Dropping the pulses' list with nothing in its place.** Other leases were free, but the old host's leases and its ID waited a fence time in [T96](bugs/T96.md)'s story, where they had not. So the board names one stranded record for each ID.
 - **A majority with a later epoch as proof of an heir.** A restore that is undone forges that. The heir's generations must be higher too, which they are not unless a wall clock is wrong as well.
+- **A model in which a claim is one step.** It missed that claimants of two epochs can overlap, once a blind host no longer obeys every verdict. Stories that freeze a claim at each step found it.
 
 ## Cost
 

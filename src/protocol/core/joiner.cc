@@ -291,6 +291,12 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
                   offer.sector);
   for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
   if (!co_await member->establish()) co_return nullptr;
+  // A host that reads a lost history may be claiming a later epoch. It closes its door and then
+  // reads the record, so one of the two sees the other.
+  if (blind && scheduler_.defends("a-blind-host-looks-back-at-the-doors")) {
+    co_await roster_.read(disks_.layout().doors(id), {From::kMajority, Lane::kUrgent});
+    if (roster_.newest_epoch(id) > epoch) co_return nullptr;
+  }
   co_return member;
 }
 

@@ -58,10 +58,8 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
 Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   const Outcome outdated{Kind::kOutdated};
   if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
-  if (scheduler_.defends("a-stray-keeps-what-it-took")) {
-    if (co_await roster_.strays().has_taken(bid.lease, bid.presents)) co_return outdated;
-    bid.may_be_taken |= roster_.strays().may_have_taken(bid.key, bid.presents);
-  }
+  if (co_await roster_.strays().has_taken(bid.lease, bid.presents)) co_return outdated;
+  bid.may_be_taken |= roster_.strays().may_have_taken(bid.key, bid.presents);
   Time offered = kLongAgo;
   if (const Handovers::Offer own = handovers_.offer(bid.lease); own.generation == bid.presents) {
     bid.drained = own.drained;

@@ -211,11 +211,14 @@ DiskSet StrayRecords::drain(const LeaseKey& lease, DiskSet wanted) {
 }
 
 bool StrayRecords::may_have_taken(const LeaseKey& lease, Generation offer) const {
-  return std::ranges::any_of(
-      strays_, [&](const auto& one) { return may_have_spent(one.second.record, lease, offer); });
+  return scheduler_.defends("a-stray-keeps-what-it-took") &&
+         std::ranges::any_of(strays_, [&](const auto& one) {
+           return may_have_spent(one.second.record, lease, offer);
+         });
 }
 
 Task<bool> StrayRecords::has_taken(std::string lease, Generation offer) {
+  if (!may_have_taken(LeaseKey::of(lease), offer)) co_return false;
   std::vector<std::pair<Incarnation, Range>> areas;
   for (const auto& [key, stray] : strays_) {
     const Range area{disks_.layout().area(key.first), stray.record.area_sectors};

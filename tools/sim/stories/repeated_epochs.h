@@ -26,8 +26,8 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
       : cluster({.seed = seed, .hostility = kHostile}) {}
 
   // The holder joins while C is down, and `history` follows. Then nobody runs, and B forgets it
-  // all. The rival, which cannot reach A, takes the holder's ID and a lease.
-  void lose(const std::function<void()>& history) {
+  // all. The rival, which cannot reach A, starts with the holder's ID.
+  void start_after_losing(const std::function<void()>& history) {
     for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
     const Storage old_b = cluster.contents(kB);
     cluster.kill_disk(kC);
@@ -39,7 +39,23 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
     cluster.swap_disk(kB, old_b);
     cluster.hide(kRival, {kA});
     cluster.world.start(kRival, {.host_id = id});
+  }
+
+  void lose(const std::function<void()>& history) {
+    start_after_losing(history);
     ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
+  }
+
+  // The rival freezes at that point of its claim, and the witness claims the next epoch meanwhile.
+  void overtake_the_rival_at(Point point) {
+    start_after_losing([&] { judge_the_holder(); });
+    const auto has_begun = [&] {
+      const Buffer nonce = cluster.contents(kB).read(cluster.layout().nonce(id), 1);
+      return stamp_of(sector_at(*nonce, 0)).epoch != 0;
+    };
+    ASSERT_TRUE(cluster.world.run_until(has_begun, 5min, 100us));
+    cluster.freeze_at(kRival, point, 8s);
+    cluster.world.start(kWitness, {.host_id = id});
   }
 
   void churn() {

@@ -151,6 +151,19 @@ TEST_P(RepeatedEpochs, BringBackNoHeirIfTheRestoreIsUndoneUnderTheLiveHost) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Range<uint64_t>(1, 7));
 
+class OvertakenClaims : public RepeatedEpochs {
+ protected:
+  OvertakenClaims() : RepeatedEpochs(1) {}
+};
+
+TEST_P(OvertakenClaims, LeaveOneHostWithTheId) {
+  overtake_the_rival_at(every_step().at(GetParam()));
+  cluster.wait(3min);
+  EXPECT_NE(cluster.id_of(kRival), cluster.id_of(kWitness));
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, OvertakenClaims, testing::Range<uint64_t>(0, every_step().size()));
+
 // With no repeated epoch, a verdict on a blind claimant serves every host as any other does.
 TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
   Stage cluster;
