@@ -13,4 +13,5 @@ The host expires with "1 of 3 can be used", and the restored disk "is catching u
 
 ## Cause
 
-Not traced.
+One cause is fixed: a running peer stayed a witness against the disk after it had renewed there. That leaves 8 of 60 seeds, of 21.
+In the two that were traced, the host had taken an ID whose last claim was lost. It probably waits for the restored disk to drain for that ID, and an unshared disk gives no drain check.

@@ -100,7 +100,15 @@ void Divergence::look_at(const Reading& reading, HostId id) {
   for (size_t place = 0; place < disks_.size(); ++place) {
     if (!reading.intact(sector)[place]) continue;
     const std::optional<Stamp> claimed = claim(id, place);
-    if (!claimed || stamp_of(reading.copy(place, sector)) >= *claimed) continue;
+    if (!claimed || stamp_of(reading.copy(place, sector)) >= *claimed) {
+      // Only the first witness is examined, and the rest must not count once they agree.
+      std::map<HostId, Stamp>& witnesses = witnesses_[place];
+      const auto found = witnesses.find(id);
+      if (found != witnesses.end() && found != witnesses.begin() &&
+          !roster_.pulse(id).disowned[place] && scheduler_.defends("agreed-witnesses-are-dropped"))
+        witnesses.erase(found);
+      continue;
+    }
     // The pulse may be in another slot.
     const bool has_ring = reading.contains(disks_.layout().pulse(id, Layout::kPulseSlots - 1));
     if (has_ring && !rings_behind(reading, disks_.layout(), id, *claimed)[place]) continue;
@@ -184,6 +192,8 @@ Task<> Divergence::keep_examining(size_t place) {
   for (;;) {
     co_await changed_.until([&] { return !witnesses.empty(); });
     const HostId id = witnesses.begin()->first;
+    // The verdict may come during this read.
+    const bool claimed = claim(id, place).has_value();
     if (co_await lacks_what_is_claimed(id, place)) {
       scheduler_.reached("divergence: a disk lacks a peer's pulse");
       // Once the peer has a verdict the disk votes again, though it may lack that peer's record.
@@ -194,9 +204,8 @@ Task<> Divergence::keep_examining(size_t place) {
       changed_.notify();
       roster_.changed().notify();
       co_await look_for_a_running_witness(place);
-      co_await roster_.changed().until(
-          [&, claimed = claim(id, place)] { return claimed && !claim(id, place); },
-          scheduler_.now() + kLookAgainEvery);
+      co_await roster_.changed().until([&] { return claimed && !claim(id, place); },
+                                       scheduler_.now() + kLookAgainEvery);
       continue;
     }
     std::erase_if(witnesses, [&](const auto& witness) {
