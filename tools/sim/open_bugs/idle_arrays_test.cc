@@ -12,10 +12,13 @@ TEST(JitteryArrays, ServeStartsAndStatusDuringATakeover) {
 }
 
 TEST(JitteryArrays, HoldNothingUpForAHostThatHasComeBack) {
-  IdleArrays cluster(100ms, 200ms);
-  cluster.wait(2s);
-  cluster.kill_daemon(kHolder, 27s);
-  cluster.expect_service(70s);
+  // About four seeds in five show it.
+  for (uint64_t seed = 1; seed <= 8 && !HasFailure(); ++seed) {
+    IdleArrays cluster(100ms, 200ms, seed);
+    cluster.wait(2s);
+    cluster.kill_daemon(kHolder, 27s);
+    cluster.expect_service(70s);
+  }
 }
 
 }  // namespace

@@ -5,8 +5,10 @@ namespace {
 
 // B1.
 TEST(SlowJoins, LeaveRoomOnANarrowerDisk) {
-  Stage cluster({.hosts = 200});
-  expect_room_for_the_holder(cluster, 0.7);
+  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    Stage cluster({.seed = seed, .hosts = 200});
+    expect_room_for_the_holder(cluster, 0.7);
+  }
 }
 
 }  // namespace

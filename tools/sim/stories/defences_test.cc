@@ -118,6 +118,8 @@ TEST(Defences, AGenerationThatOnlyALostDiskHadIsStillExceeded) {
   cluster.hide(kHolder, {kC});
   cluster.hide(kRival, {kA});
   cluster.wait_for_renewal(kWitness);
+  // B must have that pulse too, or the witness would mark it stale, and the rival could not join.
+  cluster.wait(10ms);
   const Storage old_b = cluster.contents(kB);
   // Each request moves the holder's generations on.
   for (int other = 0; other < 1000; ++other) cluster.campaign(kHolder, std::to_string(other));

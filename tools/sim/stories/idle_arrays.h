@@ -8,8 +8,8 @@ namespace tenure::sim {
 
 class IdleArrays : public Stage {
  public:
-  IdleArrays(Duration latency, Duration jitter)
-      : Stage({.hosts = 4, .speed = {.latency = latency, .jitter = jitter}}) {
+  IdleArrays(Duration latency, Duration jitter, uint64_t seed = 1)
+      : Stage({.seed = seed, .hosts = 4, .speed = {.latency = latency, .jitter = jitter}}) {
     EXPECT_THAT(acquire(kHolder, "vm", 1min), granted());
     wait(2min);
     wait_for_renewal(kHolder);
