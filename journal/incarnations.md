@@ -27,3 +27,4 @@ The first two were weighed on paper only. Two holders of one epoch draw the same
 ## Cost
 
 A notice grew from 17 bytes to 25, so the board of 800 hosts has 57 sectors in place of 39. A pulse shrank by 132 bytes.
+On a disk that takes 2 s, a comparison's post then took 39 s, where it had taken up to 38. Other block sizes and merged writes of pages gained nothing. Reading 16 pages of notices at once brought it to 37 s.

@@ -341,9 +341,13 @@ Task<> Recovery::accept_a_voucher(size_t place) {
 Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
   const Layout& layout = disks_.layout();
   Ranges ranges;
-  ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()))
-      .add(Range::between(layout.notice_page(first), layout.notice_page(last) + 1))
-      .add(Range::between(layout.record(first), layout.record(last) + 1));
+  ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()));
+  // A smaller request would cost a slow disk as much, so one block reads the notices of several.
+  for (SectorNo page = layout.notice_page(first); page <= layout.notice_page(last); ++page) {
+    if ((page - layout.notice_page(1)) % IoQueue::cost_of(1) == 0)
+      ranges.add(Range::between(page, layout.marks()).take(IoQueue::cost_of(1)));
+  }
+  ranges.add(Range::between(layout.record(first), layout.record(last) + 1));
   const Reading reading = co_await roster_.read(ranges, ReadOptions::patiently());
   compare_ids(reading, first, last);
   co_return reading.answered();
