@@ -59,8 +59,14 @@ def test_format_refuses_bad_lists_and_timers(cluster):
 
 def test_the_size_that_format_prints_is_exact(cluster):
     size = int(cluster.tenure("format", "--size", *SIZE).stdout)
-    assert_format_refused(cluster, [cluster.add_disk("short", size - 512)], "needs")
-    cluster.format(disks=[cluster.add_disk("exact", size)])
+    usual = ["--will-size", "4MiB"]
+    assert_format_refused(cluster, [cluster.add_disk("short", size - 512)], "needs", usual)
+    cluster.format(*usual, disks=[cluster.add_disk("exact", size)])
+
+
+def test_smaller_disks_get_smaller_wills(cluster):
+    size = int(cluster.tenure("format", "--size", *SIZE, "--will-size", "100KiB").stdout)
+    assert "about 20 guests" in cluster.tenure("format", cluster.add_disk("x", size), *SIZE).stdout
 
 
 def test_daemon_refuses_unformatted_disks(cluster):

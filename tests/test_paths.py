@@ -59,7 +59,7 @@ def assert_they_exclude_each_other(first, second):
 def test_hosts_run_on_files_of_the_stated_size(cluster, options):
     size = size_needed(cluster, *options)
     cluster.disks = make_files(cluster, size - 1)
-    refusal = cluster.tenure("format", *cluster.disks, *SIZE, *options).stderr
+    refusal = cluster.tenure("format", *cluster.disks, *SIZE, *options, "--will-size=4MiB").stderr
     assert refusal.endswith(f"needs {size}\n")
     make_files(cluster, size)
     cluster.format(*options)

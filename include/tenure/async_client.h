@@ -123,15 +123,20 @@ class AsyncClient {
 
   // Wins the lease for this host if it is still lost at that generation, and otherwise fails as
   // kOutdated, or as an acquire does. `done` gets the new generation. The daemon keeps the grant
-  // for the next privileged request for that name on this host, which then needs no ballot. Until
-  // it is settled, a rescue ends as lost again however it ends: by give_back(), or by a release or
-  // the death of its holder or host. One that nobody has taken also ends with this connection.
+  // for the next privileged request for that name on this host, which then needs no ballot. A
+  // request that presents the generation gets that grant or none.
+  //
+  // Until it is settled, a rescue ends as lost again however it ends: by give_back(), or by a
+  // release or the death of its holder or host. One that nobody has taken also ends with this
+  // connection.
   Expected<> rescue(const LostLease& lease, std::chrono::microseconds wait, OnTerm done);
   // The guest runs. From now on the grant is an ordinary one, and it keeps the definition.
   Expected<> settle(std::string lease, uint64_t generation, OnDone done);
   // Refused while a process holds the lease. It succeeds if that rescue has ended already.
   Expected<> give_back(std::string lease, uint64_t generation, OnDone done);
   Expected<> open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done);
+  // This host's own leases that have a definition, open rescues included. It reads no disk.
+  Expected<> guests_here(std::function<void(Expected<std::vector<LostLease>>)> done);
   // Takes a lease off the list for good. It fails as kOutdated if the lease is not lost.
   Expected<> forget(std::string lease, OnDone done);
 

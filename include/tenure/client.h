@@ -118,6 +118,7 @@ class Client {
   Expected<> give_back(std::string lease, uint64_t generation,
                        const Canceller* canceller = nullptr);
   Expected<std::vector<OpenRescue>> open_rescues(const Canceller* canceller = nullptr);
+  Expected<std::vector<LostLease>> guests_here(const Canceller* canceller = nullptr);
   Expected<> forget(std::string lease, const Canceller* canceller = nullptr);
   Expected<> leave();
   Expected<> set_cordon(const std::string& host, bool cordoned);

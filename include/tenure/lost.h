@@ -70,9 +70,10 @@ struct LostList {
 // A host ID under which some leases may be lost.
 struct Estate {
   uint32_t host_id = 0;
-  uint32_t leases = 0;   // At most so many.
-  uint32_t defined = 0;  // The same for those that have a definition.
-  uint64_t token = 0;    // It changes when their list may have.
+  uint32_t leases = 0;    // At most so many.
+  uint32_t defined = 0;   // The same for those that have a definition.
+  uint64_t token = 0;     // It changes when their list may have grown.
+  std::string host_name;  // Of the last host to leave any, or empty if that is not known.
 
   bool operator==(const Estate&) const = default;
 };

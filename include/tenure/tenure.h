@@ -123,6 +123,41 @@ typedef struct tenure_loss {
   uint64_t time_left_us; /* Until they may be gone. */
 } tenure_loss;
 
+/* What a placer needs to know of a guest. The caller may allocate one: its size is fixed. */
+typedef struct tenure_guest {
+  const char* name; /* Up to 255 bytes of UTF-8. */
+  const char* kind; /* What starts it, such as "libvirt" or "command". Up to 32 bytes. */
+  uint64_t memory_bytes;
+  int32_t priority;
+  uint32_t image_disks; /* Those of all its images. */
+} tenure_guest;
+
+/* A lease that was held alone when its host died, and has not been granted since. */
+typedef struct tenure_lost_lease {
+  const char* name;
+  /* These three are of the grant that was lost, or of the last rescue that failed. */
+  uint64_t generation;
+  const char* host_name;
+  uint32_t host_id;
+  uint32_t image_disks;
+  const char* definition;    /* none, changing or ready */
+  const tenure_guest* guest; /* NULL if it has no definition. */
+  uint32_t tries;            /* The rescues that have failed since it last ran. */
+  uint32_t hosts_lost;       /* That have died with it, since it last ran for 10 minutes. */
+} tenure_lost_lease;
+
+typedef struct tenure_lost_list {
+  const tenure_lost_lease* const* leases; /* By name. */
+  size_t lease_count;
+  uint64_t unlisted; /* How many more their hosts had no room to list. */
+} tenure_lost_list;
+
+typedef struct tenure_definition {
+  const tenure_guest* guest;
+  const char* body; /* Any bytes, with a NUL after them. */
+  size_t body_size;
+} tenure_definition;
+
 typedef struct tenure_error {
   int code;
   uint32_t disks;              /* For TENURE_UNAVAILABLE: those that are missing or undrained. */
@@ -139,6 +174,8 @@ void tenure_error_free(tenure_error* error);
 void tenure_holder_free(tenure_holder* holder);
 void tenure_lease_free(tenure_lease* lease);
 void tenure_loss_free(tenure_loss* loss);
+void tenure_lost_list_free(tenure_lost_list* list);
+void tenure_definition_free(tenure_definition* definition);
 
 /* A NULL path means $TENURE_SOCKET, or else /run/tenure/tenured.sock. */
 int tenure_connect(const char* socket_path, tenure_client** client, tenure_error** error);
@@ -234,6 +271,44 @@ int tenure_leader(tenure_client* client, const char* election, const tenure_canc
 int tenure_watch(tenure_client* client, const char* election, uint64_t seen_term,
                  const void* seen_value, size_t seen_value_size, uint64_t wait_us,
                  const tenure_canceller* canceller, tenure_holder** leader, tenure_error** error);
+
+/* What dead hosts held, from a fresh read of the disks. See docs/lost.md. */
+int tenure_lost(tenure_client* client, const tenure_canceller* canceller, tenure_lost_list** list,
+                tenure_error** error);
+/* Returns once the list may not be what it was at the token `seen`. Pass 0 first, and read the list
+ * after each call. */
+int tenure_watch_lost(tenure_client* client, uint64_t seen, uint64_t wait_us,
+                      const tenure_canceller* canceller, uint64_t* token, tenure_error** error);
+
+/* The rest are for root and the daemon's own user. Generation 0 stands for any, except in a rescue.
+ */
+/* Takes a lease off the list for good. It fails as TENURE_OUTDATED if the lease is not lost. */
+int tenure_forget(tenure_client* client, const char* lease, const tenure_canceller* canceller,
+                  tenure_error** error);
+/* These three act on a lease that any process on this host holds alone, and return once the change
+ * is durable. A body has up to 256 KiB. Mark a definition as changing before a change takes effect.
+ */
+int tenure_define(tenure_client* client, const char* lease, uint64_t generation,
+                  const tenure_guest* guest, const void* body, size_t body_size,
+                  const tenure_canceller* canceller, tenure_error** error);
+int tenure_mark_changing(tenure_client* client, const char* lease, uint64_t generation,
+                         const tenure_canceller* canceller, tenure_error** error);
+int tenure_undefine(tenure_client* client, const char* lease, uint64_t generation,
+                    const tenure_canceller* canceller, tenure_error** error);
+/* Of such a lease, or of one that is lost. It is refused unless the definition is ready. */
+int tenure_read_definition(tenure_client* client, const char* lease, uint64_t generation,
+                           const tenure_canceller* canceller, tenure_definition** definition,
+                           tenure_error** error);
+/* Wins a lease for this host if it is still lost at that generation. The daemon keeps the grant for
+ * the next privileged request for it here. Until it is settled, it ends as lost again, however it
+ * ends. `image_disks` are as in the list, where 0 means none. */
+int tenure_rescue(tenure_client* client, const char* lease, uint64_t lost_generation,
+                  uint32_t image_disks, uint64_t wait_us, const tenure_canceller* canceller,
+                  uint64_t* generation, tenure_error** error);
+int tenure_settle(tenure_client* client, const char* lease, uint64_t generation,
+                  const tenure_canceller* canceller, tenure_error** error);
+int tenure_give_back(tenure_client* client, const char* lease, uint64_t generation,
+                     const tenure_canceller* canceller, tenure_error** error);
 
 #ifdef __cplusplus
 }

@@ -293,6 +293,113 @@ static PyObject* watch(PyObject* module, PyObject* args) {
   return raise_error(error);
 }
 
+static PyObject* lost(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  if (!PyArg_ParseTuple(args, "O&O&", to_client, &client, to_canceller, &canceller)) return NULL;
+  tenure_lost_list* list = NULL;
+  CALL(tenure_lost, client, canceller, &list);
+  if (!failed) return from_lost_list(list);
+  tenure_lost_list_free(list);
+  return raise_error(error);
+}
+
+static PyObject* watch_lost(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  unsigned long long seen, wait;
+  if (!PyArg_ParseTuple(args, "O&KKO&", to_client, &client, &seen, &wait, to_canceller, &canceller))
+    return NULL;
+  uint64_t token = 0;
+  CALL(tenure_watch_lost, client, seen, wait, canceller, &token);
+  return failed ? raise_error(error) : PyLong_FromUnsignedLongLong(token);
+}
+
+// For the calls that start with a client, a canceller, a lease and a generation.
+typedef struct {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  const char* lease;
+  unsigned long long generation;
+} GrantCall;
+#define PARSE_GRANT_CALL(c, more, ...)                                                         \
+  PyArg_ParseTuple(args, "O&O&O&K" more, to_client, &(c).client, to_canceller, &(c).canceller, \
+                   to_name, &(c).lease, &(c).generation, __VA_ARGS__)
+
+typedef int ActOnGrant(tenure_client*, const char*, uint64_t, const tenure_canceller*,
+                       tenure_error**);
+
+static PyObject* act_on_grant(ActOnGrant* act, PyObject* args) {
+  GrantCall c;
+  if (!PARSE_GRANT_CALL(c, "", NULL)) return NULL;
+  CALL(act, c.client, c.lease, c.generation, c.canceller);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* mark_changing(PyObject* module, PyObject* args) {
+  return act_on_grant(tenure_mark_changing, args);
+}
+
+static PyObject* undefine(PyObject* module, PyObject* args) {
+  return act_on_grant(tenure_undefine, args);
+}
+
+static PyObject* settle(PyObject* module, PyObject* args) {
+  return act_on_grant(tenure_settle, args);
+}
+
+static PyObject* end_rescue(PyObject* module, PyObject* args) {
+  return act_on_grant(tenure_give_back, args);
+}
+
+static PyObject* forget(PyObject* module, PyObject* args) {
+  tenure_client* client;
+  tenure_canceller* canceller;
+  const char* name;
+  if (!PyArg_ParseTuple(args, "O&O&O&", to_client, &client, to_canceller, &canceller, to_name,
+                        &name))
+    return NULL;
+  CALL(tenure_forget, client, name, canceller);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* define(PyObject* module, PyObject* args) {
+  GrantCall c;
+  tenure_guest guest = {0};
+  unsigned long long memory;
+  const char* body;
+  Py_ssize_t size;
+  if (!PARSE_GRANT_CALL(c, "ssiKIy#", &guest.name, &guest.kind, &guest.priority, &memory,
+                        &guest.image_disks, &body, &size))
+    return NULL;
+  guest.memory_bytes = memory;
+  CALL(tenure_define, c.client, c.lease, c.generation, &guest, body, (size_t)size, c.canceller);
+  return failed ? raise_error(error) : Py_NewRef(Py_None);
+}
+
+static PyObject* read_definition(PyObject* module, PyObject* args) {
+  GrantCall c;
+  if (!PARSE_GRANT_CALL(c, "", NULL)) return NULL;
+  tenure_definition* definition = NULL;
+  CALL(tenure_read_definition, c.client, c.lease, c.generation, c.canceller, &definition);
+  if (!failed) return from_definition(definition);
+  tenure_definition_free(definition);
+  return raise_error(error);
+}
+
+static PyObject* rescue(PyObject* module, PyObject* args) {
+  GrantCall c;
+  unsigned int disks;
+  unsigned long long wait;
+  if (!PARSE_GRANT_CALL(c, "IK", &disks, &wait)) return NULL;
+  uint64_t generation = 0;
+  CALL(tenure_rescue, c.client, c.lease, c.generation, disks, wait, c.canceller, &generation);
+  if (!failed) return PyLong_FromUnsignedLongLong(generation);
+  // The caller gets an exception in place of this rescue.
+  if (code == TENURE_OK) tenure_give_back(c.client, c.lease, generation, NULL, NULL);
+  return raise_error(error);
+}
+
 static PyMethodDef methods[] = {
     {"connect", connect_to, METH_VARARGS, NULL},
     {"new_canceller", new_canceller, METH_NOARGS, NULL},
@@ -309,6 +416,16 @@ static PyMethodDef methods[] = {
     {"publish", publish, METH_VARARGS, NULL},
     {"leader", current_leader, METH_VARARGS, NULL},
     {"watch", watch, METH_VARARGS, NULL},
+    {"lost", lost, METH_VARARGS, NULL},
+    {"watch_lost", watch_lost, METH_VARARGS, NULL},
+    {"forget", forget, METH_VARARGS, NULL},
+    {"define", define, METH_VARARGS, NULL},
+    {"mark_changing", mark_changing, METH_VARARGS, NULL},
+    {"undefine", undefine, METH_VARARGS, NULL},
+    {"rescue", rescue, METH_VARARGS, NULL},
+    {"settle", settle, METH_VARARGS, NULL},
+    {"definition", read_definition, METH_VARARGS, NULL},
+    {"give_back", end_rescue, METH_VARARGS, NULL},
     {0},
 };
 

@@ -12,6 +12,8 @@ bool load_values(void);
 PyObject* from_holder(tenure_holder* holder);
 PyObject* from_lease(tenure_lease* lease);
 PyObject* from_loss(tenure_loss* loss);
+PyObject* from_lost_list(tenure_lost_list* list);
+PyObject* from_definition(tenure_definition* definition);
 PyObject* from_error(tenure_error* error);
 // These return NULL. An exception from a signal handler takes the error's place.
 PyObject* raise_error(tenure_error* error);

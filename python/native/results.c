@@ -59,6 +59,37 @@ PyObject* from_loss(tenure_loss* loss) {
   return result;
 }
 
+static PyObject* view_guest(const tenure_guest* guest) {
+  if (guest == NULL) Py_RETURN_NONE;
+  return PyObject_CallMethod(values, "make_guest", "NNiKI", from_text(guest->name),
+                             from_text(guest->kind), guest->priority,
+                             (unsigned long long)guest->memory_bytes, guest->image_disks);
+}
+
+static PyObject* view_lost_lease(const tenure_lost_lease* lease) {
+  return PyObject_CallMethod(values, "make_lost_lease", "NKNIIsNII", from_text(lease->name),
+                             (unsigned long long)lease->generation, from_text(lease->host_name),
+                             lease->host_id, lease->image_disks, lease->definition,
+                             view_guest(lease->guest), lease->tries, lease->hosts_lost);
+}
+
+PyObject* from_lost_list(tenure_lost_list* list) {
+  PyObject* leases = PyTuple_New((Py_ssize_t)list->lease_count);
+  for (size_t i = 0; leases != NULL && i < list->lease_count; ++i)
+    put(&leases, i, view_lost_lease(list->leases[i]));
+  PyObject* result =
+      PyObject_CallMethod(values, "LostList", "NK", leases, (unsigned long long)list->unlisted);
+  tenure_lost_list_free(list);
+  return result;
+}
+
+PyObject* from_definition(tenure_definition* definition) {
+  PyObject* result = PyObject_CallMethod(values, "Definition", "Ny#", view_guest(definition->guest),
+                                         definition->body, (Py_ssize_t)definition->body_size);
+  tenure_definition_free(definition);
+  return result;
+}
+
 static PyObject* view_error(const tenure_error* error) {
   return PyObject_CallMethod(values, "make_error", "iNNNI", error->code, from_text(error->message),
                              from_text(error->lease), view_holder(error->holder), error->disks);

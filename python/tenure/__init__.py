@@ -5,10 +5,10 @@
 """
 
 from ._client import FOREVER, Canceller, Client, Leadership, Lease, Leases
-from ._values import (Busy, Cancelled, Disconnected, Error, Holder, LeaseState, Loss, Outdated,
-                      Refused, Request, Timeout, Unavailable)
+from ._values import (Busy, Cancelled, Definition, Disconnected, Error, Guest, Holder, LeaseState,
+                      Loss, LostLease, LostList, Outdated, Refused, Request, Timeout, Unavailable)
 
 __all__ = [
-    "FOREVER", "Busy", "Cancelled", "Canceller", "Client", "Disconnected", "Error", "Holder",
-    "Leadership", "Lease", "LeaseState", "Leases", "Loss", "Outdated", "Refused", "Request",
-    "Timeout", "Unavailable"]
+    "FOREVER", "Busy", "Cancelled", "Canceller", "Client", "Definition", "Disconnected", "Error",
+    "Guest", "Holder", "Leadership", "Lease", "LeaseState", "Leases", "Loss", "LostLease",
+    "LostList", "Outdated", "Refused", "Request", "Timeout", "Unavailable"]

@@ -11,7 +11,8 @@ from os import PathLike, fspath
 from typing import TypeVar
 
 from . import _native
-from ._values import Disconnected, Error, Holder, LeaseState, Loss, Refused, Request
+from ._values import (Definition, Disconnected, Error, Holder, LeaseState, Loss, LostLease,
+                      LostList, Refused, Request, mask_of)
 
 FOREVER = math.inf
 
@@ -239,6 +240,71 @@ class Client:
         while True:
             yield leader
             leader = self.next_leader(election, leader, canceller=canceller)
+
+    def lost(self, *, canceller: Canceller | None = None) -> LostList:
+        """What dead hosts held, from a fresh read of the disks."""
+        return _native.lost(self._connection, signal_of(canceller))
+
+    def watch_lost(self, *, canceller: Canceller | None = None) -> Iterator[LostList]:
+        """Yields the list now, and at each change."""
+        token, last = 0, None
+        while True:
+            token = _native.watch_lost(self._connection, token, microseconds(FOREVER),
+                                       signal_of(canceller))
+            if (leases := self.lost(canceller=canceller)) != last:
+                last = list(leases)
+                yield leases
+
+    # The rest are for root and the daemon's own user. Generation 0 stands for any.
+
+    def forget(self, name: str, *, canceller: Canceller | None = None) -> None:
+        """Takes a lease off the list for good. Raises `Outdated` if it is not lost."""
+        _native.forget(self._connection, signal_of(canceller), name)
+
+    def define(self, name: str, definition: Definition, generation: int = 0, *,
+               canceller: Canceller | None = None) -> None:
+        """Saves how to start the guest of a lease that any process on this host holds alone."""
+        guest = definition.guest
+        if not 0 <= guest.memory_bytes < 1 << 64:
+            raise Refused(f"a guest cannot have {guest.memory_bytes} bytes of memory")
+        _native.define(self._connection, signal_of(canceller), name, generation, guest.name,
+                       guest.kind, guest.priority, guest.memory_bytes, mask_of(guest.image_disks),
+                       definition.body)
+
+    def mark_changing(self, name: str, generation: int = 0, *,
+                      canceller: Canceller | None = None) -> None:
+        """Call it before a change takes effect. The mark stays until the next `define`."""
+        _native.mark_changing(self._connection, signal_of(canceller), name, generation)
+
+    def undefine(self, name: str, generation: int = 0, *,
+                 canceller: Canceller | None = None) -> None:
+        """Leaves the lease with no definition."""
+        _native.undefine(self._connection, signal_of(canceller), name, generation)
+
+    def definition(self, name: str, generation: int = 0, *,
+                   canceller: Canceller | None = None) -> Definition:
+        """Of a lease that is held here, or is lost. It is refused unless that is ready."""
+        return _native.definition(self._connection, signal_of(canceller), name, generation)
+
+    def rescue(self, lease: LostLease, *, wait: float = 0,
+               canceller: Canceller | None = None) -> int:
+        """Wins it for this host if it is still lost at that generation, and returns the new one.
+
+        The daemon keeps the grant for the next privileged request for it here. Until it is
+        settled, it ends as lost again, however it ends.
+        """
+        return _native.rescue(self._connection, signal_of(canceller), lease.name, lease.generation,
+                              mask_of(lease.image_disks), microseconds(wait))
+
+    def settle(self, name: str, generation: int = 0, *,
+               canceller: Canceller | None = None) -> None:
+        """Makes a rescue an ordinary grant, which keeps the definition."""
+        _native.settle(self._connection, signal_of(canceller), name, generation)
+
+    def give_back(self, name: str, generation: int = 0, *,
+                  canceller: Canceller | None = None) -> None:
+        """Ends a rescue that no process has taken. The lease is lost again."""
+        _native.give_back(self._connection, signal_of(canceller), name, generation)
 
 
 class Holding:

@@ -67,6 +67,52 @@ class Loss:
     time_left: float
 
 
+@dataclass(frozen=True)
+class Guest:
+    """What a placer needs to know of a guest. `kind` says what starts it, such as "libvirt"."""
+
+    name: str = ""
+    kind: str = ""
+    priority: int = 0
+    memory_bytes: int = 0
+    image_disks: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True)
+class Definition:
+    """`body` is any bytes, up to 256 KiB, which only root may read."""
+
+    guest: Guest
+    body: bytes
+
+
+@dataclass(frozen=True)
+class LostLease:
+    """A lease that was held alone when its host died, and has not been granted since.
+
+    The generation and the host are those of the last rescue that failed, if there was one.
+    `definition` is none, changing or ready.
+    """
+
+    name: str
+    generation: int
+    host_name: str
+    host_id: int
+    image_disks: tuple[int, ...]
+    definition: str
+    guest: Guest | None
+    tries: int  # The rescues that have failed since it last ran.
+    hosts_lost: int  # That have died with it, since it last ran for 10 minutes.
+
+
+class LostList(list[LostLease]):
+    """By name. `unlisted` is how many more their hosts had no room to list."""
+
+    def __init__(self, leases: Sequence[LostLease] = (), unlisted: int = 0) -> None:
+        super().__init__(leases)
+        self.unlisted = unlisted
+
+
 class Error(Exception):
     """Says which `lease` failed, which `holder` is in the way, and which `disks` are missing."""
 
@@ -100,7 +146,7 @@ class Disconnected(Error, ConnectionError):
 
 
 class Outdated(Error):
-    """The generation presented is not on offer, and never will be."""
+    """The generation presented is not on offer, and never will be. Or it is not lost."""
 
 
 BY_CODE: dict[int, type[Error]] = {
@@ -111,12 +157,28 @@ def disks_in(mask: int) -> tuple[int, ...]:
     return tuple(disk for disk in range(mask.bit_length()) if mask >> disk & 1)
 
 
+def mask_of(disks: Sequence[int]) -> int:
+    if not all(0 <= disk < 32 for disk in disks):
+        raise Refused(f"no such image disk among {disks!r}")
+    return sum(1 << disk for disk in set(disks))
+
+
 def make_lease_state(name: str, holder: Holder | None, readers: tuple[Holder, ...], offered: bool,
                      claimants: tuple[Holder, ...], state: str, waits_for: str | None,
                      last_holder: Holder | None, undrained: int, image_disks: int,
                      image: str | None, guest: str | None) -> LeaseState:
     return LeaseState(name, holder, readers, offered, claimants, state, waits_for, last_holder,
                       disks_in(undrained), disks_in(image_disks), image, guest)
+
+
+def make_guest(name: str, kind: str, priority: int, memory_bytes: int, image_disks: int) -> Guest:
+    return Guest(name, kind, priority, memory_bytes, disks_in(image_disks))
+
+
+def make_lost_lease(name: str, generation: int, host_name: str, host_id: int, image_disks: int,
+                    definition: str, guest: Guest | None, tries: int, hosts_lost: int) -> LostLease:
+    return LostLease(name, generation, host_name, host_id, disks_in(image_disks), definition,
+                     guest, tries, hosts_lost)
 
 
 def make_error(code: int, message: str, lease: str | None, holder: Holder | None,

@@ -3,7 +3,7 @@ target_link_libraries(status_view PUBLIC base images nlohmann_json::nlohmann_jso
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
   ask_daemon.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
-  main.cc maintain.cc messages.cc metrics.cc observe.cc run/job.cc run/keeper.cc
+  lost.cc main.cc maintain.cc messages.cc metrics.cc observe.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc)
 target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor exporter guests inspection libtenure status_view wire)

@@ -42,6 +42,26 @@ inline void add_queue_option(CLI::App& command, std::optional<uint32_t>& bound,
       ->option_text("N");
 }
 
+inline void add_will_option(CLI::App& command, std::optional<uint32_t>& sectors) {
+  command
+      .add_option_function<uint64_t>(
+          "--will-size", [&sectors](uint64_t bytes) { sectors = bytes / kSectorBytes; },
+          "Each host's room for lost leases and definitions, such as 2MiB")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->check(CLI::Range(Layout::kLeastWillSectors * kSectorBytes,
+                         Layout::kMostWillSectors * kSectorBytes))
+      ->option_text("SIZE");
+}
+
+// A line for the end of a format or a maintenance.
+inline std::string describe_wills(const Layout& layout) {
+  constexpr uint32_t kSectorsEachGuest = 10;
+  if (layout.will_sectors == 0)
+    return "\nThe disks have no room for `tenure lost`: grow them, and run this again.";
+  return fmt::format("\nEach host has room for the definitions of about {} guests.",
+                     layout.will_sectors / kSectorsEachGuest);
+}
+
 // --timers, or --renew and --fence; and --drain, which goes with either.
 class TimerOptions {
  public:

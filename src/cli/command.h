@@ -26,6 +26,7 @@ void add_format(CLI::App& app, Invocation& invocation);
 void add_maintain(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_who(CLI::App& app, Invocation& invocation);
+void add_lost(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);
 void add_adopt(CLI::App& app, Invocation& invocation);

@@ -19,6 +19,7 @@ struct Arguments {
   HostId hosts = 100;
   TimerOptions timers;
   std::optional<uint32_t> queue_bound;
+  std::optional<uint32_t> will_sectors;
   size_t sector_bytes = kSectorBytes;
   Generation floor = 0;
   bool allows_no_wwid = false;
@@ -57,7 +58,8 @@ int format(const Arguments& arguments) {
   FormatOptions options{.timers = *timers,
                         .hosts = arguments.hosts,
                         .floor = arguments.floor,
-                        .allows_no_wwid = arguments.allows_no_wwid};
+                        .allows_no_wwid = arguments.allows_no_wwid,
+                        .will_sectors = arguments.will_sectors};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 
@@ -78,8 +80,10 @@ int format(const Arguments& arguments) {
   if (!options.allows_no_wwid) warn_of_missing_wwids(disks->pointers());
   return conclude(fmt::format(
       "Formatted for {} hosts: renewals every {} s, fence time {} s.\nA host may have {} requests "
-      "in flight to one array.",
-      options.hosts, to_seconds(timers->renew), to_seconds(timers->fence), options.queue_bound));
+      "in flight to one array.{}",
+      options.hosts, to_seconds(timers->renew), to_seconds(timers->fence), options.queue_bound,
+      describe_wills(
+          layout_for(options, std::ranges::min(disks->pointers(), {}, &Disk::size)->size()))));
 }
 
 }  // namespace
@@ -92,6 +96,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
   arguments->timers.add_to(command);
   add_queue_option(command, arguments->queue_bound, " (default: as many as this host)");
+  add_will_option(command, arguments->will_sectors);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")
       ->transform(decimal())
       ->check(CLI::IsMember({512, 4096}))

@@ -56,6 +56,7 @@ int main(int argc, char** argv) {
   add_format(app, invocation);
   add_run_and_elect(app, invocation);
   add_who(app, invocation);
+  add_lost(app, invocation);
   add_status(app, invocation);
   add_dump(app, invocation);
   add_metrics(app, invocation);

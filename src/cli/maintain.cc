@@ -19,6 +19,8 @@ struct Arguments {
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
+  std::optional<uint32_t> will_sectors;
+  bool forget_lost = false;
   std::vector<size_t> without;
   bool take_over = false;
 };
@@ -30,6 +32,7 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
                   cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
                   to_seconds(cluster.timers.fence));
   text += fmt::format("\nA host may have {} requests in flight to one array.", cluster.queue_bound);
+  text += describe_wills(cluster.layout);
   if (done.upgraded) text += "\nThe disks now have format 3, which earlier releases cannot use.";
   if (done.ids_given_up > 0) {
     text +=
@@ -59,6 +62,8 @@ int maintain_disks(const Arguments& arguments) {
                              .hosts = arguments.hosts,
                              .allows_no_wwid = arguments.allows_no_wwid,
                              .queue_bound = arguments.queue_bound,
+                             .will_sectors = arguments.will_sectors,
+                             .forget_lost = arguments.forget_lost,
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
@@ -107,6 +112,11 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   arguments->timers.add_to(command);
   add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
   add_queue_option(command, arguments->queue_bound, "");
+  add_will_option(command, arguments->will_sectors);
+  // Lets the layout change while guests are lost; no other gain was measured. Off, because nothing
+  // would start those guests again. Give it if they are not wanted. See journal/lost-leases.md.
+  command.add_flag("--forget-lost", arguments->forget_lost,
+                   "Let --hosts or --will-size take lost guests off the list");
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))

@@ -13,6 +13,9 @@ std::optional<microseconds> wait_of(const Message& message) {
   if constexpr (std::same_as<Message, wire::Release> || std::same_as<Message, wire::Offer> ||
                 std::same_as<Message, wire::Flush> || std::same_as<Message, wire::Watch>)
     return std::nullopt;
+  if constexpr (std::same_as<Message, wire::AboutLost>) {
+    if (message.action == Message::Action::kWatch) return std::nullopt;
+  }
   if constexpr (requires { message.wait_us; })
     return microseconds(std::min<uint64_t>(message.wait_us, kWaitForever.count()));
   return std::same_as<Message, wire::Restart> ? kWaitForever : kNoWait;

@@ -119,6 +119,7 @@ class Host {
     return node_.watch(lease, std::move(changed), first);
   }
   void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
+  LostCalls& lost() { return node_.lost(); }
   WatchedNames& watched_names() { return watched_names_; }
 
   Vitals vitals() const { return node_.vitals(); }

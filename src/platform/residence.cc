@@ -23,7 +23,7 @@ bool locked = false;
 bool is_needed(std::string_view object) {
   constexpr std::array kLibraries = {
       "vdso",       "/ld-",     "/libc.",      "/libm.",   "/libtomlplusplus.", "/libstdc++.",
-      "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd.", "/libmnl."};
+      "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd.", "/libmnl.",          "/libzstd."};
   return object.empty() || std::ranges::any_of(kLibraries, [&](std::string_view name) {
            return object.find(name) != std::string_view::npos;
          });

@@ -1,7 +1,7 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_(test|fuzz)\\.cc$")
 add_library(protocol STATIC ${sources})
-target_link_libraries(protocol PUBLIC base PRIVATE PkgConfig::xxhash)
+target_link_libraries(protocol PUBLIC base PRIVATE msgpack PkgConfig::xxhash PkgConfig::zstd)
 
 file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
 tenure_test(protocol_test SOURCES ${tests} LIBRARIES protocol)

@@ -16,6 +16,10 @@ namespace tenure {
 // Leases whose names start so are Tenure's own.
 inline constexpr std::string_view kOwnLeasePrefix = "tenure: ";
 
+inline constexpr Generation kAnyGeneration = ~Generation{0};
+inline constexpr std::string_view kNoRoomForWills =
+    "the disks have no room for the list of lost leases. Grow them, and run `tenure maintain`";
+
 struct AcquireRequest {
   std::string lease;
   // How long to keep trying, the join included. Zero makes one attempt.
@@ -35,6 +39,11 @@ struct AcquireRequest {
   // An unprivileged user can take only an offer that was made in its name. 0 can take any.
   uint32_t user = 0;
   uint32_t pid = 0;  // Of the process that is to hold it. Only status uses it.
+  // For a rescue: takes the lease only if it is lost at this generation. With kAnyGeneration it
+  // need only be lost, and the grant is an ordinary one.
+  Generation if_lost = 0;
+  // Nobody will write under the grant, until it passes to the next privileged request here.
+  bool reserves = false;
 };
 
 struct Holder {

@@ -9,6 +9,7 @@
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
 #include "protocol/io/queue_bound.h"
+#include "protocol/lost/lost_leases.h"
 #include "protocol/policy/failure_detector.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/status.h"
@@ -53,6 +54,7 @@ class Node::Impl {
   }
 
   Leases& leases() { return leases_; }
+  LostCalls& lost() { return lost_; }
   Disks& disks() { return disks_; }
   Time expiry() const {
     return member_ && !ended_ && member_->live() ? member_->expiry() : kLongAgo;
@@ -224,7 +226,12 @@ class Node::Impl {
     const Timers& timers = disks_.timers();
     const Time overdue = member_->expiry() - timers.expiry + timers.slow_renew() + kOverdueRenewal;
     const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
-    if (scheduler_.now() < overdue && co_await member_->pause(limit) && !ended_) co_return done({});
+    if (scheduler_.now() < overdue && co_await member_->pause(limit)) {
+      const wills::LostLeases* lost = leases_.lost();
+      co_await disks_.changed().until(
+          [&] { return lost == nullptr || (lost->unended() & disks_.answering()).none(); }, limit);
+      if (!ended_) co_return done({});
+    }
     member_->unpause();
     done(failure("{}",
                  trouble_with(disks_).value_or("the disks are slow to take this host's writes")));
@@ -412,6 +419,7 @@ class Node::Impl {
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
   std::optional<Cordons> cordons_;
+  LostCalls lost_{scheduler_, leases_, disks_.size(), [this] { return obstacle(); }};
   Tasks life_;
   Tasks errands_;
 };
@@ -487,6 +495,8 @@ Result<Node::WatchId> Node::watch(const std::string& lease,
 }
 
 void Node::unwatch(WatchId watch) { impl_->leases().watches().remove(watch); }
+
+LostCalls& Node::lost() { return impl_->lost(); }
 
 bool Node::live() const { return expiry() != kLongAgo; }
 

@@ -17,6 +17,8 @@
 
 namespace tenure {
 
+class LostCalls;
+
 struct NodeConfig {
   std::string host_name;
   std::optional<HostId> host_id;  // Unset: any free ID.
@@ -114,6 +116,8 @@ class Node {
   Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed,
                         FirstNews first = FirstNews::kAtHand);
   void unwatch(WatchId watch);
+
+  LostCalls& lost();
 
   // Whether this host has an ID that has not expired, by the clock as it reads now.
   bool live() const;

@@ -40,6 +40,8 @@ class Notebook {
     kReleased = 'x',   // By ward and lease: the last grant that it has released.
     kRoute = 'r',      // By disk: its address, and where that led.
     kReported = 'n',   // By lease: the newest term that a status has shown.
+    kWill = 'l',       // Its head, its index, and the writes in flight.
+    kRescue = 'q',     // By lease: one that has not ended.
     kTold = 'v',       // By lease: the newest term and value that a watch has told of.
   };
 

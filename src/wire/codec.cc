@@ -84,6 +84,30 @@ auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
 auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
 auto fields(OneOf<MetricsReply> auto& v) { return std::tie(v.id, v.text); }
+auto fields(OneOf<GuestFacts> auto& v) {
+  return std::tie(v.name, v.kind, v.priority, v.memory_bytes, v.image_disks);
+}
+auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
+auto fields(OneOf<LostLease> auto& v) {
+  return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
+                  v.guest, v.tries, v.hosts_lost);
+}
+auto fields(OneOf<LostQuery> auto& v) {
+  return std::tie(v.estates, v.names, v.only_defined, v.unchecked);
+}
+auto fields(OneOf<LostList> auto& v) { return std::tie(v.leases, v.unlisted); }
+auto fields(OneOf<Estate> auto& v) {
+  return std::tie(v.host_id, v.leases, v.defined, v.token, v.host_name);
+}
+auto fields(OneOf<Estates> auto& v) { return std::tie(v.token, v.estates); }
+auto fields(OneOf<OpenRescue> auto& v) { return std::tie(v.name, v.generation, v.taken); }
+auto fields(OneOf<AboutLost> auto& v) {
+  return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
+                  v.wait_us);
+}
+auto fields(OneOf<LostReply> auto& v) {
+  return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
+}
 auto fields(OneOf<Goodbye> auto& v) { return std::tie(v.reason, v.up_to); }
 
 template <typename T>
@@ -124,8 +148,10 @@ constexpr size_t kOptionalFields<ForProcess> = 1;
 }  // namespace
 }  // namespace tenure::wire
 
+MSGPACK_ADD_ENUM(tenure::Defined);
 MSGPACK_ADD_ENUM(tenure::ErrorCode);
 MSGPACK_ADD_ENUM(tenure::Location::Kind);
+MSGPACK_ADD_ENUM(tenure::wire::AboutLost::Action);
 MSGPACK_ADD_ENUM(tenure::wire::ForProcess::Action);
 
 template <>

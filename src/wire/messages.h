@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "images/location.h"
+#include "tenure/lost.h"
 #include "tenure/types.h"
 #include "wire/boxed.h"
 #include "wire/packed.h"
@@ -53,7 +54,7 @@ struct Acquire {
   size_t size() const { return packed ? packed->size() : leases.size(); }
 };
 struct Cancel {
-  Id id = 0;  // Of an Acquire or a Watch.
+  Id id = 0;  // Of an Acquire, a Watch or an AboutLost.
 };
 // Asks whether the grants sent so far still stand.
 struct Confirm {
@@ -182,6 +183,34 @@ struct ForProcess {
   std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
 };
 
+// One of AsyncClient's calls on lost leases. LostReply answers those that return something.
+struct AboutLost {
+  enum class Action : uint8_t {
+    kList,
+    kWatch,
+    kListGuests,
+    kListRescues,
+    // The rest name a lease.
+    kRead,
+    kDefine,
+    kMarkChanging,
+    kUndefine,
+    kRescue,
+    kSettle,
+    kGiveBack,
+    kForget,
+  };
+
+  Id id = 0;
+  Action action = Action::kList;
+  std::string lease;
+  uint64_t generation = 0;  // For kWatch, the token that was seen.
+  LostQuery query;
+  Definition definition;
+  std::vector<uint32_t> image_disks;  // These two are for kRescue.
+  uint64_t wait_us = 0;
+};
+
 struct Decision {
   uint32_t index = 0;
   uint64_t generation = 0;  // A grant, if above 0 and there is no error.
@@ -213,6 +242,15 @@ struct ProcessHoldings {
   Id id = 0;
   std::vector<Holding> holdings;
 };
+// It has only the field that was asked for.
+struct LostReply {
+  Id id = 0;
+  LostList list;
+  Estates estates;
+  std::vector<OpenRescue> rescues;
+  Definition definition;
+  uint64_t generation = 0;
+};
 struct MetricsReply {
   Id id = 0;
   std::string text;  // In Prometheus's format.
@@ -228,9 +266,9 @@ struct Goodbye {
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
                              Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
-                             DeclareDiskGone, Cordon>;
+                             DeclareDiskGone, Cordon, AboutLost>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
-                           MetricsReply, LeaderReply>;
+                           MetricsReply, LeaderReply, LostReply>;
 
 // 0 for a message that has none.
 template <typename... Messages>

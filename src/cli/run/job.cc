@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <csignal>
 #include <cstdlib>
 #include <map>
@@ -127,15 +128,38 @@ LeftMounts mounts_of(const Job& job) {
   return images.empty() ? LeftMounts(named_devices(job)) : LeftMounts::on_images(images);
 }
 
+// A rescue's is saved later.
+Expected<> define(Client& client, const Job& job, uint64_t generation) {
+  if (!job.definition || job.is_rescue) return {};
+  return client.define(job.leases.front().name, generation, *job.definition);
+}
+
+// A definition settles a rescue, and a command that ends at once has failed to start.
+void define_once_started(const std::stop_token& ended, Client& client, const Job& job,
+                         const Canceller* canceller) {
+  constexpr std::chrono::seconds kTimeToStart(10);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, ended, kTimeToStart, [] { return false; });
+  if (ended.stop_requested()) return;
+  const Expected<> defined = client.define(job.leases.front().name, 0, *job.definition, canceller);
+  if (!defined && defined.error().code != ErrorCode::kCancelled)
+    say("the definition is not saved: " + defined.error().message);
+}
+
 Ending run_command(Client& client, const Job& job) {
   const Expected<int> socket = SharedConnection::of(client).use(
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
   const Command command{job.command, *socket, writes_to_images(job), job.is_election,
                         mounts_of(job)};
-  if (!job.notice) return supervise(command);
+  const bool defines = job.definition && job.is_rescue;
+  if (!job.notice && !defines) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
+  std::jthread definer;
   const Ending ending = supervise(command, [&] {
+    if (defines) definer = std::jthread(define_once_started, std::ref(client), job, &canceller);
+    if (!job.notice) return;
     lookout = std::jthread([&] {
       const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
       if (!loss) return;
@@ -243,10 +267,14 @@ int carry_out(const std::string& socket, const Job& job) {
   Client& client = *connected;
   if (const Expected<> fits = check_notice(client, job, deadline); !fits)
     return report(fits.error());
-  const auto generations = job.leases.front().presents != 0
+  const auto generations = job.is_rescue || job.leases.front().presents != 0
                                ? take_over(client, job, deadline)
                                : acquire_all(client, job.leases, deadline);
   if (!generations) return report(generations.error());
+  if (const Expected<> may = define(client, job, generations->front()); !may) {
+    release(client, names_of(job.leases));
+    return report(may.error());
+  }
   say_granted(job.leases, *generations);
   export_generations(job, *generations);
 

@@ -15,6 +15,8 @@ struct Job {
   std::chrono::microseconds wait{};
   std::optional<std::chrono::microseconds> offer;   // How long to offer them afterwards.
   std::optional<std::chrono::microseconds> notice;  // Of their loss.
+  std::optional<Definition> definition;             // For the first lease.
+  bool is_rescue = false;  // One of its leases presents a rescue's generation.
   bool is_election = false;
 };
 

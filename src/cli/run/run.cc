@@ -5,6 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <charconv>
+#include <cstring>
+#include <fstream>
 #include <sstream>
 
 #include "cli/command.h"
@@ -117,6 +119,40 @@ Job job_for(const CLI::App& command, const Invocation& invocation,
   return job;
 }
 
+Definition definition_for(const LeaseRequest& lease, const CLI::App& command) {
+  if (lease.name.empty() || lease.shared)
+    throw CLI::ValidationError("--definition needs a LEASE that is not shared");
+  const auto path = command.get_option("--definition")->as<std::string>();
+  std::ifstream file(path, std::ios::binary);
+  std::string body(kMaxDefinitionBytes + 1, '\0');
+  body.resize(file.read(body.data(), std::ssize(body)).gcount());
+  if (body.size() > kMaxDefinitionBytes)
+    throw CLI::ValidationError(fmt::format("a definition may have {} bytes", kMaxDefinitionBytes));
+  if (!file.eof())
+    throw CLI::ValidationError(fmt::format("cannot read {}: {}", in_quotes(path), strerror(errno)));
+  return {{.name = lease.name,
+           .kind = "command",
+           .priority = command.get_option("--priority")->as<int32_t>(),
+           .memory_bytes = command.get_option("--memory")->as<uint64_t>(),
+           .image_disks = lease.image_disks.value_or(std::vector<uint32_t>())},
+          std::move(body)};
+}
+
+// tenure-ha sets these for the command that starts a lost guest. A start that comes after its
+// rescue has ended is then refused, and neither runs an old definition nor takes the lease off the
+// list.
+void present_rescue(Job& job) {
+  const char* name = std::getenv("TENURE_LEASE");
+  const char* rescue = std::getenv("TENURE_RESCUE");
+  if (name == nullptr || rescue == nullptr) return;
+  const auto lease = std::ranges::find(job.leases, name, &LeaseRequest::name);
+  if (lease == job.leases.end() || lease->shared || lease->presents != 0) return;
+  const char* const end = rescue + std::strlen(rescue);
+  if (std::from_chars(rescue, end, lease->presents).ptr != end || lease->presents == 0)
+    throw CLI::ValidationError("$TENURE_RESCUE is not a generation");
+  job.is_rescue = true;
+}
+
 int run(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
   refuse_spaced_disks(invocation.before_dashes);
   const auto image_disks = image_disks_of(command);
@@ -132,6 +168,8 @@ int run(const std::string& socket, const CLI::App& command, const Invocation& in
     job.leases.push_back({.image_disks = image_disks, .shared = true, .image = std::move(path)});
   if (job.leases.empty() || job.command.empty())
     throw CLI::ValidationError("run takes LEASE... -- COMMAND, or --image PATH -- COMMAND");
+  if (command.count("--definition") > 0) job.definition = definition_for(job.leases[0], command);
+  present_rescue(job);
   return carry_out(socket, job);
 }
 
@@ -179,6 +217,17 @@ void add_run(CLI::App& app, Invocation& invocation) {
   add_repeatable(command, "--shared-image", "PATH", "An image to hold beside other readers");
   add_job_options(command, "0");
   add_repeatable(command, "--shared", "NAME", "A lease to hold beside other readers");
+  CLI::Option* definition =
+      command.add_option("--definition", "What another host needs to start it, if this one dies")
+          ->type_name("FILE");
+  command.add_option("--priority", "Lost guests with a higher one are started first")
+      ->check(CLI::TypeValidator<int32_t>())
+      ->option_text("N=0")
+      ->needs(definition);
+  command.add_option("--memory", "What the guest needs, such as 4GiB")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->option_text("SIZE")
+      ->needs(definition);
   add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
   command.footer(
       "It takes every lease or none, and holds them until the command and all that it started\n"

@@ -44,6 +44,18 @@ std::string to_value(const void* value, size_t size) {
   return std::string(view_value(value, size));
 }
 
+std::vector<uint32_t> to_disks(uint32_t mask) {
+  std::vector<uint32_t> disks;
+  for (; mask != 0; mask &= mask - 1) disks.push_back(std::countr_zero(mask));
+  return disks;
+}
+
+GuestFacts to_guest(const tenure_guest* guest) {
+  const auto& [name, kind, memory_bytes, priority, image_disks] = given(guest, "the guest");
+  return {name != nullptr ? name : "", kind != nullptr ? kind : "", priority, memory_bytes,
+          to_disks(image_disks)};
+}
+
 Writes to_writes(uint32_t flags) {
   if ((flags & ~(TENURE_WRITES_ABORTED | TENURE_OFFERS_ONLY | TENURE_GRANTS_FIRST |
                  TENURE_END_OF_SCOPE)) != 0)

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "client/holdings.h"
+#include "tenure/lost.h"
 #include "tenure/tenure.h"
 #include "tenure/types.h"
 #include "wire/packed.h"
@@ -24,6 +25,8 @@ T& given(T* pointer, const char* what) {
 std::chrono::microseconds to_wait(uint64_t wait_us);
 std::string to_name(const char* name);
 std::string to_value(const void* value, size_t size);
+std::vector<uint32_t> to_disks(uint32_t mask);
+GuestFacts to_guest(const tenure_guest* guest);
 Writes to_writes(uint32_t flags);
 Picks to_release(Picks picks, uint32_t flags);
 Ends to_ends(uint32_t flags);

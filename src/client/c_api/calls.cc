@@ -309,3 +309,68 @@ int tenure_watch(tenure_client* client, const char* election, uint64_t seen_term
     return use(client).watch(to_name(election), seen, to_wait(wait_us), canceller);
   });
 }
+
+int tenure_lost(tenure_client* client, const tenure_canceller* canceller, tenure_lost_list** list,
+                tenure_error** error) {
+  return run_into(list, error, [&] { return use(client).lost({}, canceller); });
+}
+
+int tenure_watch_lost(tenure_client* client, uint64_t seen, uint64_t wait_us,
+                      const tenure_canceller* canceller, uint64_t* token, tenure_error** error) {
+  return run_into(token, error, [&] {
+    return use(client).watch_estates(seen, to_wait(wait_us), canceller).map(&Estates::token);
+  });
+}
+
+int tenure_forget(tenure_client* client, const char* lease, const tenure_canceller* canceller,
+                  tenure_error** error) {
+  return run(error, [&] { return use(client).forget(to_name(lease), canceller); });
+}
+
+int tenure_define(tenure_client* client, const char* lease, uint64_t generation,
+                  const tenure_guest* guest, const void* body, size_t body_size,
+                  const tenure_canceller* canceller, tenure_error** error) {
+  return run(error, [&] {
+    return use(client).define(to_name(lease), generation,
+                              {to_guest(guest), to_value(body, body_size)}, canceller);
+  });
+}
+
+int tenure_read_definition(tenure_client* client, const char* lease, uint64_t generation,
+                           const tenure_canceller* canceller, tenure_definition** definition,
+                           tenure_error** error) {
+  return run_into(definition, error,
+                  [&] { return use(client).definition(to_name(lease), generation, canceller); });
+}
+
+int tenure_rescue(tenure_client* client, const char* lease, uint64_t lost_generation,
+                  uint32_t image_disks, uint64_t wait_us, const tenure_canceller* canceller,
+                  uint64_t* generation, tenure_error** error) {
+  return run_into(generation, error, [&] {
+    const LostLease lost{.name = to_name(lease),
+                         .generation = lost_generation,
+                         .image_disks = to_disks(image_disks)};
+    return use(client).rescue(lost, to_wait(wait_us), canceller);
+  });
+}
+
+int tenure_mark_changing(tenure_client* client, const char* lease, uint64_t generation,
+                         const tenure_canceller* canceller, tenure_error** error) {
+  return run(error,
+             [&] { return use(client).mark_changing(to_name(lease), generation, canceller); });
+}
+
+int tenure_undefine(tenure_client* client, const char* lease, uint64_t generation,
+                    const tenure_canceller* canceller, tenure_error** error) {
+  return run(error, [&] { return use(client).undefine(to_name(lease), generation, canceller); });
+}
+
+int tenure_settle(tenure_client* client, const char* lease, uint64_t generation,
+                  const tenure_canceller* canceller, tenure_error** error) {
+  return run(error, [&] { return use(client).settle(to_name(lease), generation, canceller); });
+}
+
+int tenure_give_back(tenure_client* client, const char* lease, uint64_t generation,
+                     const tenure_canceller* canceller, tenure_error** error) {
+  return run(error, [&] { return use(client).give_back(to_name(lease), generation, canceller); });
+}

@@ -77,6 +77,41 @@ struct LossBox : tenure_loss, Pinned {
   std::vector<const char*> names;
 };
 
+tenure_guest view_of(const GuestFacts& guest) {
+  return {guest.name.c_str(), guest.kind.c_str(), guest.memory_bytes, guest.priority,
+          mask_of(guest.image_disks)};
+}
+
+struct LostListBox : tenure_lost_list, Pinned {
+  explicit LostListBox(LostList list) : tenure_lost_list{}, source(std::move(list)) {
+    lease_count = source.leases.size();
+    guests.reserve(lease_count);
+    views.reserve(lease_count);
+    for (const LostLease& lease : source.leases) {
+      const tenure_guest* guest =
+          lease.defined == Defined::kNone ? nullptr : &guests.emplace_back(view_of(lease.guest));
+      pointers.push_back(&views.emplace_back(lease.name.c_str(), lease.generation,
+                                             lease.host_name.c_str(), lease.host_id,
+                                             mask_of(lease.image_disks), name_of(lease.defined),
+                                             guest, lease.tries, lease.hosts_lost));
+    }
+    leases = pointers.data();
+    unlisted = source.unlisted;
+  }
+  LostList source;
+  std::vector<tenure_guest> guests;
+  std::vector<tenure_lost_lease> views;
+  std::vector<const tenure_lost_lease*> pointers;
+};
+
+struct DefinitionBox : tenure_definition, Pinned {
+  explicit DefinitionBox(Definition definition) : source(std::move(definition)) {
+    static_cast<tenure_definition&>(*this) = {&view, source.body.c_str(), source.body.size()};
+  }
+  Definition source;
+  tenure_guest view = view_of(source.guest);
+};
+
 struct ErrorBox : tenure_error, Pinned {
   explicit ErrorBox(Error error) noexcept : tenure_error{}, source(std::move(error)) {
     code = static_cast<int>(source.code);
@@ -106,6 +141,10 @@ tenure_holder* hand_out(Leader leader) {
 }
 tenure_lease* hand_out(Status::Lease lease) { return new LeaseBox(std::move(lease)); }
 tenure_loss* hand_out(Loss loss) { return new LossBox(std::move(loss)); }
+tenure_lost_list* hand_out(LostList list) { return new LostListBox(std::move(list)); }
+tenure_definition* hand_out(Definition definition) {
+  return new DefinitionBox(std::move(definition));
+}
 
 tenure_error* hand_out(Error error) noexcept {
   tenure_error* const bare = bare_error(static_cast<int>(error.code));
@@ -120,6 +159,10 @@ using namespace tenure::c_api;
 void tenure_holder_free(tenure_holder* holder) { delete static_cast<HolderBox*>(holder); }
 void tenure_lease_free(tenure_lease* lease) { delete static_cast<LeaseBox*>(lease); }
 void tenure_loss_free(tenure_loss* loss) { delete static_cast<LossBox*>(loss); }
+void tenure_lost_list_free(tenure_lost_list* list) { delete static_cast<LostListBox*>(list); }
+void tenure_definition_free(tenure_definition* definition) {
+  delete static_cast<DefinitionBox*>(definition);
+}
 
 void tenure_error_free(tenure_error* error) {
   if (error != nullptr && error != bare_error(error->code)) delete static_cast<ErrorBox*>(error);

@@ -53,6 +53,7 @@ void Session::on_hung_up() {
 void Session::stop_holder() {
   end_all_undecided(expired_error());
   watches_.end_all(expired_error());
+  lost_.end_all(expired_error());
   const auto may_be_written = [](const auto& held) {
     return !held.second.ending || held.second.offspring.is_awaited();
   };
@@ -89,6 +90,7 @@ void Session::on_ended(const std::string& fault) {
   ended_ = true;
   end_all_undecided(cancelled_error());
   watches_.end_all(cancelled_error());
+  lost_.end_all(cancelled_error());
   for (const auto& [lease, offer] : std::exchange(offered_, {})) {
     bundles_.close_offer(lease, offer.generation, with_places(lease, [] {}));
     note_offer(lease);

@@ -11,6 +11,7 @@
 #include "daemon/images/bundles.h"
 #include "daemon/sessions/connection.h"
 #include "daemon/sessions/door.h"
+#include "daemon/sessions/lost_requests.h"
 #include "daemon/sessions/places.h"
 #include "daemon/sessions/watching.h"
 #include "daemon/wards/wards.h"
@@ -124,6 +125,7 @@ class Session {
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);
   void handle(wire::Watch& request);
+  void handle(wire::AboutLost& request) { lost_.serve(request, *peer_); }
   void handle(wire::ForProcess& request);
   void handle(wire::Restart& request);
   void handle(wire::Flush& request);
@@ -229,6 +231,7 @@ class Session {
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, OpenOffer> offered_;
   Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
+  LostRequests lost_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
   Places places_;
 
   std::string key_ = new_key(loop_);  // Of its notes.

@@ -299,6 +299,7 @@ void Session::send_decisions(wire::Id id, size_t most) {
 void Session::handle(wire::Cancel& request) {
   end_undecided(request.id, cancelled_error());
   watches_.end(request.id, wire::Done{request.id, cancelled_error()});
+  lost_.end(request.id, cancelled_error());
 }
 
 void Session::handle(wire::Confirm& request) {

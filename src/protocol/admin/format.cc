@@ -13,9 +13,9 @@ namespace {
 
 constexpr HostId kLeastSpareIds = 2;
 
-Layout layout_for(const FormatOptions& options) {
-  return {.host_ids = host_ids_for(options.hosts)};
-}
+// 2 MiB are enough for 400 guests, and 4 MiB for all the leases that a host may have.
+constexpr uint32_t kUsualWillSectors = 4096;
+constexpr HostId kMostIdsWithLargeWills = 16;
 
 // The disk that is left knows better than the wall clock how high generations have come.
 std::string advice_on_a_lost_cluster(const Bytes& start) {
@@ -41,11 +41,14 @@ Result<> check_unused(const RawDisk& disk, const Bytes& start) {
   return {};
 }
 
-Task<Result<>> check_blank(RawDisk& disk, const Layout& layout) {
+Task<Result<>> check_blank(RawDisk& disk, const FormatOptions& options) {
+  const Layout layout = layout_for(options, 0);
   if (auto connected = co_await disk.connect(); !connected) co_return connected;
   const Result<Buffer> start = co_await disk.read(disk.start(layout));
   co_return start.and_then([&](const Buffer& sectors) { return check_unused(disk, *sectors); })
-      .and_then([&] { return disk.check_size(layout); });
+      .and_then([&] {
+        return disk.check_size(disk.size() < layout.sectors() ? layout_for(options) : layout);
+      });
 }
 
 // Two addresses can lead to one disk, which only a write can show. The sector is blanked again.
@@ -117,6 +120,22 @@ Result<> check_options(size_t disks, const FormatOptions& options) {
 
 HostId host_ids_for(HostId hosts) { return hosts + std::max(kLeastSpareIds, (hosts + 2) / 3); }
 
+Layout with_wills(Layout layout, SectorNo size, uint32_t most) {
+  if (most == 0) most = kUsualWillSectors * (layout.host_ids <= kMostIdsWithLargeWills ? 2 : 1);
+  layout.will_sectors = Layout::kLeastWillSectors;
+  if (layout.sectors() > size) return {layout.host_ids};
+  const SectorNo more = (size - layout.sectors()) / layout.host_ids;
+  layout.will_sectors = std::min<SectorNo>(most, layout.will_sectors + more);
+  return layout;
+}
+
+Layout layout_for(const FormatOptions& options, SectorNo size) {
+  Layout layout = with_wills({host_ids_for(options.hosts)}, size);
+  layout.will_sectors =
+      options.will_sectors.value_or(std::max(layout.will_sectors, Layout::kLeastWillSectors));
+  return layout;
+}
+
 SectorNo sectors_needed(const FormatOptions& options) { return layout_for(options).sectors(); }
 
 Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, FormatOptions options) {
@@ -124,21 +143,21 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
   if (!result) co_return result;
   const ClusterId id = scheduler.random();
   const WallTime now = plausible(scheduler.wall_time());
-  const Cluster cluster{.id = id,
-                        .disks = static_cast<uint8_t>(disks.size()),
-                        .timers = options.timers,
-                        .layout = layout_for(options),
-                        .origin = id,
-                        .floor = std::max(options.floor, first_floor(now)),
-                        .dated = now,
-                        .allows_no_wwid = options.allows_no_wwid,
-                        .queue_bound = options.queue_bound};
+  Cluster cluster{.id = id,
+                  .disks = static_cast<uint8_t>(disks.size()),
+                  .timers = options.timers,
+                  .origin = id,
+                  .floor = std::max(options.floor, first_floor(now)),
+                  .dated = now,
+                  .allows_no_wwid = options.allows_no_wwid,
+                  .queue_bound = options.queue_bound};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
-    result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()),
-                                  cluster.layout);
+    result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()), options);
     if (!result) co_return result;
   }
+  cluster.layout =
+      layout_for(options, std::ranges::min_element(targets, {}, &RawDisk::size)->size());
   const uint64_t run = id | 1;
   result = co_await check_distinct(targets, run);
   if (result) result = co_await take_all(scheduler, targets, run);

@@ -17,12 +17,19 @@ struct FormatOptions {
   Generation floor = 0;  // Generations start above this, as well as above the wall clock's floor.
   bool allows_no_wwid = false;
   uint32_t queue_bound = kLeastQueueBound;
+  std::optional<uint32_t> will_sectors;  // Unset: the usual number, or as many as fit.
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.
 HostId host_ids_for(HostId hosts);
 
-// How large each disk must be.
+// The layout with the usual room for each will, or with `most`, or as much as disks of that size
+// have. That may be none.
+Layout with_wills(Layout layout, SectorNo size, uint32_t most = 0);
+
+Layout layout_for(const FormatOptions& options, SectorNo size = ~SectorNo{0});
+
+// How large each disk should be.
 SectorNo sectors_needed(const FormatOptions& options);
 
 // Makes a new cluster on 1, 3 or 5 blank disks. Unless all of them answer, are blank, are large

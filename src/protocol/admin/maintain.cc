@@ -80,6 +80,7 @@ class Maintenance {
     if (done) done = co_await read_and_plan();
     if (done) warn_of_missing_wwids();
     if (done) done = co_await look_for_hosts();
+    if (done) done = co_await check_no_guest_is_forgotten();
     if (done) done = co_await announce();
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
@@ -122,6 +123,28 @@ class Maintenance {
                    "off, add --take-over");
   }
 
+  // The wills stay as they are, unless they would have to move.
+  bool keeps_wills() const {
+    const Cluster& next = result_.cluster;
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      const Cluster& last = bench_.label(index).cluster;
+      if (last.revision + 1 == next.revision && last.layout != next.layout) return false;
+    }
+    return true;
+  }
+
+  Task<Chore<>> check_no_guest_is_forgotten() {
+    if (keeps_wills() || options_.forget_lost) co_return {};
+    const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
+    if (!lost) co_return setback(Setback::kUnavailable, lost.error());
+    if (!*lost) co_return {};
+    co_return setback(
+        Setback::kRefused,
+        fmt::format("a change of size empties the list of lost leases, and {} is there with its "
+                    "definition. Start or forget such guests first, or add --forget-lost",
+                    in_quotes(**lost)));
+  }
+
   Task<Chore<>> announce() {
     for (size_t index = 0; index < bench_.size(); ++index) {
       Label label = bench_.label(index);
@@ -158,6 +181,13 @@ class Maintenance {
       next.layout = trim_to_fit(next.layout, bench_.least_size());
       result_.ids_given_up = newest.cluster.layout.host_ids - next.layout.host_ids;
     }
+    if (options_.hosts || next.layout.will_sectors == 0)
+      next.layout =
+          with_wills(next.layout, bench_.least_size(), newest.cluster.layout.will_sectors);
+    next.layout.will_sectors = options_.will_sectors.value_or(next.layout.will_sectors);
+    // Disks that must grow anyway should get room for wills too.
+    if (next.layout.will_sectors == 0 && next.layout.sectors() > bench_.least_size())
+      next.layout = with_wills(next.layout, ~SectorNo{0});
     return bench_.check_size(next.layout).map_error([](const std::string& why) {
       return why + ". Grow it, or give fewer --hosts";
     });
@@ -281,7 +311,11 @@ class Maintenance {
     result_.cluster.dated = plausible(scheduler_.wall_time());
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
-    return relabel_each([this](Label& label) {
+    return relabel_each([this, keeps = keeps_wills()](Label& label) {
+      // From here on its label says whether its wills count, so a later run cannot be misled.
+      if (!keeps || label.cluster.layout != result_.cluster.layout ||
+          (label.state != State::kSealed && label.cluster.revision + 1 != result_.cluster.revision))
+        label.cluster.layout.will_sectors = 0;
       // The run that sealed it may have opened a disk, which a later run must not fall behind.
       if (label.state == State::kSealed && label.kind != Label::Kind::kVersion1)
         label.cluster.revision = result_.cluster.revision - 1;
@@ -297,7 +331,7 @@ class Maintenance {
       if (!label.is_old()) continue;
       label.kind = Label::Kind::kTenure;
       label.cluster.timers = result_.cluster.timers;
-      label.cluster.layout = result_.cluster.layout;
+      label.cluster.layout = {result_.cluster.layout.host_ids};
       label.cluster.allows_no_wwid = result_.cluster.allows_no_wwid;
       label.cluster.queue_bound = std::max(label.cluster.queue_bound, result_.cluster.queue_bound);
       if (Chore<> converted = co_await bench_.convert(index, label); !converted)
@@ -308,9 +342,7 @@ class Maintenance {
 
   Task<Chore<>> rebuild() {
     const Cluster& cluster = result_.cluster;
-    std::vector<Extent> extents = encode_filler(cluster.layout);
-    extents.insert(extents.begin(), encode_signpost());
-    extents.push_back(encode_fresh_hosts(cluster));
+    std::vector<Extent> extents{encode_fresh_hosts(cluster)};
     // A disk that missed the last revision may be a retired LUN, on another array than the images.
     DiskSet drained;
     for (const Remains& disk : remains_)
@@ -322,7 +354,12 @@ class Maintenance {
     encode_marks(carry_copies(cluster, remains_), marks);
     extents.push_back(marks.finish());
     for (size_t index = 0; index < bench_.size(); ++index) {
-      for (const Extent& extent : extents) {
+      const bool keeps_wills = bench_.label(index).cluster.layout == cluster.layout;
+      std::vector<Extent> all =
+          encode_filler(keeps_wills ? Layout{cluster.layout.host_ids} : cluster.layout);
+      all.insert(all.begin(), encode_signpost());
+      all.insert(all.end(), extents.begin(), extents.end());
+      for (const Extent& extent : all) {
         if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
       }
     }

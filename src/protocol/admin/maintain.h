@@ -17,6 +17,9 @@ struct MaintenanceOptions {
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
+  std::optional<uint32_t> will_sectors;
+  // The operator's word that lost guests may go from the list, if the wills must move.
+  bool forget_lost = false;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
   // Stands for this machine's boot. Runs that share it are paused together, and queue together.

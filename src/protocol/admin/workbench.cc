@@ -5,6 +5,7 @@
 #include "base/on_exit.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/io/other_data.h"
+#include "protocol/lost/leftovers.h"
 
 #include "protocol/layout/filler.h"
 
@@ -156,6 +157,14 @@ Result<> Workbench::check_size(const Layout& layout) const {
     if (Result<> fits = disk.check_size(layout); !fits) return fits;
   }
   return {};
+}
+
+Task<Result<std::optional<std::string>>> Workbench::find_lost_guest() {
+  std::vector<RawDisk*> disks;
+  for (size_t index = 0; index < size(); ++index) {
+    if (labels_[index].cluster.layout == newest().cluster.layout) disks.push_back(&disks_[index]);
+  }
+  return wills::find_lost_guest(std::move(disks), newest().cluster);
 }
 
 Task<Chore<>> Workbench::check_labels_unchanged() {

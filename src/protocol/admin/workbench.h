@@ -38,6 +38,8 @@ class Workbench {
   Result<> check_size(const Layout& layout) const;
 
   Task<Chore<std::vector<Remains>>> read();
+  // The name of a lost lease that has a definition, if there is any.
+  Task<Result<std::optional<std::string>>> find_lost_guest();
   Task<Chore<>> write(size_t index, Extent extent);
   Task<Chore<>> relabel(size_t index, Label label);
   // Writes only the header's second copy, which nothing goes by while the first is good. So this

@@ -43,6 +43,7 @@ class Membership {
   void set_watching(const std::string& lease, bool watching);
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
+  bool may_write(size_t place) const;
   Mirror& mirror() { return mirror_; }
   const Pulses& pulses() const { return pulses_; }
   // The disks on which its entries cannot change until a write that failed has drained.
@@ -89,7 +90,6 @@ class Membership {
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();
-  bool may_write(size_t place) const;
   // Its pages and its area, with other hosts' between them.
   Range pages_and_area() const;
   bool must_renew_at_once() const;

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/layout/filler.h"
+
 namespace tenure {
 
 Reading::Reading(const Cluster& cluster, Ranges ranges, Time started)
     : cluster_(cluster.id),
+      origin_(cluster.origin),
+      wills_(cluster.layout.wills()),
       majority_(majority_of(cluster.disks)),
       ranges_(std::move(ranges)),
       started_(started),
@@ -15,7 +19,11 @@ void Reading::add(size_t place, Buffer data) {
   size_t index = 0;
   for (const Range range : ranges_) {
     for (SectorNo sector = range.first; sector < range.end(); ++sector, ++index) {
-      if (is_intact(sector_at(*data, index), cluster_, sector)) intact_[index] |= 1U << place;
+      const SectorView copy = sector_at(*data, index);
+      // The wills' sectors start as filler, and outlast revisions.
+      if (wills_.contains(sector) ? is_filler(copy) || is_intact(copy, origin_, sector)
+                                  : is_intact(copy, cluster_, sector))
+        intact_[index] |= 1U << place;
     }
   }
   copies_[place] = std::move(data);

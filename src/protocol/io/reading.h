@@ -54,6 +54,8 @@ class Reading {
 
  private:
   ClusterId cluster_;
+  ClusterId origin_;
+  Range wills_;
   size_t majority_;
   Ranges ranges_;
 

@@ -16,7 +16,7 @@ std::vector<Extent> encode_filler(const Layout& layout) {
   const auto filler = std::make_shared<const Bytes>(kSectorsAtOnce * kSectorBytes, kFiller);
   std::vector<Extent> extents;
   for (const Range range :
-       {Layout::scratch(), Range::between(layout.front().end(), layout.bells().end())}) {
+       {Layout::scratch(), Range::between(layout.front().end(), layout.wills().end())}) {
     // The last one overlaps the one before.
     for (SectorNo first = range.first; first < range.end(); first += kSectorsAtOnce)
       extents.push_back({std::min(first, range.end() - kSectorsAtOnce), filler});

@@ -53,6 +53,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   cluster.dated = WallTime(Duration(fields.get<int64_t>()));
   cluster.allows_no_wwid = fields.get<uint8_t>() != 0;
   cluster.queue_bound = std::clamp(fields.get<uint32_t>(), kLeastQueueBound, kMostQueueBound);
+  cluster.layout.will_sectors = std::min(fields.get<uint32_t>(), Layout::kMostWillSectors);
   label.wwid = fields.get_text();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
@@ -93,6 +94,7 @@ Extent encode_headers(const Label& label) {
     out.put<uint32_t>(cluster.timers.drain.count());
     out.put(cluster.dated.time_since_epoch().count());
     out.put<uint8_t>(cluster.allows_no_wwid).put(cluster.queue_bound);
+    out.put(cluster.layout.will_sectors);
     out.put_text(label.wwid);
   }
   return out.finish();

@@ -34,7 +34,7 @@ struct Range {
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
 //   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks |
-//   records | pulses | pages | areas | bells | margin
+//   records | pulses | pages | areas | bells | wills | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -52,8 +52,11 @@ struct Layout {
   static constexpr size_t kRows = 48;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;
+  static constexpr uint32_t kLeastWillSectors = 32;
+  static constexpr uint32_t kMostWillSectors = 1 << 16;
 
   HostId host_ids = 0;
+  uint32_t will_sectors = 0;  // For each ID. It is 0 if an upgrade found no room.
 
   // Anybody may write here, and nobody reads. It never moves, so such a write may land at any time.
   static constexpr Range scratch() { return {kCordons.first - kScratchSectors, kScratchSectors}; }
@@ -76,6 +79,19 @@ struct Layout {
   SectorNo area(HostId id) const { return pages().end() + SectorNo{id - 1} * kAreaSectors; }
   Range bells() const { return {area(host_ids + 1), kBells}; }
 
+  // The wills, and what goes with them: see lost/will_sectors.h.
+  Range estate_bells() const { return {bells().end(), 2}; }
+  SectorNo sweep_note() const { return estate_bells().end(); }
+  SectorNo estate_visit(HostId id) const { return sweep_note() + id; }
+  SectorNo estate_summary(HostId id) const { return estate_visit(host_ids) + id; }
+  Range will_heads(HostId id) const { return {estate_summary(host_ids) + 1 + 2 * (id - 1), 2}; }
+  Range will(HostId id) const {
+    return {will_heads(host_ids).end() + SectorNo{id - 1} * will_sectors, will_sectors};
+  }
+  Range wills() const {
+    return Range::between(bells().end(), will_sectors == 0 ? bells().end() : will(host_ids).end());
+  }
+
   // The notices and the marks.
   Range board() const { return Range::between(notice_page(1), record(1)); }
   // The board and the records.
@@ -86,7 +102,7 @@ struct Layout {
   // From the headers to the pulses. Each of these sectors has a checksum from the start.
   Range front() const { return Range::between(kHeaders.first, pulses().end()); }
 
-  SectorNo sectors() const { return bells().end() + kMargin; }
+  SectorNo sectors() const { return wills().end() + kMargin; }
 
   bool operator==(const Layout&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "protocol/lost/lost_leases.h"
 #include "protocol/requests/refusal.h"
 
 namespace tenure {
@@ -19,6 +20,8 @@ Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
       obstacle_(std::move(obstacle)),
       check_sessions_(std::move(check_sessions)) {}
 
+Leases::~Leases() = default;
+
 void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   strays_.emplace(disks_, member, check_sessions_,
                   std::bind_front(&Leases::on_strays_changed, this));
@@ -34,6 +37,9 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   newest_terms_.keep_in(member.notebook());
   clock_ = &roster.clock();
   member_ = &member;
+  if (disks_.layout().will_sectors > 0)
+    lost_ = std::make_unique<wills::LostLeases>(disks_, roster, member);
+  if (!member.resumed()) start_wills();
   const auto wake_all = [this] {
     for (auto& [name, lease] : leases_) lease.changed.notify();
   };
@@ -68,7 +74,8 @@ void Leases::move(const std::string& name, Lease& lease, State next) {
     lease.holder_ended = scheduler_.now();
   if (next == State::kHeld || next == State::kShared) lease.holder_began = scheduler_.now();
   const bool was_held = lease.is_held();
-  lease.state = next;
+  tell_wills(name, std::exchange(lease.state, next), next);
+  lease.is_reserved = false;
   lease.kept_until.clear();
   if (was_held != lease.is_held()) note(name, lease);
   lease.changed.notify();
@@ -82,8 +89,11 @@ Task<> Leases::serve(std::string name) {
   while (lease.state != State::kNone || !lease.queue.empty() || !lease.when_written.empty()) {
     if (!lease.when_written.empty()) {
       co_await write_state(name, lease);
+    } else if (const RequestId taker = taker_of(lease); taker != 0) {
+      pass_on(name, lease, taker);
     } else if (const std::optional<RequestId> id = next_in_line(name, lease)) {
       co_await pursue(name, lease, *id);
+      if (lost_) lost_->note_end_of_bid(name);
       if (lease.when_written.empty()) rest(name, lease);
     } else {
       co_await stand_by(name, lease);
@@ -94,6 +104,11 @@ Task<> Leases::serve(std::string name) {
 }
 
 Task<> Leases::write_state(const std::string& name, Lease& lease) {
+  if (lost_ && lost_->is_behind(name)) {
+    std::optional<Disks::Hurry> hurry;
+    if (lease.state == State::kOffered) hurry.emplace(disks_);
+    co_await lost_->catch_up(name);
+  }
   if (lease.state == State::kClosing) {
     co_await handovers_->close_offer(name);
     move(name, lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
@@ -123,7 +138,7 @@ Task<> Leases::stand_by(const std::string& name, Lease& lease) {
   refuse(lease, own_obstacle(name, lease));
   do {
     co_await lease.changed.wait();
-  } while (lease.is_held() && lease.state == state);
+  } while (lease.is_held() && lease.state == state && taker_of(lease) == 0);
   lease.refusal.reset();
 }
 
@@ -170,9 +185,16 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   lease.refusal_stands = false;
   if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
   if (!end || !requests_.contains(id)) co_return;
+  if (end->kind == Kind::kOutdated && asked.if_lost != 0) {
+    co_return withdraw(id)({.outcome = AcquireResult::Outcome::kOutdated,
+                            .reason = asked.if_lost == kAnyGeneration
+                                          ? "it is not lost"
+                                          : "it is not lost at that generation"});
+  }
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+  if (!lost_ && asked.if_lost != 0) co_return withdraw(id)(refused(std::string(kNoRoomForWills)));
   if (!ballots_->may_grant(bid))
     co_return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
   if (const Result<> within = check_queues_for(asked); !within)
@@ -188,6 +210,11 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   Manner manner;
   // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
   std::optional<Disks::Hurry> hurry;
+  requests_.at(id).awaits_wills_since = kNever;
+  if (lost_ && requests_.at(id).asked.if_lost != 0 && !co_await ask_wills(id, bid)) {
+    end = {Kind::kOutdated};
+    co_return lease.changed.notify();
+  }
   for (;;) {
     std::optional<Outcome> rival = co_await contention_->look(bid, manner);
     if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
@@ -196,6 +223,9 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     std::optional<RightOfWay::Takeover> takeover;
     if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
     Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+    if (outcome.kind == Kind::kWon && lost_ && !co_await ask_wills(id, bid))
+      outcome.kind = Kind::kOutdated;
+    if (outcome.awaits_drain() && lost_) prepare_wills(id, bid, outcome.undrained);
     takeover.reset();
     if (hurry && bid.stage != Bid::Stage::kClaiming) {
       if (bid.stage != Bid::Stage::kWon) member_->mirror().hurry();

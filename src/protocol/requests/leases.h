@@ -13,6 +13,9 @@
 #include "protocol/requests/watches.h"
 
 namespace tenure {
+namespace wills {
+class LostLeases;
+}
 
 // This host's requests for leases: their order, their deadlines, and what it holds.
 // For each lease, one request at a time runs ballots, and the others queue behind it.
@@ -24,6 +27,7 @@ class Leases {
   using Obstacle = std::function<std::optional<std::string>()>;
 
   Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions);
+  ~Leases();
 
   // Requests wait until this is called.
   void open(Roster& roster, Areas& areas, Membership& member);
@@ -55,6 +59,12 @@ class Leases {
   Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
   Watches& watches() { return watches_; }
 
+  bool is_open() const { return member_ != nullptr; }
+  // Null until then, and for good if the disks have no room for wills.
+  wills::LostLeases* lost() const { return lost_.get(); }
+  // Whether that grant is one that nobody has taken yet. Unset if it has ended. 0 stands for any.
+  std::optional<bool> is_reserved(const std::string& name, Generation generation);
+
   // How many have open offers, or holders whose writes this host may still deliver.
   size_t held() const;
   LeaseCensus census() const;
@@ -73,6 +83,7 @@ class Leases {
     Tasks unparker;          // While it is parked, and another has the turn.
     bool has_tried = false;  // Some attempt of its own has ended.
     bool is_early = false;   // The last found that the share which it presents is not on offer.
+    Time awaits_wills_since = kNever;
   };
   // Requests with the same need wait for the same drains.
   struct Need {
@@ -109,9 +120,10 @@ class Leases {
     LeaseState state = LeaseState::kNone;
     Time holder_began = kLongAgo;
     Time holder_ended;
-    Holder holder;           // The last that held it alone.
-    DiskSet image_disks;     // Of that holder.
-    std::string kept_until;  // See Node::keep_until.
+    Holder holder;             // The last that held it alone.
+    DiskSet image_disks;       // Of that holder.
+    std::string kept_until;    // See Node::keep_until.
+    bool is_reserved = false;  // See AcquireRequest::reserves.
     // While there are any, its entry is behind its state.
     std::vector<std::function<void()>> when_written;
     Signal changed;
@@ -158,6 +170,13 @@ class Leases {
   std::optional<Outcome> own_strays(const Lease& lease, RequestId id) const;
   bool is_superseded_by_strays(const AcquireRequest& presenter) const;
 
+  void start_wills();
+  void tell_wills(const std::string& name, LeaseState was, LeaseState next);
+  void prepare_wills(RequestId id, const Bid& bid, DiskSet undrained);
+  Task<bool> ask_wills(RequestId id, const Bid& bid);
+  RequestId taker_of(const Lease& lease) const;
+  void pass_on(const std::string& name, Lease& lease, RequestId id);
+
   void hold(Lease& lease, RequestId id, const Bid& bid);
   void grant_share(Lease& lease, RequestId winner, const Bid& bid);
   void note(const std::string& name, const Lease& lease);
@@ -183,6 +202,7 @@ class Leases {
   std::optional<Ballots> ballots_;
   std::optional<ContentionPolicy> contention_;
   std::optional<Silences> silences_;
+  std::unique_ptr<wills::LostLeases> lost_;
   Watches watches_{disks_};
   NewestTerms newest_terms_{Notebook::Kind::kReported};
   GenerationClock* clock_ = nullptr;

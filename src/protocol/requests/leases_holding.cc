@@ -1,5 +1,6 @@
 // From a grant to its end: releases, offers and values.
 
+#include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
 
 namespace tenure {
@@ -13,6 +14,8 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
   move(bid.lease, lease, State::kHeld);
+  lease.is_reserved = requests_.at(id).asked.reserves;
+  if (lost_) lost_->note_grant(bid.lease, {bid.generation, bid.image_disks}, bid.presents);
   watches_.announce(bid.lease);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");

@@ -46,6 +46,7 @@ std::vector<Kept> Leases::resume() {
     }
     await_write(lease, [] {});
   }
+  start_wills();
   return kept;
 }
 

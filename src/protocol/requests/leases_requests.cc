@@ -143,6 +143,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
       now >= request.deadline + kPatienceWithAudits)
     return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
+  if (std::max(request.deadline, request.awaits_wills_since) < now - kPatienceWithAudits)
+    return unavailable("the list of lost leases cannot be read or written on a majority of disks");
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
@@ -156,7 +158,7 @@ std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
   if (now < request.deadline) return std::nullopt;
   const Lease& lease = leases_.at(request.asked.lease);
   std::optional<Refusal> refusal = refusal_for(lease, id);
-  if (!refusal) return std::nullopt;
+  if (!refusal || taker_of(lease) == id) return std::nullopt;
   Outcome& outcome = refusal->outcome;
   const bool waited = request.asked.wait > 0s;
   // A host that has just gone blind knows of no holder either, and its checks will soon pass.

@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "sim/seed/drills.h"
+#include "sim/seed/guests.h"
 #include "sim/seed/hazards.h"
 #include "sim/seed/lost_histories.h"
 #include "sim/seed/nemesis.h"
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
+#include "sim/world/lost_audit.h"
 
 namespace tenure::sim {
 namespace {
 
 constexpr double kChanceOfAHazard = 0.1;
 constexpr double kChanceOfLostHistories = 0.05;
+constexpr uint64_t kGuestsEvery = 7;
 
 void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
@@ -40,6 +43,11 @@ void play(World& world, Story& story, const Plan& plan) {
   load.stop();
   Recovery recovery(world, story, plan);
   recovery.run(caretaker, contents);
+  if (const Hosts members = world.members(); !members.empty() && !world.halted()) {
+    const auto listed = std::make_shared<bool>(false);
+    list_lost(world, *world.boot(members.front()), [listed](const auto&) { *listed = true; });
+    world.run_until([&] { return *listed; }, 1s);
+  }
 
   const bool whole = recovery.lost().none();
   if (!plan.maintenance || world.halted() || contents.progress_waived() || !whole) return;
@@ -86,6 +94,36 @@ void lose_histories(Random& random, Setup setup, SeedResult& result) {
   add_up(world, story, result);
 }
 
+// In another cluster, under the plan's faults.
+void run_guests(const Plan& plan, SeedResult& result) {
+  World world(plan.setup);
+  Story story(world);
+  world.context().trace("guests follow");
+  ContentFaults contents(world, story);
+  Strikes strikes(world, story, contents);
+  Nemesis nemesis(world, strikes, plan);
+  if (plan.restarting) nemesis.keep_restarting();
+  Caretaker caretaker(world, true, [&](HostNumber host) { nemesis.host_is_starting(host); });
+  Guests guests(world);
+  guests.start();
+  const Duration fence = plan.setup.timers.fence;
+  Random& random = world.context().random;
+  for (int deaths = 0; deaths < 6; ++deaths) {
+    world.run_for(random.up_to(2 * fence));
+    if (!world.halted()) story.kill_host(random.below(plan.setup.hosts));
+  }
+  nemesis.stop();
+  world.run_until(std::max(world.now() + 2 * fence, story.calm_at() + kDrain));
+  guests.stop();
+  caretaker.heal();
+  std::string wrong;
+  const auto is_excused = [&] { return world.halted() || contents.progress_waived(); };
+  for (int tries = 0; tries < 60 && !is_excused() && !(wrong = guests.forgotten()).empty(); ++tries)
+    world.run_for(fence);
+  if (!wrong.empty() && !is_excused()) world.context().fail("no progress: {}", wrong);
+  add_up(world, story, result);
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
@@ -99,6 +137,7 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
     run_a_hazard(random, plan.setup, result);
   if (result.failures.empty() && random.chance(kChanceOfLostHistories))
     lose_histories(random, plan.setup, result);
+  if (result.failures.empty() && seed % kGuestsEvery == 0 && !plan.drills) run_guests(plan, result);
   return result;
 }
 

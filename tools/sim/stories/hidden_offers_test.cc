@@ -104,9 +104,10 @@ TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
   stage.hide(kReceiver, {kB});
   stage.swap_disk(kB, old_b);
   stage.wait(15s);
+  const HostId spare = stage.unused_id();
   stage.kill_host(kReceiver);
   stage.wait(3min);
-  stage.world.start(kWitness, {.host_id = stage.layout().host_ids});
+  stage.world.start(kWitness, {.host_id = spare});
   ASSERT_TRUE(stage.joins(kWitness));
 
   EXPECT_THAT(stage.await(stage.ask(kWitness, present)), testing::Not(granted()));

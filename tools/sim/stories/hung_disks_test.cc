@@ -76,10 +76,16 @@ TEST(HungDisk, IsUsedAtFullPaceAfterALongAbsence) {
 TEST(HungDisk, IsNotSentWholeTablesAsSoonAsItIsBack) {
   Stage cluster({.hosts = 200});
   cluster.wait(150s);
+  int reads = 0;
+  const Traps::Action count = [&](DiskNumber disk) {
+    reads += disk == kC ? 1 : 0;
+    cluster.when(kHolder, Moment::kReadSent, count);
+  };
+  count(kA);
   const auto reads_for = [&](const std::string& lease) {
-    cluster.world.array(kC).take_io();
+    reads = 0;
     EXPECT_THAT(cluster.acquire(kHolder, lease), granted());
-    return cluster.world.array(kC).take_io().reads;
+    return reads;
   };
   cluster.wait_for_renewal(kHolder);
   ASSERT_EQ(reads_for("before"), 1);

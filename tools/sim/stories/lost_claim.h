@@ -47,6 +47,8 @@ inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hind
   cluster.kill_host(kRival);
   if (!hidden.empty()) cluster.hide(kRival, hidden);
   cluster.wait(2min);
+  // The witness must ride out its cut, or A is down for everyone.
+  cluster.wait_for_renewal(kWitness);
   expect_a_new_epoch_of(id, cluster, hinder);
 }
 

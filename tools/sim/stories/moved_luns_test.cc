@@ -52,9 +52,12 @@ TEST(MovedLuns, SoDoesADrainCheck) {
 // The gate must cost no renewal, and keep no claim standing.
 TEST(MovedLuns, AHostThatHearsNoAnswerStillRenewsAndReleases) {
   Stage cluster(kOnLuns);
-  cluster.await(cluster.ask(kHolder, {.lease = "vm"}));
   cluster.wait_for_renewal(kHolder);
-  cluster.wait(900ms);
+  cluster.wait(890ms);
+  // Once a lease is in its host's will, its release waits for an answer.
+  const Story::Call& call = cluster.ask(kHolder, {.lease = "vm"});
+  cluster.wait(10ms);
+  ASSERT_TRUE(call.granted());
   cluster.cut({kHolder}, {kA, kB, kC}, Cut::kLoseReplies, 30s);
   cluster.release(kHolder, "vm", 1s);
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());

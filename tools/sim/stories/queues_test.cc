@@ -215,6 +215,8 @@ TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
   constexpr HostNumber kBusy = 1;
   constexpr HostNumber kBehind = 2;
   Stage cluster({.timers = kRareRenewals});
+  // Its first renewal reads its whole ring back.
+  cluster.wait_for_renewal(kBehind);
   ASSERT_THAT(cluster.acquire(0, "vm"), granted());
   cluster.ask(kBusy, "vm", 1min);
   cluster.wait(20ms);

@@ -114,7 +114,8 @@ TEST(Watches, AnOldHolderDoesNotComeBack) {
 struct WatcherThatRestarts : testing::Test {
   WatcherThatRestarts() {
     stage.watch();
-    stage.cut({kLeader}, {kB, kC}, Cut::kErrors, kForGood, Traffic::kWrites);
+    const Range all_but_wills = Range::between(0, stage.layout().wills().first);
+    stage.fail_sectors({kLeader}, {kB, kC}, all_but_wills, kForGood);
   }
   void lose_a_and_restart() {
     stage.kill_host(kLeader);

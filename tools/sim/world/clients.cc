@@ -48,7 +48,8 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
                          .presents = ask.presents,
                          .shared = ask.shared,
                          .value = ask.value,
-                         .pid = ask.pid};
+                         .pid = ask.pid,
+                         .if_lost = ask.if_lost};
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {

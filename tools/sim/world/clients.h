@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/lost_calls.h"
 #include "sim/world/daemon.h"
 #include "sim/world/image_writer.h"
 #include "sim/world/values.h"
@@ -23,6 +24,7 @@ struct Ask {
   bool shared = false;
   std::string value;
   uint32_t pid = 0;
+  Generation if_lost = 0;
   bool only_grants = false;  // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
@@ -100,6 +102,14 @@ class Clients {
   void watch(const std::string& lease);
   void unwatch(const std::string& lease);
   void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
+  template <typename T>
+  void call_lost(const std::function<void(LostCalls&, LostCalls::Done<T>)>& start,
+                 const LostCalls::Done<T>& done) {
+    ask([=, this](Call call) {
+      start(daemon_->node().lost(),
+            [=, this](const Answered<T>& result) { answer(call, [=] { done(result); }); });
+    });
+  }
   void repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated = false);
   // Gives the operator's word that no image is elsewhere, if the repair asks for it.
   void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);

@@ -1,5 +1,7 @@
 #include "sim/world/daemon.h"
 
+#include <ranges>
+
 #include <algorithm>
 
 namespace tenure::sim {
@@ -123,9 +125,13 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       commit();
       conduct_->grants(request, result.generation, asked);
       if (result.clean) context_.reach("sim: a clean offer is taken");
+      Ledger::Grant& grant = context_.ledger.grants[request.lease][result.generation];
+      std::tie(grant.host, grant.boot) = std::pair(name_.host, name_.boot);
+      if (request.if_lost == 0 || request.if_lost == kAnyGeneration) grant.settle(process().now());
       context_.traps.pass(name_.host, Moment::kGrant);
     }
-    if (result.outcome == AcquireResult::Outcome::kOutdated) conduct_->calls_outdated(request);
+    if (result.outcome == AcquireResult::Outcome::kOutdated && request.if_lost == 0)
+      conduct_->calls_outdated(request);
     if (request.presents != 0 && result.reason.starts_with("this host's ID has expired"))
       conduct_->presents_too_late(request);
     done(std::move(result));
@@ -133,10 +139,23 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
   return node_->acquire(std::move(request), std::move(checked));
 }
 
+// Notes that this host's last grant of the lease begins to end, and has ended when `done` runs.
+Step Daemon::noting_end(const std::string& lease, Step done) {
+  for (auto& [generation, grant] : std::views::reverse(context_.ledger.grants[lease])) {
+    if (grant.host != name_.host || grant.boot != name_.boot) continue;
+    grant.is_ending = true;
+    return [this, &grant, done = std::move(done)] {
+      grant.ended = std::min(grant.ended, process().now());
+      done();
+    };
+  }
+  return done;
+}
+
 void Daemon::release(const std::string& lease, ImageWrites writes, Step done) {
   context_.traps.pass(name_.host, Moment::kRelease);
   conduct_->releases(lease, writes);
-  const Result<> begun = node_->release(lease, writes, std::move(done));
+  const Result<> begun = node_->release(lease, writes, noting_end(lease, std::move(done)));
   if (!begun && node_->live()) {
     context_.fail("host {} refused to release {}: {}", name_.host, lease, begun.error());
   }
@@ -148,8 +167,9 @@ void Daemon::offer(const std::string& lease, bool clean) {
   const auto done = [this, lease, generation = context_.ledger.leases[lease].generation] {
     process().emit([=, this] { conduct_->has_offered(lease, generation); });
   };
+  const Step ended = noting_end(lease, done);
   const Result<Generation> begun =
-      clean ? node_->offer_clean(lease, done) : node_->offer(lease, done);
+      clean ? node_->offer_clean(lease, ended) : node_->offer(lease, ended);
   if (!begun) context_.fail("host {} refused to offer {}: {}", name_.host, lease, begun.error());
 }
 

@@ -66,6 +66,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
   void keep(std::string_view log, size_t same) override;
 
+  Step noting_end(const std::string& lease, Step done);
   void make_node();
   void note_join(HostId id);
   std::optional<SectorNo> sector_spared_by_a_disarm();

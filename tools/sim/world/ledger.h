@@ -31,7 +31,18 @@ struct Ledger {
     Instant aborted = -1h;
     std::set<Generation> generations;
   };
+  // For the list of lost leases.
+  struct Grant {
+    uint32_t host = 0;
+    uint32_t boot = 0;
+    Instant settled = kForever;  // When it was made, unless it is a rescue.
+    bool is_ending = false;      // Its release or its offer has begun.
+    Instant ended = kForever;
 
+    void settle(Instant now) { settled = std::min(settled, now); }
+  };
+
+  std::map<std::string, std::map<Generation, Grant>> grants;
   std::map<std::string, Lease> leases;
   std::map<std::string, Readers> readers;
   std::set<std::pair<std::string, Generation>> granted;  // By a daemon, told or not.

@@ -1,0 +1,138 @@
+// `tenure lost`.
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/in_quotes.h"
+#include "base/printable.h"
+#include "cli/command.h"
+#include "cli/json.h"
+
+namespace tenure::cli {
+namespace {
+
+Json as_json(const LostLease& lease) {
+  const GuestFacts& guest = lease.guest;
+  const Json facts{{"name", guest.name},
+                   {"kind", guest.kind},
+                   {"priority", guest.priority},
+                   {"memory_bytes", guest.memory_bytes},
+                   {"image_disks", guest.image_disks}};
+  return {{"name", lease.name},
+          {"lost", true},
+          {"generation", lease.generation},
+          {"host_name", lease.host_name},
+          {"host_id", lease.host_id},
+          {"image_disks", lease.image_disks},
+          {"definition", name_of(lease.defined)},
+          {"guest", lease.defined == Defined::kNone ? Json() : facts},
+          {"tries", lease.tries},
+          {"hosts_lost", lease.hosts_lost}};
+}
+
+std::string describe(const LostLease& lease) {
+  if (speaks_json()) return as_line(as_json(lease));
+  std::string text = fmt::format("{}: lost by {} (ID {}), generation {}", printable(lease.name),
+                                 printable(lease.host_name), lease.host_id, lease.generation);
+  if (!lease.guest.name.empty()) text += ", guest " + in_quotes(lease.guest.name);
+  if (lease.defined == Defined::kReady) text += fmt::format(", priority {}", lease.guest.priority);
+  if (lease.defined == Defined::kChanging) text += "; its definition was being changed";
+  if (lease.tries > 0) text += fmt::format("; failed rescues: {}", lease.tries);
+  if (lease.hosts_lost > 1) text += fmt::format("; hosts lost with it: {}", lease.hosts_lost);
+  return text + "\n";
+}
+
+std::string describe_end(const std::string& name) {
+  return speaks_json() ? as_line({{"name", name}, {"lost", false}})
+                       : printable(name) + ": no longer lost\n";
+}
+
+// Prints how each list differs from the last.
+class Changes {
+ public:
+  bool print(const LostList& list) {
+    std::string text;
+    std::map<std::string, LostLease> old = std::exchange(shown_, {});
+    for (const LostLease& lease : list.leases) {
+      const auto before = old.extract(lease.name);
+      if (!before || before.mapped() != lease) text += describe(lease);
+      shown_[lease.name] = lease;
+    }
+    for (const auto& [name, lease] : old) text += describe_end(name);
+    if (std::exchange(unlisted_, list.unlisted) < list.unlisted) {
+      say(fmt::format("up to {} more are not listed, for lack of room on the disks or bad sectors",
+                      list.unlisted));
+    }
+    return cli::print(text);
+  }
+
+ private:
+  std::map<std::string, LostLease> shown_;
+  uint64_t unlisted_ = 0;
+};
+
+int watch(Client& client, const std::vector<std::string>& names) {
+  Changes changes;
+  for (uint64_t seen = 0;;) {
+    const Expected<Estates> estates = client.watch_estates(seen);
+    if (!estates) return report(estates.error());
+    const Expected<LostList> list = client.lost({.names = names});
+    if (!list && list.error().code != ErrorCode::kUnavailable) return report(list.error());
+    if (!list) {
+      say_waiting(list.error());
+      continue;
+    }
+    if (!changes.print(*list)) return kFailed;
+    seen = estates->token;
+  }
+}
+
+int forget(Client& client, const std::vector<std::string>& names) {
+  int code = kOk;
+  for (const std::string& name : names) {
+    Expected<> done = client.forget(name);
+    if (!done) {
+      done.error().lease = name;
+      done.error().message = fmt::format("{}: {}", in_quotes(name), done.error().message);
+    }
+    code = std::max(
+        code, done ? conclude(fmt::format("Forgot {}.", in_quotes(name))) : report(done.error()));
+  }
+  return code;
+}
+
+int lost(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
+  const std::vector<std::string> names = lease_names(command, invocation.after_dashes);
+  const bool forgets = command.count("--forget") > 0;
+  if (forgets && names.empty()) throw CLI::ValidationError("--forget takes LEASE...");
+  Expected<Client> client = Client::connect(socket);
+  if (!client) return report(client.error());
+  if (forgets) return forget(*client, names);
+  if (command.count("--watch") > 0) return watch(*client, names);
+  const Expected<LostList> list = client->lost({.names = names});
+  if (!list) return report(list.error());
+  return Changes().print(*list) ? kOk : kFailed;
+}
+
+}  // namespace
+
+void add_lost(CLI::App& app, Invocation& invocation) {
+  CLI::App& command = *app.add_subcommand("lost", "List the leases that dead hosts held");
+  allow_lease_names(command, "[LEASE...]");
+  CLI::Option* watch =
+      command.add_flag("--watch")->description("Print the list now, and then each change");
+  command.add_flag("--forget")->description("Take those leases off the list")->excludes(watch);
+  add_json_flag(command, "Print a JSON line for each lease");
+  command.footer(
+      "A lease stays listed until it is next granted or is forgotten. One that was released or\n"
+      "offered is never listed, nor is a share.\n\n"
+      "Examples:\n"
+      "  tenure lost\n"
+      "  tenure lost --watch --json | jq -r 'select(.lost) | .name'\n"
+      "  tenure lost --forget vm-1\n\n"
+      "Exit status: 0 done, 69 if the disks cannot say, 76 if a lease to forget is not lost.");
+  with_socket(command, invocation,
+              [&](const std::string& socket) { return lost(socket, command, invocation); });
+}
+
+}  // namespace tenure::cli

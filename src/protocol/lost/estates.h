@@ -1,0 +1,136 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <unordered_set>
+
+#include "base/batcher.h"
+#include "protocol/lost/will_reader.h"
+
+namespace tenure::wills {
+
+// What the dead holders of each host ID have left: its *estate*. That is all of a will whose writer
+// has ended, and the inherited part of a live host's. It grows only with a verdict, so what was
+// read since the ID's last verdict shows all that a grant must look for.
+class Estates {
+ public:
+  struct Found {
+    HostId estate = 0;
+    Item item;
+  };
+  struct Lost : Found {
+    LostLease lease;
+  };
+
+  Estates(Disks& disks, Roster& roster, WillReader& reader)
+      : disks_(disks), roster_(roster), reader_(reader) {}
+
+  // Reads the heads of the IDs that have had a verdict since they were last read.
+  Task<bool> refresh() { return refreshes_.next(); }
+  // From now on it does so unasked, so that a grant seldom has to.
+  void keep_fresh() { tasks_.spawn(follow_verdicts()); }
+  Task<bool> read_verdicts() { return board_reads_.next(); }
+
+  // Every item that a grant of the lease must write a receipt for. It rarely reads anything.
+  Task<std::vector<Found>> find(std::string lease);
+  // Its receipt is durable.
+  void note_receipt(const Found& found);
+  // The slots of those items that have one.
+  Task<std::vector<Slot>> find_receipts(HostId id, std::vector<Item> items);
+
+  Task<LostList> list(LostQuery query);
+  Task<std::optional<Lost>> look_up(std::string lease);
+
+  struct Size {
+    Epoch ended = 0;
+    Generation last_trial = 0;  // The newest rescue that has failed.
+    Head::Count lost;
+    Head::Count open;       // Those that are being rescued too.
+    std::string host_name;  // Of the last host to leave any.
+  };
+  // Of those that are not empty, as they were last read.
+  std::map<HostId, Size> sizes() const;
+  // Without the items that have receipts.
+  Task<Size> count(HostId id);
+
+  struct Whole {
+    Head head;
+    std::string packed;  // Empty if no disk has the index any more.
+    Index index;
+  };
+  Task<std::optional<Whole>> read_whole(HostId id);
+
+  Generation clock() const { return roster_.clock().at(scheduler_.now()); }
+
+ private:
+  // One reading of a head, and of its index if that was needed.
+  struct View {
+    Head head;
+    bool has_ended = false;
+    bool is_on_a_majority = false;
+    std::shared_ptr<const Whole> whole;
+
+    Head::Count count() const { return has_ended ? head.listed : head.inherited; }
+    bool lists(const Item& item) const;
+    bool may_list(const Item& item) const;
+    std::span<const Item> items_of(const std::string& lease) const;
+  };
+  struct Known {
+    Epoch ended = 0;
+    Time read_at = kLongAgo;
+    bool is_sure = false;
+    std::pair<uint32_t, bool> strays;                // As strays_of() gave them.
+    std::shared_ptr<View> view;                      // Null if nothing was ever written.
+    std::unordered_set<Names::Hash> cleared;         // Names that need no receipt here.
+    std::set<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
+    std::unique_ptr<Batcher<bool>> index_reads;
+  };
+  struct Checked {
+    std::vector<Lost> lost;
+    Head::Count open;  // Those that are being rescued too.
+    uint64_t unlisted = 0;
+  };
+  using Wanted = std::function<std::vector<Item>(const View&)>;
+
+  std::pair<uint32_t, bool> strays_of(HostId id) const;
+  Task<bool> may_still_run(HostId id, Head head);
+  Lane lane() const { return winners_ > 0 ? Lane::kUrgent : Lane::kBallot; }
+  Task<> follow_verdicts();
+  Task<bool> read_new_heads(bool for_grants);
+  Task<bool> read_wanted_heads(bool surely);
+  Task<> read_heads(std::vector<HostId> ids, bool surely);
+  Task<> read_head(HostId id, bool surely);
+  Task<> make_sure();
+  Task<bool> read_index(HostId id);
+  Task<std::optional<View>> open(HostId id, bool surely);
+  Task<> forget_index_later(std::weak_ptr<View> view);
+  bool may_have(const Known& known, Names::Hash name) const;
+  Task<Checked> check(HostId id, Wanted wanted, bool reads_receipts);
+  std::optional<LostLease> judge(HostId id, const Item& item, const Reading* slots) const;
+
+  Disks& disks_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  Roster& roster_;
+  WillReader& reader_;
+  size_t winners_ = 0;  // Those that are in find(). Other hosts wait for them.
+  std::map<HostId, Known> known_;
+  std::array<std::set<HostId>, 2> wanted_heads_;  // By whether they must be sure.
+  Batcher<bool> refreshes_{scheduler_, [this] { return read_new_heads(false); }};
+  Batcher<bool> refreshes_for_grants_{scheduler_, [this] { return read_new_heads(true); }};
+  Batcher<bool> head_reads_{scheduler_, [this] { return read_wanted_heads(false); }};
+  Batcher<bool> sure_head_reads_{scheduler_, [this] { return read_wanted_heads(true); }};
+  Batcher<bool> board_reads_{scheduler_, [this]() -> Task<bool> {
+                               co_await roster_.read(disks_.layout().board(), From::kMajority);
+                               co_return true;
+                             }};
+  Tasks tasks_;
+};
+
+// The slots of those items, in a will that lies at `space`.
+Ranges slots_of(std::span<const Item> items, Range space);
+// The disks that show the item's receipt.
+DiskSet with_receipt(const Reading& slots, Range space, const Item& item);
+std::optional<Trial> last_trial(const Reading& slots, Range space, const Item& item);
+
+}  // namespace tenure::wills

@@ -1,0 +1,168 @@
+// Which of the estates' items are lost. Unlike a grant, this waits until its reads are sure.
+
+#include "protocol/lost/estates.h"
+
+namespace tenure::wills {
+namespace {
+
+constexpr size_t kEstatesAtOnce = 8;
+// A slot gets another item's receipt only after its host has reused it, died and had a verdict.
+constexpr Duration kSlotsStandFor = 1s;
+
+// A rescuer that died as it settled leaves two items of one generation. Its own is the later.
+bool is_later(const Estates::Lost& one, const Estates::Lost& other) {
+  return std::pair(one.lease.generation, one.item.generation) >
+         std::pair(other.lease.generation, other.item.generation);
+}
+
+}  // namespace
+
+Task<> Estates::make_sure() {
+  co_await refresh();
+  for (const auto& [id, known] : known_) {
+    if (!known.is_sure) wanted_heads_[1].insert(id);
+  }
+  if (!wanted_heads_[1].empty()) co_await sure_head_reads_.next();
+}
+
+// Unset while a live host is rescuing it.
+std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Reading* slots) const {
+  LostLease lease{.name = item.lease,
+                  .generation = item.generation,
+                  .host_id = id,
+                  .host_name = item.holder,
+                  .estate = id,
+                  .image_disks = places_in(item.image_disks),
+                  .defined = item.defined,
+                  .guest = item.defined == Defined::kNone ? GuestFacts() : item.guest,
+                  .hosts_lost = item.hosts_lost + 1U};
+  const std::optional<Trial> trial =
+      slots != nullptr ? last_trial(*slots, disks_.layout().will(id), item) : std::nullopt;
+  if (!trial || trial->id == 0 || trial->id > roster_.size()) return lease;
+  if (!trial->given_back && !reader_.has_ended(trial->id, trial->revision, trial->epoch))
+    return std::nullopt;
+  lease.generation = trial->generation;
+  lease.host_id = trial->id;
+  lease.host_name = trial->host_name;
+  lease.tries = trial->tries;
+  lease.hosts_lost = trial->hosts_lost + (trial->given_back ? 0 : 1);
+  return lease;
+}
+
+Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_receipts) {
+  Checked checked;
+  const Time read_at = known_.at(id).read_at;
+  std::optional<View> view = co_await open(id, true);
+  if (!view) co_return checked;
+  if (view->has_ended && co_await may_still_run(id, view->head)) view->has_ended = false;
+  if (view->has_ended) checked.unlisted = view->head.unlisted;
+  if (view->whole->packed.empty()) checked.unlisted += view->count().leases;
+  std::vector<Item> items = wanted(*view);
+  std::erase_if(items, [&](const Item& item) { return !view->lists(item); });
+
+  const Range space = disks_.layout().will(id);
+  std::optional<Reading> slots;
+  if (reads_receipts && !items.empty()) {
+    slots = co_await reader_.read_surely(slots_of(items, space), Lane::kBallot);
+    if (scheduler_.now() > read_at + kSlotsStandFor) {
+      co_await read_head(id, true);
+      view = co_await open(id, true);
+    }
+  }
+  for (Item& item : items) {
+    const auto is_it = [&](const Item& now) {
+      return now.generation == item.generation && view->lists(now);
+    };
+    if (!view || std::ranges::none_of(view->items_of(item.lease), is_it)) continue;
+    if (slots && with_receipt(*slots, space, item).any()) continue;
+    // So many bad copies could hide a receipt.
+    if (slots && !disks_.is_majority(slots->intact(space.first + item.receipt))) {
+      ++checked.unlisted;
+      continue;
+    }
+    checked.open.add(item);
+    if (std::optional<LostLease> lease = judge(id, item, slots ? &*slots : nullptr))
+      checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});
+  }
+  co_return checked;
+}
+
+Task<std::optional<Estates::Lost>> Estates::look_up(std::string lease) {
+  co_await make_sure();
+  const Names::Hash name = Names::hash(lease);
+  const Wanted named = [&](const View& view) {
+    const std::span<const Item> items = view.items_of(lease);
+    return std::vector(items.begin(), items.end());
+  };
+  std::optional<Lost> last;
+  for (const auto& [id, known] : known_) {
+    if (!may_have(known, name)) continue;
+    for (Lost& lost : (co_await check(id, named, true)).lost) {
+      if (!last || is_later(lost, *last)) last = std::move(lost);
+    }
+  }
+  co_return last;
+}
+
+Task<LostList> Estates::list(LostQuery query) {
+  const auto is_unknown = [this](HostId id) { return !known_.contains(id); };
+  if (!query.unchecked || query.estates.empty() || std::ranges::any_of(query.estates, is_unknown))
+    co_await read_verdicts();
+  co_await make_sure();
+  const std::set<HostId> estates(query.estates.begin(), query.estates.end());
+  const std::set<std::string> names(query.names.begin(), query.names.end());
+  std::vector<Names::Hash> hashes;
+  std::ranges::transform(names, std::back_inserter(hashes), Names::hash);
+  const auto is_worth_reading = [&](HostId id, const Known& known) {
+    if (!known.view || (!estates.empty() && !estates.contains(id))) return false;
+    if (query.only_defined && known.view->count().defined == 0) return false;
+    if (names.empty()) return known.view->count().leases > 0;
+    return std::ranges::any_of(hashes, [&](Names::Hash name) { return may_have(known, name); });
+  };
+  const Wanted matching = [&](const View& view) {
+    std::vector<Item> items;
+    std::ranges::copy_if(view.whole->index.items, std::back_inserter(items), [&](const Item& item) {
+      return (names.empty() || names.contains(item.lease)) &&
+             (!query.only_defined || item.defined != Defined::kNone);
+    });
+    return items;
+  };
+
+  LostList list;
+  std::map<std::string, Lost> by_name;
+  auto next = known_.begin();
+  const auto check_some = [&]() -> Task<> {
+    while (next != known_.end()) {
+      const auto& [id, known] = *next++;
+      if (!is_worth_reading(id, known)) continue;
+      Checked checked = co_await check(id, matching, !query.unchecked);
+      list.unlisted += checked.unlisted;
+      for (Lost& lost : checked.lost) {
+        lost.item = {.generation = lost.item.generation};
+        Lost& kept = by_name[lost.lease.name];
+        if (is_later(lost, kept)) kept = std::move(lost);
+      }
+    }
+  };
+  std::vector<Task<>> checkers;
+  std::generate_n(std::back_inserter(checkers), kEstatesAtOnce, std::ref(check_some));
+  co_await run_together(scheduler_, std::move(checkers));
+  list.leases.reserve(by_name.size());
+  for (auto& [name, lost] : by_name) list.leases.push_back(std::move(lost.lease));
+  co_return list;
+}
+
+Task<Estates::Size> Estates::count(HostId id) {
+  co_await read_head(id, true);
+  Size size{known_.at(id).ended};
+  const Wanted all = [](const View& view) { return view.whole->index.items; };
+  const Checked checked = co_await check(id, all, true);
+  size.open = checked.open;
+  for (const Lost& lost : checked.lost) {
+    size.lost.add(lost.item);
+    if (lost.lease.tries > 0) size.last_trial = std::max(size.last_trial, lost.lease.generation);
+  }
+  co_return size;
+}
+
+}  // namespace tenure::wills

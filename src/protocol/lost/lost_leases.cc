@@ -1,0 +1,329 @@
+#include "protocol/lost/lost_leases.h"
+
+namespace tenure::wills {
+namespace {
+
+constexpr Duration kSlowReceipt = 100ms;
+
+// The fields of a rescue's note. Its item is there as an index of one.
+template <typename Rescue>
+auto noted(Rescue& rescue, auto& packed) {
+  auto& trial = rescue.trial;
+  return std::tie(packed, rescue.found.estate, rescue.stage, rescue.is_redefined, trial.generation,
+                  trial.id, trial.revision, trial.epoch, trial.host_name, trial.tries,
+                  trial.hosts_lost);
+}
+
+using enum AcquireResult::Outcome;
+
+tl::unexpected<AcquireResult> refusal(AcquireResult::Outcome outcome, std::string reason) {
+  return tl::make_unexpected(AcquireResult{.outcome = outcome, .reason = std::move(reason)});
+}
+
+}  // namespace
+
+LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member)
+    : disks_(disks),
+      member_(member),
+      reader_(disks, roster),
+      estates_(disks, roster, reader_),
+      will_(disks, reader_, estates_, member, pen_),
+      news_(disks, roster, reader_, estates_, pen_),
+      sweeper_(disks, roster, reader_, will_, pen_) {}
+
+void LostLeases::start(const Holdings& kept) {
+  holdings_ = kept;
+  std::erase_if(holdings_,
+                [](const auto& held) { return held.first.starts_with(kOwnLeasePrefix); });
+  const Notebook::Notes notes = member_.notebook().inherited(Notebook::Kind::kRescue);
+  for (auto& [lease, holding] : holdings_) holding.is_rescue = notes.contains(lease);
+  will_.start(holdings_);
+  estates_.keep_fresh();
+  for (auto [lease, note] : notes) {
+    Rescue& rescue = rescues_[lease];
+    std::string packed;
+    std::apply([&](auto&... fields) { note.get(fields...); }, noted(rescue, packed));
+    rescue.found.item = decode_index(packed, {}, disks_.layout()).value().items.at(0);
+    if (rescue.stage == Rescue::Stage::kSettling) {
+      tasks_.spawn(settle_unasked(lease));
+    } else if (!holdings_.contains(lease)) {
+      tasks_.spawn(give_back(lease));
+    }
+  }
+}
+
+// A lease that does not seem lost may be so by a verdict that this host has yet to read.
+Task<std::optional<Estates::Lost>> LostLeases::find_lost(const AcquireRequest& asked) {
+  for (const bool is_last : {false, true}) {
+    std::optional<Estates::Lost> lost = co_await estates_.look_up(asked.lease);
+    if (lost && (asked.if_lost == kAnyGeneration || asked.if_lost == lost->lease.generation))
+      co_return lost;
+    if (!is_last) co_await estates_.read_verdicts();
+  }
+  co_return std::nullopt;
+}
+
+Task<bool> LostLeases::is_lost(const AcquireRequest& asked) {
+  co_await catch_up(asked.lease);
+  co_return (co_await find_lost(asked)).has_value();
+}
+
+void LostLeases::prepare(const std::string& lease, bool is_nearly_granted) {
+  if (preparing_.insert(lease).second) tasks_.spawn(look_ahead(lease, is_nearly_granted));
+}
+
+// On slow disks a receipt that followed the drain would queue behind the fleet for seconds. So
+// there it goes first, unless a definition would be lost if the request then ended with no grant.
+Task<> LostLeases::look_ahead(std::string lease, bool is_nearly_granted) {
+  std::vector<Estates::Found> items = co_await estates_.find(lease);
+  const auto is_plain = [](const auto& found) { return found.item.defined == Defined::kNone; };
+  if (is_nearly_granted && !items.empty() && std::ranges::all_of(items, is_plain) &&
+      disks_.latency_in_a_crowd() > kSlowReceipt)
+    co_await write_receipts(std::move(items));
+  preparing_.erase(lease);
+  changed_.notify();
+}
+
+Task<bool> LostLeases::before_grant(const AcquireRequest& asked, Generation generation) {
+  const std::string& lease = asked.lease;
+  // The giver of an offer has seen to its receipts.
+  if (asked.presents != 0 || lease.starts_with(kOwnLeasePrefix)) co_return true;
+  while (preparing_.contains(lease)) co_await changed_.wait();
+  if (is_behind(lease)) co_await catch_up(lease);
+  std::optional<Estates::Lost> lost;
+  if (asked.if_lost != 0) {
+    lost = co_await find_lost(asked);
+    if (!lost) co_return !scheduler_.defends("rescue-looks-again-after-its-ballot");
+  }
+  std::vector<Estates::Found> items = co_await estates_.find(lease);
+  const bool rescues = lost && asked.if_lost != kAnyGeneration;
+  std::erase_if(items, [&](const Estates::Found& found) {
+    return rescues && found.estate == lost->estate && found.item.receipt == lost->item.receipt;
+  });
+  if (!items.empty() && scheduler_.defends("grant-writes-a-receipt"))
+    co_await write_receipts(std::move(items));
+  if (!rescues) co_return true;
+
+  scheduler_.reached("lost: began a rescue");
+  const Holder self = member_.as_holder(generation);
+  const Trial trial{.generation = generation,
+                    .id = self.id,
+                    .revision = disks_.cluster().revision,
+                    .epoch = self.epoch,
+                    .host_name = self.host_name,
+                    .tries = lost->lease.tries + 1,
+                    .hosts_lost = static_cast<uint8_t>(std::min(lost->lease.hosts_lost, 255U))};
+  const Rescue& rescue = rescues_[lease] = {*lost, trial};
+  note(rescue);
+  co_await write_trial(rescue);
+  co_return true;
+}
+
+Task<> LostLeases::write_receipts(std::vector<Estates::Found> items) {
+  std::vector<Extent> receipts;
+  receipts.reserve(items.size());
+  for (const Estates::Found& found : items)
+    receipts.push_back(encode_receipt(disks_.cluster(), found.estate, found.item));
+  scheduler_.reached("lost: wrote a receipt");
+  co_await scribe_.write(std::move(receipts));
+  for (const Estates::Found& found : items) {
+    estates_.note_receipt(found);
+    news_.note_write(found.estate, false);
+  }
+}
+
+Task<> LostLeases::write_trial(Rescue rescue) {
+  const auto& [estate, item] = rescue.found;
+  if (item.trial == kNoSlot) co_return;
+  co_await scribe_.write({encode_trial(disks_.cluster(), estate, item, rescue.trial)});
+  news_.note_write(estate, rescue.trial.given_back);
+}
+
+void LostLeases::note(const Rescue& rescue) {
+  const std::string packed = encode_index({.items = {rescue.found.item}});
+  const auto put = [&](const auto&... fields) {
+    member_.notebook().put(Notebook::Kind::kRescue, rescue.found.item.lease, fields...);
+  };
+  std::apply(put, noted(rescue, packed));
+}
+
+LostLeases::Rescue* LostLeases::find_rescue(const std::string& lease, Generation generation) {
+  const auto found = rescues_.find(lease);
+  if (found == rescues_.end() || found->second.trial.generation != generation) return nullptr;
+  return &found->second;
+}
+
+void LostLeases::end_rescue(const std::string& lease, Generation generation) {
+  if (find_rescue(lease, generation) == nullptr) return;
+  rescues_.erase(lease);
+  member_.notebook().erase(Notebook::Kind::kRescue, lease);
+  changed_.notify();
+}
+
+Task<> LostLeases::give_back(std::string lease) {
+  scheduler_.reached("lost: gave a rescue back");
+  Rescue& rescue = rescues_.at(lease);
+  rescue.stage = Rescue::Stage::kGivingBack;
+  rescue.trial.given_back = true;
+  co_await write_trial(rescue);
+  end_rescue(lease, rescue.trial.generation);
+}
+
+// Without a change, it keeps the definition. It goes on to the receipt whatever else fails, or a
+// guest that is then stopped on purpose would be listed again.
+Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Change> change) {
+  scheduler_.reached("lost: settled a rescue");
+  Rescue& open = rescues_.at(lease);
+  open.stage = Rescue::Stage::kSettling;
+  open.is_redefined = open.is_redefined || change;
+  note(open);
+  const Rescue rescue = open;
+  const auto& [estate, item] = rescue.found;
+  const Generation generation = rescue.trial.generation;
+  Result<bool> kept = true;
+  if (!change) {
+    std::optional<std::string> body;
+    if (item.defined == Defined::kReady) body = co_await reader_.read_body(estate, item.body);
+    const Rescue* still = find_rescue(lease, generation);
+    if (still == nullptr) co_return true;
+    change = {item.defined, {item.guest, body.value_or("")}};
+    if (item.defined == Defined::kReady && !body) {
+      change->defined = Defined::kChanging;
+      kept = failure("no disk that answers has its definition");
+    }
+    if (still->is_redefined) change->defined = std::nullopt;
+  }
+  change->hosts_lost = rescue.trial.hosts_lost;
+  if (!scheduler_.defends("rescue-is-listed-before-its-receipt"))
+    co_await write_receipts({rescue.found});
+  const Result<bool> changed = co_await will_.change(lease, generation, std::move(*change));
+  co_await write_receipts({rescue.found});
+  end_rescue(lease, generation);
+  co_return kept ? changed : kept;
+}
+
+Task<> LostLeases::settle_unasked(std::string lease) {
+  std::ignore = co_await settle(std::move(lease), std::nullopt);
+}
+
+void LostLeases::note_grant(const std::string& lease, const Holding& holding,
+                            Generation presented) {
+  if (lease.starts_with(kOwnLeasePrefix)) return;
+  Holding& noted = holdings_[lease] = holding;
+  noted.is_rescue = is_rescuing(lease);
+  will_.add(lease, noted, presented);
+}
+
+void LostLeases::note_end_of_bid(const std::string& lease) {
+  if (rescues_.contains(lease) && !holdings_.contains(lease)) note_release(lease);
+}
+
+void LostLeases::note_rest(const std::string& lease, bool offered) {
+  will_.rest(lease);
+  const auto rescue = rescues_.find(lease);
+  if (offered && rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
+    tasks_.spawn(settle_unasked(lease));
+}
+
+void LostLeases::note_release(const std::string& lease) {
+  holdings_.erase(lease);
+  will_.drop(lease);
+  const auto rescue = rescues_.find(lease);
+  if (rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
+    tasks_.spawn(give_back(lease));
+}
+
+bool LostLeases::is_behind(const std::string& lease) const {
+  const auto rescue = rescues_.find(lease);
+  return (will_.is_unlisting(lease) && scheduler_.defends("release-waits-for-the-will")) ||
+         (rescue != rescues_.end() && rescue->second.stage != Rescue::Stage::kOpen);
+}
+
+Task<> LostLeases::catch_up(const std::string& lease) {
+  while (is_behind(lease)) {
+    if (will_.is_unlisting(lease)) {
+      co_await will_.await_unlisted(lease);
+    } else {
+      co_await changed_.wait();
+    }
+  }
+}
+
+bool LostLeases::has_trial(const std::string& lease) const {
+  const auto rescue = rescues_.find(lease);
+  return rescue == rescues_.end() || rescue->second.found.item.trial != kNoSlot;
+}
+
+Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
+                                    std::optional<Will::Change> change) {
+  const auto holding = holdings_.find(lease);
+  Result<bool> changed = false;
+  if (holding != holdings_.end() && (generation == 0 || generation == holding->second.generation)) {
+    changed = true;
+    if (rescues_.contains(lease)) {
+      changed = co_await settle(lease, std::move(change));
+    } else if (change) {
+      changed = co_await will_.change(lease, holding->second.generation, std::move(*change));
+    }
+  }
+  if (!changed) co_return refusal(kRefused, changed.error());
+  if (*changed) co_return {};
+  co_return refusal(kOutdated, generation == 0
+                                   ? "this host does not hold that lease alone"
+                                   : "this host does not hold that generation of the lease");
+}
+
+// A change can replace a body while it is being read.
+Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation generation) {
+  for (uint64_t tried = 0;;) {
+    Estates::Found found{member_.id()};
+    const auto holding = holdings_.find(lease);
+    if (holding == holdings_.end() ||
+        (generation != 0 && generation != holding->second.generation)) {
+      const AcquireRequest asked{.lease = lease,
+                                 .if_lost = generation != 0 ? generation : kAnyGeneration};
+      const std::optional<Estates::Lost> lost = co_await find_lost(asked);
+      if (!lost) co_return refusal(kOutdated, "that grant is neither lost nor held on this host");
+      found = *lost;
+    } else if (const Rescue* rescue = find_rescue(lease, holding->second.generation);
+               rescue != nullptr && !rescue->is_redefined) {
+      found = rescue->found;
+    } else if (const Item* own = will_.item(lease)) {
+      found.item = *own;
+    }
+    const Item& item = found.item;
+    if (item.defined != Defined::kReady) {
+      co_return refusal(kRefused, item.defined == Defined::kNone
+                                      ? "it has no definition"
+                                      : "its definition is marked as changing");
+    }
+    if (std::exchange(tried, item.body.tag) == item.body.tag)
+      co_return refusal(kUnavailable, "no disk that answers has its definition");
+    if (auto body = co_await reader_.read_body(found.estate, item.body))
+      co_return Definition{item.guest, std::move(*body)};
+  }
+}
+
+std::vector<LostLease> LostLeases::guests() const {
+  std::vector<LostLease> guests;
+  for (const auto& [lease, holding] : holdings_) {
+    const auto rescue = rescues_.find(lease);
+    const Item* item = rescue != rescues_.end() ? &rescue->second.found.item : will_.item(lease);
+    if (item == nullptr || item->defined == Defined::kNone) continue;
+    const Holder self = member_.as_holder(holding.generation);
+    guests.push_back({lease, self.generation, self.id, self.host_name, self.id,
+                      places_in(holding.image_disks), item->defined, item->guest});
+  }
+  return guests;
+}
+
+std::vector<OpenRescue> LostLeases::rescues() const {
+  std::vector<OpenRescue> open;
+  for (const auto& [lease, rescue] : rescues_) {
+    if (rescue.stage == Rescue::Stage::kOpen && holdings_.contains(lease))
+      open.push_back({lease, rescue.trial.generation});
+  }
+  return open;
+}
+
+}  // namespace tenure::wills

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "protocol/core/membership.h"
+#include "protocol/lost/estate_news.h"
+#include "protocol/lost/sweeper.h"
+#include "protocol/lost/will.h"
+#include "protocol/lost_calls.h"
+
+namespace tenure::wills {
+
+// Keeps the list of lost leases true as this host's grants begin and end:
+//
+// - An ordinary grant of a lost lease first writes its receipt.
+// - A rescue writes only a trial, so the item and its definition stay where they are. To settle, it
+//   puts the definition in this host's will, and then writes the receipt.
+// - A lease leaves this host's will before any other host can be granted it.
+class LostLeases {
+ public:
+  LostLeases(Disks& disks, Roster& roster, Membership& member);
+  // Call it first, with what the last daemon left.
+  void start(const Holdings& kept);
+
+  // For a request that has `if_lost`.
+  Task<bool> is_lost(const AcquireRequest& asked);
+  // Call it once the ballot is won. Returns whether the grant may be made.
+  Task<bool> before_grant(const AcquireRequest& asked, Generation generation);
+  // Call one of these after that, and the second even if it was cancelled.
+  void note_grant(const std::string& lease, const Holding& holding, Generation presented);
+  void note_end_of_bid(const std::string& lease);
+  // Its holder has ended. Only an offer settles a rescue.
+  void note_rest(const std::string& lease, bool offered);
+  void note_release(const std::string& lease);
+  // No other host may see a release or an offer while this holds.
+  bool is_behind(const std::string& lease) const;
+  Task<> catch_up(const std::string& lease);
+  // Whether the lease shows as being rescued. One that has had no definition has no room for that.
+  bool has_trial(const std::string& lease) const;
+  bool is_rescuing(const std::string& lease) const { return rescues_.contains(lease); }
+  // For a bid that waits for a drain, so that its grant then has less to do.
+  void prepare(const std::string& lease, bool is_nearly_granted);
+
+  // As in LostCalls.
+  Task<LostList> list(LostQuery query) { return estates_.list(std::move(query)); }
+  Task<tenure::Estates> await_change(uint64_t seen) { return news_.await_change(seen); }
+  Task<Answered<>> change(std::string lease, Generation generation,
+                          std::optional<Will::Change> change);
+  Task<Answered<Definition>> definition(std::string lease, Generation generation);
+  std::vector<LostLease> guests() const;
+  std::vector<OpenRescue> rescues() const;
+
+  DiskSet unended() const { return pen_.unended(); }
+
+ private:
+  struct Rescue {
+    enum class Stage : uint8_t { kOpen, kSettling, kGivingBack };
+
+    Estates::Found found;
+    Trial trial;
+    Stage stage = Stage::kOpen;
+    bool is_redefined = false;  // Its old definition must not be copied any more.
+  };
+
+  Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
+  Task<> look_ahead(std::string lease, bool is_nearly_granted);
+  Task<> write_receipts(std::vector<Estates::Found> items);
+  Task<> write_trial(Rescue rescue);
+  Rescue* find_rescue(const std::string& lease, Generation generation);
+  Task<> give_back(std::string lease);
+  Task<Result<bool>> settle(std::string lease, std::optional<Will::Change> change);
+  Task<> settle_unasked(std::string lease);
+  void end_rescue(const std::string& lease, Generation generation);
+  void note(const Rescue& rescue);
+
+  Disks& disks_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  Membership& member_;
+  Pen pen_{disks_, member_};
+  Holdings holdings_;
+  std::map<std::string, Rescue> rescues_;
+  std::set<std::string> preparing_;
+  Signal changed_{scheduler_};
+  WillReader reader_;
+  Estates estates_;
+  Scribe scribe_{disks_, pen_, Lane::kUrgent, disks_.timers().fence / 2};
+  Will will_;
+  EstateNews news_;
+  Sweeper sweeper_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure::wills

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/lost/will.h"
+
+namespace tenure::wills {
+
+// Catches a disk up on what dead hosts have left, after any new connection to it and after each
+// loss that is caught. One host does that for all. A live host rewrites its own will.
+class Sweeper {
+ public:
+  Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pen& pen);
+
+ private:
+  Task<> keep_sweeping();
+  Task<> sweep_once_ended(std::vector<HostId> ids);
+  Duration period() const;
+  Task<> await_turn();
+  bool are_enough(DiskSet disks) const;
+  Task<bool> has_another_swept(Generation since, DiskSet disks);
+  Task<> keep_noting(SweepNote note);
+  // Those that return a bool say whether they succeeded.
+  Task<bool> sweep(DiskSet disks);
+  Task<bool> write_note(SweepNote note);
+  // Returns the IDs whose live hosts have yet to write to some disk, or nothing if it failed.
+  Task<std::optional<std::vector<HostId>>> sweep_ids(std::vector<HostId> ids, DiskSet disks);
+  Task<bool> sweep_will(HostId id, FoundHead found, DiskSet disks);
+  Task<bool> copy_blobs(HostId id, Extent index, std::vector<Item> items, DiskSet disks);
+  Task<bool> copy_slots(HostId id, std::vector<Item> items, DiskSet disks);
+  Task<std::optional<Reading>> read_all(Ranges ranges, DiskSet disks);
+  Task<bool> write(DiskSet disks, std::vector<Extent> extents);
+  Generation clock() const { return roster_.clock().at(scheduler_.now()); }
+
+  Disks& disks_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  Roster& roster_;
+  WillReader& reader_;
+  Will& own_;
+  Pen& pen_;
+  std::optional<Task<>> follow_up_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure::wills

@@ -1,0 +1,403 @@
+#include "protocol/lost/will.h"
+
+#include "base/backoff.h"
+
+namespace tenure::wills {
+namespace {
+
+using State = Item::State;
+
+constexpr const char* kHeadNote = "head";
+constexpr const char* kIndexNote = "index";
+
+// A host that keeps being granted leases lists them ever later, up to once a second.
+constexpr Duration kListAfter = 20ms;
+constexpr Duration kListEvery = 1s;
+constexpr int kStepsToSlowest = 16;
+constexpr Duration kForgiveAfter = 10min;
+
+constexpr const char* kNoRoom =
+    "this host has no room left on the disks for definitions: see `tenure maintain --will-size`";
+
+}  // namespace
+
+Will::Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen)
+    : disks_(disks),
+      reader_(reader),
+      estates_(estates),
+      self_(member.as_holder(0)),
+      incarnation_(member.incarnation()),
+      notebook_(member.notebook()),
+      copies_(disks, reader, self_.id, pen) {}
+
+void Will::start(const Holdings& kept) {
+  Notebook::Notes notes = notebook_.inherited(Notebook::Kind::kWill);
+  if (notes.contains(kHeadNote)) {
+    std::array<uint8_t, kSectorBytes> sector{};
+    bool was_durable = false;
+    std::string packed;
+    notes[kHeadNote].get(sector, was_durable);
+    notes[kIndexNote].get(packed);
+    const Head head = decode_head(sector, disks_.layout()).value();
+    start_from(head, packed, decode_index(packed, head, disks_.layout()).value_or(Index()),
+               head.epoch == self_.epoch);
+    ready_ = was_durable;
+    // The last daemon may have died as it took one off the list.
+    for (const auto& [slot, item] : items_) {
+      if (!was_durable && item.state != State::kListed) unlisting_[item.lease] = hurry();
+    }
+    list_soon();
+  }
+  for (const auto& [lease, slot] : std::unordered_map(held_)) {
+    const auto holding = kept.find(lease);
+    if (holding == kept.end() || holding->second.generation != items_.at(slot).generation) {
+      drop(lease);
+    } else if (holding->second.rests) {
+      rest(lease);
+    }
+  }
+  for (const auto& [lease, holding] : kept) {
+    if (!held_.contains(lease)) add(lease, holding, 0);
+  }
+  tasks_.spawn(keep_writing());
+}
+
+void Will::start_from(const Head& head, std::string packed, Index index, bool is_own) {
+  head_ = head;
+  copies_.start_from(head);
+  space_.start_from(index, is_own);
+  index_ = std::make_shared<Part>(head.index, Extent(), disks_.all());
+  if (!packed.empty()) index_->extent = encode_blob(disks_.cluster(), self_.id, head.index, packed);
+  unnoted_index_ = std::move(packed);
+  needs_index_ = true;
+  for (Item& found : index.items) {
+    Own& item = items_[found.receipt] = {found};
+    item_bytes_ += item.bytes();
+    item.since = scheduler_.now();
+    item.shown = item.state == State::kListed;
+    item.inherited = item.inherited || !is_own;
+    if (item.body.bytes != 0) item.part = std::make_shared<Part>(item.body, Extent(), disks_.all());
+    if (item.inherited && (!item.sure || item.state != State::kListed))
+      item.state = State::kDropped;
+    if (!item.inherited && item.state != State::kDropped) held_[item.lease] = item.receipt;
+  }
+}
+
+// Some disk may have a version that this host has not seen, or a majority lack the one that it has.
+// So that one is written again under a higher stamp, before any sector is put to a new use.
+Task<> Will::take_over() {
+  if (!index_ && (self_.epoch > 1 || incarnation_.is_blind() || disks_.cluster().revision > 0)) {
+    if (std::optional<Estates::Whole> last = co_await estates_.read_whole(self_.id)) {
+      // Grants have not been looking for the leases of a host that had no verdict.
+      if (!reader_.has_ended(self_.id, last->head.revision, last->head.epoch)) {
+        last->head.listed = last->head.inherited = {};
+        for (Item& item : last->index.items) item.state = State::kDropped;
+      }
+      start_from(last->head, std::move(last->packed), std::move(last->index), false);
+      head_.epoch = head_.salt = 0;
+    }
+  }
+  head_.stamp.epoch = head_.revision < disks_.cluster().revision
+                          ? self_.epoch
+                          : std::max(head_.stamp.epoch, self_.epoch);
+  head_.revision = disks_.cluster().revision;
+  if (index_ && !ready_) {
+    co_await write();
+    co_await drop_what_was_granted();
+  }
+  ready_ = true;
+  written_.notify();
+}
+
+Task<> Will::keep_writing() {
+  co_await scheduler_.yield();
+  co_await await_work();
+  co_await take_over();
+  tasks_.spawn(keep_tidying());
+  for (;;) {
+    co_await scheduler_.yield();
+    if (scheduler_.now() >= list_at_) admit_all();
+    count_items();
+    if (needs_index_ || !index_ ||
+        (dropped_.size() > Head::kMostDropped && head_.listed.leases > 0)) {
+      make_index();
+    } else {
+      head_.confirmed = true;
+    }
+    head_.dropped = head_.listed.leases > 0 ? dropped_ : std::vector<uint16_t>();
+    ++versions_;
+    for (auto& [slot, item] : items_) {
+      if (item.state == State::kDropped && item.gone_after == 0) item.gone_after = versions_;
+      if (item.state == State::kListed && item.place) item.shown = item.sure || head_.confirmed;
+    }
+    co_await write();
+    note_durable();
+    if (head_.confirmed) co_await await_work();
+  }
+}
+
+Task<> Will::await_work() {
+  while (!is_awaited_) {
+    const Time now = scheduler_.now();
+    if (now >= list_at_) {
+      Time due = kNever;
+      for (const auto& [lease, holding] : waiting_) {
+        if (!holding.rests && !holding.is_rescue) due = std::min(due, holding.since + kListAfter);
+      }
+      if (needs_index_ || head_.unlisted > 0 || now >= due) break;
+      list_at_ = due;
+    }
+    co_await changed_.wait(list_at_);
+  }
+}
+
+Task<> Will::write() {
+  // Two hosts that had one epoch, as blind claimants can, are ordered by the clock.
+  head_.stamp.version = std::max(head_.stamp.version + 1, estates_.clock());
+  ExtentBuilder out = build_at(disks_.cluster(), 0);
+  encode_head(head_, out);
+  std::array<uint8_t, kSectorBytes> sector{};
+  std::ranges::copy(*out.finish().data, sector.begin());
+  notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, false);
+  if (!unnoted_index_.empty())
+    notebook_.put(Notebook::Kind::kWill, kIndexNote, std::exchange(unnoted_index_, {}));
+
+  WillCopies::Parts parts{index_};
+  for (const auto& [slot, item] : items_) {
+    if (item.part) parts.push_back(item.part);
+  }
+  const bool awaited = ready_ ? std::exchange(is_awaited_, false) : is_awaited_;
+  co_await copies_.write(head_, std::move(parts), awaited);
+  notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, true);
+}
+
+void Will::count_items() {
+  head_.listed = head_.inherited = {};
+  Generation newest = 0;
+  for (const auto& [slot, item] : items_) {
+    if (item.state != State::kListed) continue;
+    head_.listed.add(item);
+    if (!item.inherited) continue;
+    head_.inherited.add(item);
+    if (item.generation > newest)
+      std::tie(newest, head_.forebear) = std::tie(item.generation, item.holder);
+  }
+}
+
+void Will::make_index() {
+  std::vector<Own*> order;
+  order.reserve(items_.size());
+  for (auto& [slot, item] : items_) {
+    item.sure = item.sure || !scheduler_.defends("will-lists-in-two-steps");
+    order.push_back(&item);
+  }
+  std::ranges::sort(order, {}, &Own::lease);
+  Index index{space_.inherited_slots()};
+  head_.names = {};
+  for (Own* item : order) {
+    item->place = index.items.size();
+    index.items.push_back(*item);
+    head_.names.add(Names::hash(item->lease));
+  }
+  unnoted_index_ = encode_index(index);
+  head_.epoch = self_.epoch;
+  head_.salt = incarnation_.salt;
+  head_.writer = self_.host_name;
+  head_.index = {space_.next_index(head_.index), static_cast<uint32_t>(unnoted_index_.size()),
+                 scheduler_.random()};
+  head_.confirmed = std::ranges::all_of(order, &Own::sure);
+  index_ = std::make_shared<Part>(
+      head_.index, encode_blob(disks_.cluster(), self_.id, head_.index, unnoted_index_));
+  dropped_.clear();
+  needs_index_ = false;
+}
+
+void Will::note_durable() {
+  durable_ = versions_;
+  for (auto next = items_.begin(); next != items_.end();) {
+    Own& item = (next++)->second;
+    item.sure = item.sure || item.place;
+    if (item.gone_after == 0) continue;
+    space_.free_slot(item.receipt, item.inherited);
+    space_.free_slot(item.trial, item.inherited);
+    if (item.part) space_.free(item.body);
+    if (head_.unlisted > 0) list_soon();
+    item_bytes_ -= item.bytes();
+    items_.erase(Slot{item.receipt});
+  }
+  for (const auto& [version, body] : spent_) {
+    if (version <= durable_) space_.free(body);
+  }
+  std::erase_if(spent_, [this](const auto& old) { return old.first <= durable_; });
+  std::erase_if(unlisting_, [this](const auto& lease) { return lease.second <= durable_; });
+  written_.notify();
+}
+
+Task<> Will::keep_tidying() {
+  for (Backoff backoff(scheduler_, 2s, 1min);;) {
+    co_await scheduler_.sleep(backoff.next());
+    co_await drop_what_was_granted();
+    for (auto& [slot, item] : items_) {
+      if (item.inherited || item.hosts_lost == 0 || scheduler_.now() < item.since + kForgiveAfter)
+        continue;
+      item.hosts_lost = 0;
+      needs_index_ = true;
+      list_soon();
+    }
+  }
+}
+
+Task<> Will::drop_what_was_granted() {
+  std::vector<Item> inherited;
+  for (const auto& [slot, item] : items_) {
+    if (item.inherited && item.state == State::kListed) inherited.push_back(item);
+  }
+  for (const Slot slot : co_await estates_.find_receipts(self_.id, std::move(inherited))) {
+    scheduler_.reached("will: dropped an inherited item");
+    unlist(items_.at(slot), State::kDropped);
+    needs_index_ = true;
+    list_soon();
+  }
+}
+
+void Will::add(const std::string& lease, const Holding& holding, Generation presented) {
+  Own* const item = find(lease);
+  if (item == nullptr || item->generation != presented || item->defined == Defined::kNone) {
+    drop(lease);
+    waiting_[lease] = {holding, scheduler_.now()};
+    if (!holding.is_rescue) list_soon();
+    return;
+  }
+  item->generation = holding.generation;
+  item->image_disks = holding.image_disks;
+  item->state = State::kListed;
+  item->sure = false;
+  item->place.reset();
+  needs_index_ = true;
+  hurry();
+}
+
+void Will::list_soon() {
+  if (list_at_ != kNever) return;
+  const Time now = scheduler_.now();
+  list_at_ = now + std::max(kListAfter, (std::max(rested_at_, now) - now) / kStepsToSlowest);
+  changed_.notify();
+}
+
+uint64_t Will::hurry() {
+  is_awaited_ = true;
+  changed_.notify();
+  copies_.push();
+  return versions_ + 1;
+}
+
+Will::Own* Will::find(const std::string& lease) {
+  const auto found = held_.find(lease);
+  return found == held_.end() ? nullptr : &items_.at(found->second);
+}
+
+// Null if there is no room.
+Will::Own* Will::admit(const std::string& lease) {
+  const Waiting& holding = waiting_.at(lease);
+  Own item{{lease, holding.generation, self_.host_name, holding.image_disks,
+            holding.rests ? State::kResting : State::kListed}};
+  item.since = holding.since;
+  if (!space_.fits_an_index(item_bytes_ + item.bytes())) return nullptr;
+  const Slot slot = item.receipt = space_.take_slot();
+  if (slot == kNoSlot) return nullptr;
+  item_bytes_ += item.bytes();
+  held_[lease] = slot;
+  waiting_.erase(item.lease);
+  needs_index_ = true;
+  return &(items_[slot] = std::move(item));
+}
+
+void Will::admit_all() {
+  const Time now = scheduler_.now();
+  list_at_ = kNever;
+  rested_at_ = std::min(std::max(rested_at_, now) + kListEvery, now + kStepsToSlowest * kListEvery);
+  uint16_t unlisted = 0;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto& [lease, holding] = *next++;
+    if (!holding.rests && !holding.is_rescue && admit(lease) == nullptr) ++unlisted;
+  }
+  if (std::exchange(head_.unlisted, unlisted) == 0 && unlisted > 0) {
+    scheduler_.log(LogLevel::kWarning,
+                   "if this host died, {} of its leases would not be listed as lost, for lack of "
+                   "room on the disks: see `tenure maintain --will-size`",
+                   unlisted);
+  }
+}
+
+void Will::unlist(const std::string& lease, State state) {
+  if (const auto waiting = waiting_.find(lease); waiting != waiting_.end()) {
+    waiting->second.rests = true;
+    if (state == State::kDropped) waiting_.erase(waiting);
+    if (head_.unlisted > 0) list_soon();
+  }
+  Own* const item = find(lease);
+  if (item == nullptr) return;
+  if (item->shown) unlisting_[lease] = hurry();
+  if (state == State::kDropped) held_.erase(lease);
+  unlist(*item, state);
+}
+
+void Will::unlist(Own& item, State state) {
+  if (item.state == State::kListed && item.place) dropped_.push_back(*item.place);
+  item.state = state;
+  item.shown = false;
+}
+
+Task<> Will::await_unlisted(const std::string& lease) {
+  co_await written_.until([&] { return !is_unlisting(lease); });
+}
+
+Task<Result<bool>> Will::change(std::string lease, Generation generation, Change change) {
+  inherit_now();
+  co_await scheduler_.yield();
+  co_await written_.until([this] { return ready_; });
+  Own* item = find(lease);
+  const auto waiting = waiting_.find(lease);
+  if (waiting != waiting_.end() && waiting->second.generation == generation) {
+    item = admit(lease);
+    if (item == nullptr && change.defined == Defined::kReady) co_return failure(kNoRoom);
+    if (item == nullptr) co_return true;
+  }
+  if (item == nullptr || item->generation != generation) co_return false;
+  const Result<> changed = redefine(*item, change);
+  // The version after its first confirms an item.
+  for (const uint64_t last = hurry() + (item->sure ? 0 : 1); durable_ < last;) {
+    if (versions_ < last) hurry();
+    co_await written_.wait();
+  }
+  co_return changed.map([] { return true; });
+}
+
+// The old body keeps its sectors until no reader can be led to it.
+Result<> Will::redefine(Own& item, const Change& change) {
+  needs_index_ = true;
+  item.hosts_lost = change.hosts_lost.value_or(item.hosts_lost);
+  if (!change.defined) return {};
+  if (std::exchange(item.part, nullptr)) spent_.emplace_back(hurry(), std::exchange(item.body, {}));
+  item.defined = std::min(*change.defined, Defined::kChanging);
+  if (change.defined != Defined::kReady) return {};
+
+  const std::string packed = compress(change.definition.body);
+  Item next = item;
+  next.defined = Defined::kReady;
+  next.guest = change.definition.guest;
+  next.body = {0, static_cast<uint32_t>(packed.size()), scheduler_.random()};
+  if (item.trial == kNoSlot) next.trial = space_.take_slot();
+  const size_t bytes = item_bytes_ - item.bytes() + next.bytes();
+  if (next.trial == kNoSlot || !space_.fits_an_index(bytes) || !space_.place(next.body)) {
+    if (item.trial == kNoSlot) space_.free_slot(next.trial, true);
+    return failure(kNoRoom);
+  }
+  item_bytes_ = bytes;
+  item.part =
+      std::make_shared<Part>(next.body, encode_blob(disks_.cluster(), self_.id, next.body, packed));
+  static_cast<Item&>(item) = std::move(next);
+  return {};
+}
+
+}  // namespace tenure::wills

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/lost/estates.h"
+#include "protocol/lost/will_copies.h"
+#include "protocol/lost/will_space.h"
+
+namespace tenure::wills {
+
+// A grant that this host has to itself.
+struct Holding {
+  Generation generation = 0;
+  DiskSet image_disks;
+  bool rests = false;      // It is on offer, or its holder has ended.
+  bool is_rescue = false;  // Another host's item stands for it until it is changed.
+};
+using Holdings = std::map<std::string, Holding>;
+
+// This host's will: what is to be listed as lost if it dies, and what its ID's earlier holders
+// left.
+//
+// A reader may or may not see a version that its host died writing. So an item comes and goes in
+// two steps, and whatever any reader could list is in every version that a grant could read:
+//
+//     absent --> there, but not sure --> listed --> dropped --> absent
+class Will {
+ public:
+  // A new state of a definition. Only one that is ready has the rest.
+  struct Change {
+    std::optional<Defined> defined;  // Unset: as it is.
+    Definition definition;
+    std::optional<uint8_t> hosts_lost;
+  };
+
+  Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen);
+  // Call it first, with what the last daemon left.
+  void start(const Holdings& kept);
+  HostId id() const { return self_.id; }
+  // Otherwise it writes nothing until it has a lease to list.
+  void inherit_now() {
+    if (!ready_) hurry();
+  }
+
+  // A lease is listed a moment later, so a brief grant costs nothing. `presented` keeps the
+  // definition, if that offer was this host's.
+  void add(const std::string& lease, const Holding& holding, Generation presented);
+  void rest(const std::string& lease) { unlist(lease, Item::State::kResting); }
+  void drop(const std::string& lease) { unlist(lease, Item::State::kDropped); }
+  // No other host may be granted the lease until this is false.
+  bool is_unlisting(const std::string& lease) const { return unlisting_.contains(lease); }
+  Task<> await_unlisted(const std::string& lease);
+
+  // Returns once it is durable, or false if that grant has ended. Changes keep their order.
+  Task<Result<bool>> change(std::string lease, Generation generation, Change change);
+
+  const Item* item(const std::string& lease) const {
+    return held_.contains(lease) ? &items_.at(held_.at(lease)) : nullptr;
+  }
+
+ private:
+  using Part = WillCopies::Part;
+  struct Own : Item {
+    std::shared_ptr<Part> part;     // Its body.
+    std::optional<uint16_t> place;  // In the newest index.
+    bool shown = false;             // Some version lists it.
+    uint64_t gone_after = 0;        // The version that drops it.
+    Time since;
+  };
+  struct Waiting : Holding {
+    Time since;
+  };
+
+  void start_from(const Head& head, std::string packed, Index index, bool is_own);
+  Task<> take_over();
+  Task<> keep_writing();
+  Task<> await_work();
+  Task<> write();
+  void make_index();
+  void count_items();
+  void note_durable();
+  Task<> keep_tidying();
+  Task<> drop_what_was_granted();
+
+  Own* find(const std::string& lease);
+  Own* admit(const std::string& lease);
+  void admit_all();
+  void unlist(const std::string& lease, Item::State state);
+  void unlist(Own& item, Item::State state);
+  Result<> redefine(Own& item, const Change& change);
+  void list_soon();
+  // Returns the version that will carry all changes so far.
+  uint64_t hurry();
+
+  Disks& disks_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  WillReader& reader_;
+  Estates& estates_;
+  const Holder self_;
+  const Incarnation incarnation_;
+  Notebook& notebook_;
+  WillSpace space_{disks_.layout().will_sectors};
+
+  std::map<Slot, Own> items_;  // By receipt.
+  size_t item_bytes_ = 0;
+  std::unordered_map<std::string, Slot> held_;    // Those of grants that have not ended.
+  std::map<std::string, Waiting> waiting_;        // Grants that have no item yet.
+  std::map<std::string, uint64_t> unlisting_;     // Until that version is durable.
+  std::vector<uint16_t> dropped_;                 // As in the head, however many there are.
+  std::vector<std::pair<uint64_t, Blob>> spent_;  // Old bodies, until that version is durable.
+
+  Head head_;  // The newest.
+  std::shared_ptr<Part> index_;
+  std::string unnoted_index_;
+  uint64_t versions_ = 0;  // These two count from this daemon's start.
+  uint64_t durable_ = 0;
+  bool ready_ = false;  // No version but this daemon's can be read any more.
+  bool needs_index_ = false;
+  bool is_awaited_ = false;
+  Time list_at_ = kNever;
+  Time rested_at_ = kLongAgo;
+  Signal changed_{scheduler_};
+  Signal written_{scheduler_};
+  WillCopies copies_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure::wills

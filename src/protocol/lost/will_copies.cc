@@ -1,0 +1,109 @@
+#include "protocol/lost/will_copies.h"
+
+#include "base/backoff.h"
+
+namespace tenure::wills {
+
+Task<> WillCopies::write(Head head, Parts parts, bool awaited) {
+  const auto version =
+      std::make_shared<Version>(Acks(disks_), std::move(head), std::move(parts), awaited);
+  if (!std::exchange(newest_, version)) {
+    first_ = version->head.order();
+    for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
+  }
+  pushed_.notify();
+  disks_.changed().notify();
+  co_await version->acks.await_durable();
+}
+
+void WillCopies::push() {
+  if (newest_) newest_->awaited = true;
+  pushed_.notify();
+}
+
+// The guests of a host that has lost a majority of disks stop or pause of their own accord. If it
+// said so on the disk that it has left, they would not be listed.
+bool WillCopies::may_write(size_t place) const {
+  return pen_.may_write(place) &&
+         !(pen_.is_cut_off() && scheduler_.defends("cut-off-host-keeps-its-will"));
+}
+
+bool WillCopies::has_ended(size_t place) const {
+  const Layout& layout = disks_.layout();
+  return disks_[place].has_ended(layout.will_heads(id_)) &&
+         disks_[place].has_ended(layout.will(id_));
+}
+
+Task<> WillCopies::keep_up(size_t place) {
+  Link& link = disks_[place];
+  const auto is_due = [&] {
+    return !newest_->acks.has(place) && may_write(place) &&
+           (newest_->begun[place] || has_ended(place));
+  };
+  const auto await_a_lull = [&]() -> Task<> { co_await link.queue().admit(Lane::kHint); };
+  uint64_t checked_session = 0;
+  co_await scheduler_.yield();
+  for (Backoff backoff(scheduler_, 50ms, 2s);;) {
+    co_await disks_.changed().until(is_due);
+    co_await unless(pushed_, [this] { return newest_->awaited; }, await_a_lull());
+    if (!is_due()) continue;
+    const uint64_t session = link.session();
+    if (co_await (session == checked_session ? deliver(place, newest_) : check(place))) {
+      checked_session = session;
+      backoff.reset();
+    } else {
+      co_await scheduler_.sleep(backoff.next());
+    }
+  }
+}
+
+// Finds out whether the disk still has the parts that it had. Returns whether it answered.
+Task<bool> WillCopies::check(size_t place) {
+  if (!acknowledged_[place]) co_return true;
+  const SectorNo sector = disks_.layout().will_heads(id_).first;
+  const Buffer found = co_await disks_[place].read(sector, Lane::kBallot);
+  if (!found) co_return false;
+  const SectorView copy = sector_at(*found, 0);
+  const std::optional<Head> head = is_intact(copy, disks_.cluster().origin, sector)
+                                       ? decode_head(copy, disks_.layout())
+                                       : std::nullopt;
+  const Order had = *acknowledged_[place];
+  if (head && (head->order() == had || head->order() >= std::max(had, first_))) co_return true;
+  if (!scheduler_.defends("will-is-rewritten-after-a-loss")) co_return true;
+  scheduler_.reached("will: rewrote it for a disk that lacked it");
+  for (const auto& part : newest_->parts) part->on.reset(place);
+  co_return true;
+}
+
+Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
+  Link& link = disks_[place];
+  const uint64_t session = link.session();
+  std::vector<Extent> lacking;
+  std::vector<Blob> elsewhere;
+  for (const auto& part : version->parts) {
+    if (part->on[place]) continue;
+    part->extent.data ? lacking.push_back(part->extent) : elsewhere.push_back(part->blob);
+  }
+  // A definition that no disk gives is no reason to hold up releases.
+  for (Extent& found : (co_await reader_.read_blobs(id_, elsewhere, Lane::kBallot)).extents) {
+    if (found.data) lacking.push_back(std::move(found));
+  }
+  const Range pair = disks_.layout().will_heads(id_);
+  ExtentBuilder heads = build_at(disks_.cluster(), pair.first);
+  for (uint32_t copy = 0; copy < pair.count; ++copy) encode_head(version->head, heads);
+
+  std::array<std::vector<Extent>, 2> steps{std::move(lacking), {heads.finish()}};
+  for (std::vector<Extent>& step : steps) {
+    if (link.session() != session || !may_write(place)) co_return false;
+    if (step.empty()) continue;
+    version->begun.set(place);
+    if (!co_await pen_.write(place, std::move(step), Lane::kBallot, Link::Contents::kSame))
+      co_return false;
+  }
+  for (const auto& part : version->parts) part->on.set(place);
+  acknowledged_[place] = version->head.order();
+  version->acks.note(place);
+  co_return true;
+}
+
+}  // namespace tenure::wills

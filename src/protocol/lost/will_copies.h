@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/lost/scribe.h"
+#include "protocol/lost/will_reader.h"
+
+namespace tenure::wills {
+
+// Brings each disk the newest version of this host's will: first the blobs that it lacks, and only
+// then the head that names them.
+class WillCopies {
+ public:
+  struct Part {
+    Blob blob;
+    Extent extent;  // With no data, it is copied from another disk.
+    DiskSet on;
+  };
+  using Parts = std::vector<std::shared_ptr<Part>>;
+
+  WillCopies(Disks& disks, WillReader& reader, HostId id, Pen& pen)
+      : disks_(disks), reader_(reader), id_(id), pen_(pen) {}
+
+  // A disk that shows this head has all that it names.
+  void start_from(const Head& head) { acknowledged_.fill(head.order()); }
+  // Returns once it is durable. It gives way to other work, unless it is `awaited` or pushed.
+  Task<> write(Head head, Parts parts, bool awaited);
+  void push();
+
+ private:
+  using Order = decltype(Head().order());
+  struct Version {
+    Acks acks;
+    Head head;
+    Parts parts;
+    bool awaited = false;
+    DiskSet begun;  // Any write that has not ended there is of this version.
+  };
+
+  bool has_ended(size_t place) const;
+  bool may_write(size_t place) const;
+  Task<> keep_up(size_t place);
+  Task<bool> check(size_t place);
+  Task<bool> deliver(size_t place, std::shared_ptr<Version> version);
+
+  Disks& disks_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  WillReader& reader_;
+  const HostId id_;
+  Pen& pen_;
+  std::shared_ptr<Version> newest_;
+  Order first_;  // Of this daemon's versions.
+  std::array<std::optional<Order>, kMaxDisks> acknowledged_;
+  Signal pushed_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace tenure::wills

@@ -1,0 +1,137 @@
+#include "protocol/lost/will_reader.h"
+
+#include "base/backoff.h"
+#include "protocol/layout/filler.h"
+
+namespace tenure::wills {
+namespace {
+
+constexpr Duration kLongestRest = 2s;
+
+}  // namespace
+
+Buffer find_blob(const Reading& reading, Range space, const Blob& blob) {
+  const Range range = blob.in(space);
+  Bytes bytes;
+  for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+    const std::vector<uint32_t> places = places_in(reading.intact(sector));
+    const auto place = std::ranges::find_if(
+        places, [&](size_t d) { return stamp_of(reading.copy(d, sector)).version == blob.tag; });
+    if (place == places.end()) return nullptr;
+    std::ranges::copy(reading.copy(*place, sector), std::back_inserter(bytes));
+  }
+  return std::make_shared<const Bytes>(std::move(bytes));
+}
+
+Extent encode_sweep_note(const Cluster& cluster, const SweepNote& note) {
+  ExtentBuilder out = build_at(cluster, cluster.layout.sweep_note());
+  out.begin_sector({cluster.revision, note.began}).put(note.heard);
+  out.put<uint8_t>(note.done).put_disks(note.disks);
+  for (const uint32_t count : note.losses) out.put(count);
+  return out.finish();
+}
+
+Ranges in_order(std::vector<Range> ranges) {
+  std::ranges::sort(ranges, {}, &Range::first);
+  Ranges merged;
+  for (const Range range : ranges) merged.add(range);
+  return merged;
+}
+
+// An epoch is claimed only after the verdict on the one before.
+Epoch WillReader::ended(HostId id) const {
+  return std::max(roster_.board()[id].retired + 1, roster_.newest_epoch(id)) - 1;
+}
+
+DiskSet WillReader::swept() const {
+  return disks_.where([this](size_t d) { return losses_[d] >= roster_.board().marks().lost[d]; });
+}
+
+Task<SweepNote> WillReader::read_sweep_note() {
+  const SectorNo sector = disks_.layout().sweep_note();
+  const Reading reading = co_await read(disks_, sector, {From::kAll, Lane::kHint});
+  SweepNote newest;
+  for (const size_t place : places_in(reading.intact(sector))) {
+    const SectorView copy = reading.copy(place, sector);
+    if (is_filler(copy) || stamp_of(copy).epoch != disks_.cluster().revision) continue;
+    FieldReader fields(copy);
+    const SweepNote note{stamp_of(copy).version, fields.get<Generation>(),
+                         fields.get<uint8_t>() != 0, fields.get_disks()};
+    for (uint32_t& count : losses_) count = std::max(count, fields.get<uint32_t>());
+    if (note.heard > newest.heard) newest = note;
+  }
+  co_return newest;
+}
+
+// A loss breaks every connection, and each host that connects again sees to a sweep. That has had a
+// fence time by when the disk is settled. If the loss was caught, the sweep must also have ended.
+bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
+  if (disks_.is_everything(reading.answered())) return true;
+  good &= disks_.trusted();
+  if (disks_.scheduler().defends("lost-list-waits-for-a-sweep"))
+    good &= reading.settled() & swept();
+  return disks_.is_majority(good);
+}
+
+Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
+  const auto is_all_sure = [&](const Reading& reading) {
+    const SectorNo step = pairs ? 2 : 1;
+    return std::ranges::all_of(ranges, [&](Range range) {
+      for (SectorNo sector = range.first; sector < range.end(); sector += step) {
+        if (!is_sure(reading, reading.intact(sector) | reading.intact(sector + step - 1)))
+          return false;
+      }
+      return true;
+    });
+  };
+  Backoff backoff(disks_.scheduler(), kReadAgainAfter, kLongestRest);
+  for (From from = From::kWhole;; from = From::kEvery) {
+    Reading reading = co_await read(disks_, ranges, {from, lane});
+    if (is_all_sure(reading)) co_return reading;
+    if (swept() != disks_.all()) co_await read_sweep_note();
+    if (from == From::kEvery) co_await disks_.scheduler().sleep(backoff.next());
+  }
+}
+
+FoundHead find_head(const Reading& reading, const Layout& layout, HostId id) {
+  const Range pair = layout.will_heads(id);
+  FoundHead found;
+  for (SectorNo sector = pair.first; sector < pair.end(); ++sector) {
+    found.good |= reading.intact(sector);
+    for (const size_t place : places_in(reading.intact(sector))) {
+      const std::optional<Head> head = decode_head(reading.copy(place, sector), layout);
+      if (!head || (found.head && head->order() < found.head->order())) continue;
+      if (!found.head || head->order() > found.head->order()) found = {head, found.good};
+      found.shown_by.set(place);
+      if (sector == pair.first) found.written_to.set(place);
+    }
+  }
+  return found;
+}
+
+Task<WillReader::Blobs> WillReader::read_blobs(HostId id, std::vector<Blob> blobs, Lane lane) {
+  const Range space = disks_.layout().will(id);
+  Blobs found{std::vector<Extent>(blobs.size())};
+  for (const From from : {From::kOne, From::kAll, From::kEvery}) {
+    std::vector<Range> missing;
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      if (!found.extents[i].data) missing.push_back(blobs[i].in(space));
+    }
+    if (missing.empty()) break;
+    const Reading reading = co_await read(disks_, in_order(missing), {from, lane});
+    found.heard_every_disk = disks_.is_everything(reading.answered());
+    for (size_t i = 0; i < blobs.size(); ++i) {
+      if (!found.extents[i].data)
+        found.extents[i] = {blobs[i].in(space).first, find_blob(reading, space, blobs[i])};
+    }
+  }
+  co_return found;
+}
+
+Task<std::optional<std::string>> WillReader::read_body(HostId id, Blob body) {
+  const Blobs found = co_await read_blobs(id, {body}, Lane::kBallot);
+  const Buffer& sectors = found.extents.front().data;
+  co_return sectors ? decompress(decode_blob(body, *sectors)) : std::nullopt;
+}
+
+}  // namespace tenure::wills

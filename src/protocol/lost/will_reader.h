@@ -1,0 +1,68 @@
+#pragma once
+
+#include "protocol/core/roster.h"
+#include "protocol/lost/will_sectors.h"
+
+namespace tenure::wills {
+
+inline constexpr Duration kReadAgainAfter = 200ms;
+
+// What the Sweeper has done. Any host may write it, and a late write only causes another sweep.
+struct SweepNote {
+  Generation began = 0;  // These two are by the generation clock.
+  Generation heard = 0;
+  bool done = false;
+  DiskSet disks;
+  std::array<uint32_t, kMaxDisks> losses{};  // The Marks::lost that have been made good.
+};
+Extent encode_sweep_note(const Cluster& cluster, const SweepNote& note);
+
+struct FoundHead {
+  std::optional<Head> head;  // The newest.
+  DiskSet good;              // The disks that have a say.
+  DiskSet shown_by;
+  DiskSet written_to;  // By the ID's holder, which writes all that a head names first.
+};
+FoundHead find_head(const Reading& reading, const Layout& layout, HostId id);
+// Its sectors, each from any disk that has it. Null if one is missing.
+Buffer find_blob(const Reading& reading, Range space, const Blob& blob);
+
+// Reads the wills' sectors. Audits do not cover those, so it has its own rule for when a disk's
+// silence about one can be believed.
+class WillReader {
+ public:
+  WillReader(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+
+  // Every holder of the ID up to this epoch has left or been reset.
+  Epoch ended(HostId id) const;
+  bool has_ended(HostId id, uint32_t revision, Epoch epoch) const {
+    return revision < disks_.cluster().revision || epoch <= ended(id);
+  }
+
+  // Those on which every known loss has been made good.
+  DiskSet swept() const;
+  const std::array<uint32_t, kMaxDisks>& losses() const { return losses_; }
+  // The newest, without its losses.
+  Task<SweepNote> read_sweep_note();
+
+  // Whether copies from those disks show every write that was durable when the reading began.
+  bool is_sure(const Reading& reading, DiskSet good) const;
+  // Reads until that holds of each sector. With `pairs`, either of two neighbours will do.
+  Task<Reading> read_surely(Ranges ranges, Lane lane, bool pairs = false);
+
+  struct Blobs {
+    std::vector<Extent> extents;  // In order. One that was not found has no data.
+    bool heard_every_disk = false;
+  };
+  Task<Blobs> read_blobs(HostId id, std::vector<Blob> blobs, Lane lane);
+  Task<std::optional<std::string>> read_body(HostId id, Blob body);
+
+ private:
+  Disks& disks_;
+  Roster& roster_;
+  std::array<uint32_t, kMaxDisks> losses_{};
+};
+
+Ranges in_order(std::vector<Range> ranges);
+
+}  // namespace tenure::wills

@@ -1,0 +1,152 @@
+#include "protocol/lost_calls.h"
+
+#include "protocol/admin/chore.h"
+#include "protocol/lost/lost_leases.h"
+#include "protocol/requests/leases.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+namespace {
+
+using wills::LostLeases;
+
+constexpr size_t kMaxKindBytes = 32;
+constexpr Duration kPatienceWithObstacles = 3s;
+// A client gives up on the daemon after 30 s.
+constexpr Duration kPatience = 25s;
+constexpr Duration kLookEvery = 100ms;
+
+tl::unexpected<AcquireResult> refuse(std::string reason) {
+  return tl::make_unexpected(refused(std::move(reason)));
+}
+
+Result<> check(const Definition& definition, size_t disks) {
+  const GuestFacts& guest = definition.guest;
+  if (definition.body.size() > kMaxDefinitionBytes) {
+    return failure("the definition is {} bytes long, and the limit is {}", definition.body.size(),
+                   kMaxDefinitionBytes);
+  }
+  if (std::ranges::any_of(guest.image_disks, [&](uint32_t disk) { return disk >= disks; }))
+    return failure("no such image disk: the disks are numbered 0 to {}", disks - 1);
+  const auto is_text = [](const std::string& text, size_t most) {
+    return text.size() <= most && utf8::is_valid(text.begin(), text.end()) &&
+           text.find('\0') == std::string::npos;
+  };
+  if (is_text(guest.name, kMaxLeaseNameBytes) && is_text(guest.kind, kMaxKindBytes)) return {};
+  return failure("a guest's name and kind must be UTF-8 with no NUL, of up to {} and {} bytes",
+                 kMaxLeaseNameBytes, kMaxKindBytes);
+}
+
+}  // namespace
+
+std::optional<AcquireResult> LostCalls::refusal() const {
+  if (leases_.lost() != nullptr) return std::nullopt;
+  if (leases_.is_open()) return refused(std::string(kNoRoomForWills));
+  return unavailable(obstacle_().value_or("this host has no ID"));
+}
+
+// A call that writes is never given up halfway.
+template <typename T, typename Start>
+Task<> LostCalls::answer(Start start, Done<T> done, bool only_reads) {
+  co_await scheduler_.yield();
+  if (const std::optional<AcquireResult> why = refusal()) co_return done(tl::make_unexpected(*why));
+  if (!only_reads) co_return done(co_await start(*leases_.lost()));
+  const Wanted worth_waiting = [this, began = scheduler_.now()] {
+    return scheduler_.now() < began + (obstacle_() ? kPatienceWithObstacles : kPatience);
+  };
+  std::optional<Answered<T>> result;
+  const auto reading = [&]() -> Task<Chore<>> {
+    result = co_await start(*leases_.lost());
+    co_return {};
+  };
+  std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading());
+  if (result) co_return done(std::move(*result));
+  done(tl::make_unexpected(unavailable(obstacle_().value_or(
+      "a disk is slow or does not answer, and the others may not have caught up yet"))));
+}
+
+void LostCalls::list(LostQuery query, Done<LostList> done) {
+  const auto start = [query = std::move(query)](LostLeases& lost) -> Task<Answered<LostList>> {
+    for (const std::string& name : query.names) {
+      if (const Result<> named = check_lease_name(name); !named) co_return refuse(named.error());
+    }
+    co_return co_await lost.list(query);
+  };
+  tasks_.spawn(answer(start, std::move(done), true));
+}
+
+Task<Answered<Estates>> LostCalls::await_change(uint64_t seen) {
+  co_await scheduler_.yield();
+  while (!leases_.is_open()) co_await scheduler_.sleep(kLookEvery);
+  if (const std::optional<AcquireResult> why = refusal()) co_return tl::make_unexpected(*why);
+  co_return co_await leases_.lost()->await_change(seen);
+}
+
+void LostCalls::define(std::string lease, Generation generation, Definition definition,
+                       Done<> done) {
+  std::vector<uint32_t>& disks = definition.guest.image_disks;
+  std::ranges::sort(disks);
+  disks.erase(std::unique(disks.begin(), disks.end()), disks.end());
+  const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
+    if (const Result<> checked = check(definition, disks_); !checked)
+      co_return refuse(checked.error());
+    co_return co_await lost.change(lease, generation, {{Defined::kReady, definition}});
+  };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+// Where there is no room for definitions, none can be stale.
+void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done) {
+  if (leases_.is_open() && leases_.lost() == nullptr)
+    done = [done = std::move(done)](const Answered<>&) { done({}); };
+  const auto start = [=](LostLeases& lost) { return lost.change(lease, generation, {{defined}}); };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+void LostCalls::definition(std::string lease, Generation generation, Done<Definition> done) {
+  const auto start = [=](LostLeases& lost) { return lost.definition(lease, generation); };
+  tasks_.spawn(answer(start, std::move(done), true));
+}
+
+void LostCalls::settle(std::string lease, Generation generation, Done<> done) {
+  const auto start = [=](LostLeases& lost) { return lost.change(lease, generation, std::nullopt); };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+void LostCalls::give_back(std::string lease, Generation generation, Done<> done) {
+  const auto start = [=, this](LostLeases&) -> Task<Answered<>> {
+    const std::optional<bool> reserved = leases_.is_reserved(lease, generation);
+    if (reserved == false) co_return refuse("a process holds that lease");
+    co_await await_callback<bool>(scheduler_, [&](auto written) {
+      const auto ended = std::bind_front(written, true);
+      reserved ? void(leases_.release(lease, ImageWrites::kEnded, ended))
+               : leases_.await_written(lease, ended);
+    });
+    co_return {};
+  };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+// Any grant takes a lease off the list, and one that writes to no image waits for no drain.
+void LostCalls::forget(std::string lease, Done<> done) {
+  const auto release = [=, this](AcquireResult result) {
+    if (result.outcome != AcquireResult::Outcome::kGranted)
+      return done(tl::make_unexpected(std::move(result)));
+    leases_.release(lease, ImageWrites::kEnded, [done] { done({}); });
+  };
+  leases_.acquire({.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration}, release);
+}
+
+std::vector<LostLease> LostCalls::guests() const {
+  return leases_.lost() != nullptr ? leases_.lost()->guests() : std::vector<LostLease>();
+}
+
+std::vector<OpenRescue> LostCalls::rescues() const {
+  if (leases_.lost() == nullptr) return {};
+  std::vector<OpenRescue> open = leases_.lost()->rescues();
+  for (OpenRescue& rescue : open)
+    rescue.taken = leases_.is_reserved(rescue.name, rescue.generation) == false;
+  return open;
+}
+
+}  // namespace tenure

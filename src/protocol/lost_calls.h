@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/scheduler.h"
+#include "protocol/api.h"
+#include "tenure/lost.h"
+
+namespace tenure {
+
+class Leases;
+
+// A value, or a refusal like an acquire's.
+template <typename T = void>
+using Answered = tl::expected<T, AcquireResult>;
+
+// A node's calls on lost leases and definitions, which tenure/async_client.h describes. A rescue is
+// an acquire with `if_lost`. No callback runs from inside its call.
+class LostCalls {
+ public:
+  template <typename T = void>
+  using Done = std::function<void(Answered<T>)>;
+  // Says why this host cannot use the disks now, or nothing if it can.
+  using Obstacle = std::function<std::optional<std::string>()>;
+
+  LostCalls(Scheduler& scheduler, Leases& leases, size_t disks, Obstacle obstacle)
+      : scheduler_(scheduler), leases_(leases), disks_(disks), obstacle_(std::move(obstacle)) {}
+
+  void list(LostQuery query, Done<LostList> done);
+  // It waits for the host to join. Destroy the task before the node.
+  Task<Answered<Estates>> await_change(uint64_t seen);
+
+  void define(std::string lease, Generation generation, Definition definition, Done<> done);
+  // With kNone or kChanging.
+  void mark(std::string lease, Generation generation, Defined defined, Done<> done);
+  void definition(std::string lease, Generation generation, Done<Definition> done);
+  void settle(std::string lease, Generation generation, Done<> done);
+  void give_back(std::string lease, Generation generation, Done<> done);
+  void forget(std::string lease, Done<> done);
+
+  std::vector<LostLease> guests() const;
+  std::vector<OpenRescue> rescues() const;
+
+ private:
+  template <typename T, typename Start>
+  Task<> answer(Start start, Done<T> done, bool only_reads = false);
+  std::optional<AcquireResult> refusal() const;
+
+  Scheduler& scheduler_;
+  Leases& leases_;
+  const size_t disks_;
+  const Obstacle obstacle_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

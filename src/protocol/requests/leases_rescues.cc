@@ -1,0 +1,92 @@
+// What Leases tells the list of lost leases, and the grants that it keeps for a rescuer's guest.
+
+#include "protocol/lost/lost_leases.h"
+#include "protocol/requests/leases.h"
+
+namespace tenure {
+
+using State = LeaseState;
+
+void Leases::start_wills() {
+  if (!lost_) return;
+  wills::Holdings kept;
+  for (const auto& [name, lease] : leases_) {
+    if (lease.is_held()) kept[name] = {lease.holder.generation, lease.image_disks};
+    if (lease.state == State::kOffered)
+      kept[name] = {offered(name), handovers_->offer(name).drained, true};
+  }
+  lost_->start(kept);
+}
+
+void Leases::tell_wills(const std::string& name, State was, State next) {
+  if (!lost_ || next == State::kHeld) return;
+  if (next == State::kEnding || next == State::kOffered) {
+    lost_->note_rest(name, next == State::kOffered);
+  } else if (was == State::kHeld || was == State::kEnding || was == State::kOffered) {
+    lost_->note_release(name);
+  }
+}
+
+void Leases::prepare_wills(RequestId id, const Bid& bid, DiskSet undrained) {
+  const auto request = requests_.find(id);
+  if (request == requests_.end()) return;
+  lost_->prepare(bid.lease,
+                 bid.stage == Bid::Stage::kWon && request->second.asked.if_lost == 0 &&
+                     (undrained & ~disks_.taking_writes()).none() &&
+                     request->second.deadline > scheduler_.now() + 4 * disks_.timers().drain);
+}
+
+// Returns whether the bid may go on: to its ballot, or from that to its grant.
+Task<bool> Leases::ask_wills(RequestId id, const Bid& bid) {
+  if (!requests_.contains(id)) co_return false;
+  const AcquireRequest asked = requests_.at(id).asked;
+  requests_.at(id).awaits_wills_since = scheduler_.now();
+  const bool may =
+      co_await (bid.stage == Bid::Stage::kWon ? lost_->before_grant(asked, bid.generation)
+                                              : lost_->is_lost(asked));
+  if (requests_.contains(id)) requests_.at(id).awaits_wills_since = kNever;
+  co_return may;
+}
+
+std::optional<bool> Leases::is_reserved(const std::string& name, Generation generation) {
+  const Lease* lease = held_alone(name);
+  if (lease == nullptr || lease->state == State::kEnding ||
+      (generation != 0 && generation != lease->holder.generation))
+    return std::nullopt;
+  return lease->is_reserved;
+}
+
+// Returns 0 if no request may have the reserved grant.
+Leases::RequestId Leases::taker_of(const Lease& lease) const {
+  if (!lease.is_reserved || shut_ || !member_->live()) return 0;
+  const auto taker = std::ranges::find_if(lease.queue, [&](RequestId id) {
+    const AcquireRequest& asked = requests_.at(id).asked;
+    return asked.user == 0 && !asked.shared && asked.if_lost == 0 &&
+           (asked.presents == 0 || asked.presents == lease.holder.generation);
+  });
+  return taker == lease.queue.end() ? 0 : *taker;
+}
+
+// Nobody has written under the grant, so it serves as it is, if its ballot waited for those disks.
+// Otherwise the request must win the lease for itself.
+void Leases::pass_on(const std::string& name, Lease& lease, RequestId id) {
+  AcquireRequest& asked = requests_.at(id).asked;
+  const bool is_rescue = lost_->has_trial(name);
+  if (!is_rescue || (image_disks_of(id) & ~lease.image_disks).any() ||
+      (!asked.value.empty() && !publish(name, asked.value, [] {}))) {
+    asked.presents = 0;
+    lease.presenters.erase(id);
+    if (is_rescue && lost_->is_rescuing(name)) asked.if_lost = lease.holder.generation;
+    release(name, ImageWrites::kEnded, [] {});
+    return;
+  }
+  scheduler_.reached("lost: passed a rescue on");
+  lease.is_reserved = false;
+  Entry entry = *member_->ledger().find(name);
+  lease.holder.pid = entry.pid = asked.pid;
+  member_->write(entry);
+  note(name, lease);
+  withdraw(id)({AcquireResult::Outcome::kGranted, lease.holder.generation});
+}
+
+}  // namespace tenure
