@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc`
+- **Test:** `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `PartlyBlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc`
 - **Found by:** the review of release 0.2.0
 
 ## How it showed
@@ -27,6 +27,6 @@ What else a late post can hide is [N1](N1.md).
 ## Cost
 
 While an array is down, a host that no peer can vouch for in full grants no lease that names that array, or that names no disks. That is
-every host after a power loss, or after all daemons have restarted together. It ends when the array returns or is declared gone.
+every host after a power loss, or after all daemons have restarted together. It ends when the array returns or is declared gone. [K17](K17.md) ends it for an array that is down for everyone.
 
 A pulse has one more flag, which 0.2.0 ignores. The vouchers of 0.2.0 lack it, so they leave an upgraded host blind.

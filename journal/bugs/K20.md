@@ -1,9 +1,8 @@
 # K20. One paused or far array slows every acquire
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowMinorities.APausedArrayCostsNoWait`, `SlowMinorities.AFarArrayCostsNoRoundTrip` in `tools/sim/open_bugs/slow_minorities_test.cc`
-- **Known issue:** An array that pauses costs each host one wait of 1.5 s, and a far one costs every acquire two of its round trips. Keep the arrays close, and let requests wait 3 s.
+- **Test:** `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripThoughAHostDies` in `tools/sim/stories/laggards_test.cc`
 
 ## How it showed
 
@@ -12,3 +11,7 @@ After one array paused, each host's first acquire or handover waited 1.5 s. With
 ## Cause
 
 A ballot writes to and reads from every disk that has lately kept up, as the defence of [P1](P1.md). [O11](O11.md) shows that the first wait cannot go while that defence works this way.
+
+## Fix
+
+Ballots pass over such a disk while every host's pulse says that it uses the others. [The decision](../laggards.md) has the rule and its costs. A request in the first 2 s of a silence still waits, which is O11.

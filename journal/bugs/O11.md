@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py`; `EveryDisk.TheWaitsOfALeasesRivalsForASilentDiskOverlap` in `tools/sim/stories/every_disk_test.cc`
 - **Found by:** CI
-- **Known issue:** When a host loses an array without a word, its first acquire in the next 10 s waits 1.5 s for that array. Let requests wait 3 s.
+- **Known issue:** When a host loses an array without a word, its acquires in the next 2.5 s wait up to 1.5 s for that array. Let requests wait 3 s.
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`
-- **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops all grants for a fence time and can double a failover. Leases that name no image disk, or the lost one, are then granted only once that array is back or declared gone. Put off work on the other arrays until the lost one is back or replaced.
+- **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops all grants for a fence time and can double a failover. Put off work on the other arrays until the lost one is back or replaced.
 
 ## How it showed
 

@@ -50,8 +50,8 @@ Json notice(const Notice& notice) {
 }
 
 Json marks(const Marks& marks) {
-  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, spare] =
-      marks;
+  const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
+               spare] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -67,6 +67,7 @@ Json marks(const Marks& marks) {
           {"compared", comparisons},
           {"takeover_until", takeover_until},
           {"summons", summons},
+          {"skipped", skipped},
           {"level", level}};
 }
 
@@ -106,7 +107,7 @@ Json page(const Page& page) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
                comparison, sees, word, seen_on, watches, lately_used, lacks, level, sees_until,
-               deepest_queue] = pulse;
+               deepest_queue, skips] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -131,6 +132,7 @@ Json pulse(const Pulse& pulse) {
           {"unusable", places_in(word.unusable)},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},
+          {"skips", places_in(skips)},
           {"lately_used", places_in(lately_used)},
           {"lacks", places_in(lacks)}};
 }

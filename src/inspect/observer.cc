@@ -13,6 +13,7 @@ namespace tenure::inspect {
 namespace {
 
 constexpr Duration kBetweenLooks = 250ms;
+constexpr Duration kTimeToVouch = 5s;
 
 // An epoch is claimed only once the one before it is retired.
 bool is_retired(const Group& group, HostId id, Epoch epoch) {
@@ -129,6 +130,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
   Snapshot snapshot;
   co_await snapshot.take(scheduler_, disks_, connected_by_);
   ClusterStatus found;
+  lacks_vouchers_ = false;
   Group* const group = snapshot.groups.empty() ? nullptr : &snapshot.groups.front();
   if (group == nullptr) {
     found.problem = "no disk that answers has a Tenure header";
@@ -139,6 +141,13 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     list_leases(*group, ids, leases)
         .map([&](std::vector<LeaseStatus> listed) { found.leases = std::move(listed); })
         .map_error([&](std::string why) { found.problem = std::move(why); });
+    hear_vouchers(*group);
+    if (lacks_vouchers_ && found.problem.empty()) {
+      found.leases.clear();
+      found.problem =
+          "a disk is away, and no host vouches for enough of the others, so they may have lost a "
+          "lease. Look again in a fence time";
+    }
   } else {
     found.problem = hosts.error();
   }
@@ -174,13 +183,17 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
 }
 
 Task<Status> Observer::look_until_sure(std::vector<std::string> leases) {
-  for (;; co_await scheduler_.sleep(kBetweenLooks)) {
+  vouched_.reset();
+  for (const Time began = scheduler_.now();; co_await scheduler_.sleep(kBetweenLooks)) {
     Status status = co_await look(leases);
     const auto may_yet_renew = [&](const Status::Host& host) {
       return host.state == name_of(HostStatus::State::kUnknown) &&
              !is_late(host.renewed_ago_s,
                       slow_renew_s(status.timers->renew_s, status.timers->expiry_s));
     };
+    if (lacks_vouchers_ &&
+        scheduler_.now() < began + kTimeToVouch + from_seconds(status.timers->renew_s))
+      continue;
     if (std::ranges::none_of(status.hosts, may_yet_renew)) co_return status;
   }
 }
@@ -216,13 +229,24 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
   return hosts;
 }
 
+// A disk that has just come back old looks like any other, unless all can be compared. If no host
+// renews, the status says already that nothing is known of them.
+void Observer::hear_vouchers(const Group& group) {
+  if (group.members.size() >= group.cluster.disks || !seen_a_renewal_) return;
+  for (const auto& [id, sighting] : sightings_) {
+    if (sighting.has_risen) vouched_ |= group.vouched_by(id);
+  }
+  lacks_vouchers_ = vouched_.count() < majority_of(group.cluster.disks) &&
+                    scheduler_.defends("observer-needs-vouchers");
+}
+
 Duration Observer::silence_of(HostId id, const Record& record, const Pulse& pulse) {
   const Time now = scheduler_.now();
   const Stamp renewal = std::max(pulse.stamp, {record.stamp.epoch, 0});
   const Generation renewed = std::max(pulse.clock, record.renewed);
   Sighting& sighting = sightings_.try_emplace(id, Sighting{renewal, now}).first->second;
   if (renewal > sighting.renewal) {
-    sighting = {renewal, now};
+    sighting = {renewal, now, true};
     seen_a_renewal_ = true;
   }
   return std::max(Duration(static_cast<int64_t>(clock_->at(now) - renewed)), now - sighting.since);

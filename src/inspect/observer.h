@@ -22,16 +22,19 @@ class Observer {
   // tell how long ago the newest write was.
   Task<Status> look(std::vector<std::string> leases);
   // Until a host has renewed between two looks, all may have stopped long ago, and are unknown. So
-  // this looks again until one renews, or all are late.
+  // this looks again until one renews, or all are late. While a disk is away, it also waits a
+  // little for their word on the others.
   Task<Status> look_until_sure(std::vector<std::string> leases);
 
  private:
   struct Sighting {
     Stamp renewal;
     Time since;
+    bool has_risen = false;
   };
 
   Result<std::vector<HostStatus>> list_hosts(const Group& group);
+  void hear_vouchers(const Group& group);
   Duration silence_of(HostId id, const Record& record, const Pulse& pulse);
 
   Scheduler& scheduler_;
@@ -42,6 +45,8 @@ class Observer {
   std::optional<GenerationClock> clock_;
   std::map<HostId, Sighting> sightings_;
   bool seen_a_renewal_ = false;
+  DiskSet vouched_;  // Since look_until_sure began.
+  bool lacks_vouchers_ = false;
 };
 
 }  // namespace tenure::inspect

@@ -106,6 +106,16 @@ Pulse Group::pulse(HostId id) const {
   return newest;
 }
 
+DiskSet Group::vouched_by(HostId id) const {
+  const Stamp newest = pulse(id).stamp;
+  DiskSet places;
+  for (const Member& member : members) {
+    const Pulse found = newest_pulse(*member.copy, cluster, id);
+    if (found.stamp == newest && found.vouches) places.set(member.copy->label().place);
+  }
+  return places;
+}
+
 // The last one may still be on its way, and a slow disk gets few. A bad slot is reported as that.
 bool Group::lacks_renewals(const DiskCopy& copy, HostId id) const {
   const SectorNo first = cluster.layout.pulse(id, 0);

@@ -33,6 +33,8 @@ class Group {
   std::optional<Record> record(HostId id) const;
   // The newest in the ID's ring, on any disk.
   Pulse pulse(HostId id) const;
+  // The places where that very pulse vouches for its disk.
+  DiskSet vouched_by(HostId id) const;
   // Whether that disk lacks more than the last renewal of a host that has no verdict.
   bool lacks_renewals(const DiskCopy& copy, HostId id) const;
   // As much of it as any copy of the record counts.

@@ -14,6 +14,7 @@
 #include "protocol/requests/leases.h"
 #include "protocol/requests/status.h"
 #include "protocol/trust/admission.h"
+#include "protocol/trust/laggards.h"
 
 namespace tenure {
 namespace {
@@ -157,6 +158,7 @@ class Node::Impl {
     roster_->board().note_joined();
     recovery_->set_own_id(member_->id());
     detector_.emplace(disks_, *roster_, member_->id());
+    laggards_.emplace(disks_, *roster_);
     if (!resuming) events_.joined(member_->id());
 
     co_await member_->keep_renewing([&](const Renewal& renewal) {
@@ -173,6 +175,7 @@ class Node::Impl {
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
     end("this host's ID has expired, so it will be reset");
     detector_.reset();
+    laggards_.reset();
     events_.expired();
   }
 
@@ -223,6 +226,7 @@ class Node::Impl {
     if (ended_) co_return done(failure("this host has expired, or is leaving"));
     if (!member_) co_return done({});
     co_await member_->await_first_write();
+    co_await await_turn_to_reload(disks_, *roster_, member_->id());
     const Timers& timers = disks_.timers();
     const Time overdue = member_->expiry() - timers.expiry + timers.slow_renew() + kOverdueRenewal;
     const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
@@ -245,6 +249,7 @@ class Node::Impl {
   Task<> depart(std::function<void()> done) {
     co_await scheduler_.yield();
     detector_.reset();
+    laggards_.reset();
     if (member_) {
       co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
       co_await sign_off_and_end_writes(disks_, *roster_, *member_);
@@ -416,6 +421,7 @@ class Node::Impl {
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   std::optional<FailureDetector> detector_;
+  std::optional<Laggards> laggards_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
   std::optional<Cordons> cordons_;

@@ -81,7 +81,8 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
     if (!first) first = std::move(obstacle);
   }
   if (first) return first;
-  const DiskSet undrained = roster_.drain_for_the_unknown(bid.key, wanted);
+  const DiskSet undrained = roster_.drain_for_the_unknown(
+      bid.key, wanted, bid.stage >= Bid::Stage::kClaiming ? bid.read_at : kNever);
   if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,

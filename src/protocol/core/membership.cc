@@ -2,6 +2,7 @@
 
 #include "protocol/core/doors.h"
 #include "protocol/io/queue_bound.h"
+#include "protocol/trust/laggards.h"
 #include "protocol/trust/summons.h"
 #include "protocol/trust/witnesses.h"
 
@@ -156,7 +157,8 @@ void Membership::send_pulse() {
                 .lately_used = disks_lately_used(disks_),
                 .level = kFeatureLevel,
                 .sees_until = word.until,
-                .deepest_queue = disks_.deepest_queue()});
+                .deepest_queue = disks_.deepest_queue(),
+                .skips = disks_skipped(disks_)});
 }
 
 void Membership::limit_drains(DiskSet checked) {

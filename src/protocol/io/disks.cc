@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 600ms;
-constexpr int kKeepsUpIfSlowerBy = 4;
 
 }  // namespace
 
@@ -47,13 +46,18 @@ DiskSet Disks::taking_writes() const {
 }
 
 DiskSet Disks::keeping_up() const {
-  // Crowded arrays differ by chance, and which is the slowest keeps changing.
-  const DiskSet quick = where([this](size_t d) { return !links_[d].queue().was_slow_lately(); });
-  const auto trails = [&](const Link& link) {
-    return is_majority(usable() & quick) && link.latency() > kKeepsUpIfSlowerBy * latency() &&
-           link.queue().last_prompt() + timers().refresh() < scheduler_.now();
-  };
-  return where([&](size_t d) { return links_[d].keeps_up() && !trails(links_[d]); });
+  const DiskSet up = where([this](size_t d) { return links_[d].keeps_up(); });
+  if (scheduler_.now() >= leave_.until) return up;
+  const DiskSet sound = up & trusted() & taking_writes();
+  return (leave_.needed & ~sound).none() ? up & (leave_.needed | ~laggards_) : up;
+}
+
+void Disks::set_leave(Leave leave) {
+  const DiskSet before = keeping_up();
+  leave_ = leave;
+  if (keeping_up() == before) return;
+  scheduler_.reached("disks: leave to pass over a laggard began or ended");
+  changed_.notify();
 }
 
 DiskSet Disks::trusted() const {

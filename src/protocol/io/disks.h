@@ -51,7 +51,7 @@ class Disks {
   DiskSet answering() const;
   // Of those, the ones with no fault that stops this host's writes.
   DiskSet taking_writes() const;
-  // See Link::keeps_up. One that stays much slower than a quick majority does not.
+  // Those that a ballot waits for: see Link::keeps_up. Laggards are left out while there is leave.
   DiskSet keeping_up() const;
   // Those that may vote in reads: see Link::trusted.
   DiskSet trusted() const;
@@ -79,6 +79,15 @@ class Disks {
   // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
   bool is_everything(DiskSet set) const { return set == all(); }
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
+
+  // See Laggards.
+  DiskSet laggards() const { return laggards_; }
+  void set_laggards(DiskSet disks) { laggards_ = disks; }
+  struct Leave {
+    DiskSet needed;  // Every host uses these.
+    Time until = kLongAgo;
+  };
+  void set_leave(Leave leave);
 
   // Those that answer, whatever is on them: the images beside a blank LUN may be in use.
   DiskSet reached() const;
@@ -145,6 +154,8 @@ class Disks {
   Cluster cluster_;
   uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;
+  DiskSet laggards_;
+  Leave leave_;
   DiskSet gone_;
   DiskSet followed_;
   DiskSet lately_reached_;

@@ -148,6 +148,7 @@ class Link {
   // How long a small request may be expected to take: as it has of late, and now.
   Duration latency() const { return channel_.latency(); }
   Duration delay() const { return channel_.delay(); }
+  Duration longest_wait() const { return channel_.longest_wait(); }
   Time last_answer() const { return channel_.last_answer(); }
   IoQueue& queue() { return channel_.queue(); }
   const IoQueue& queue() const { return channel_.queue(); }

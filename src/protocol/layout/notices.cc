@@ -45,6 +45,7 @@ void Marks::merge(const Marks& other) {
     healed[place] = std::max(healed[place], other.healed[place]);
     copies[place] = std::max(copies[place], other.copies[place]);
     admitted[place] = std::max(admitted[place], other.admitted[place]);
+    skipped[place] = std::max(skipped[place], other.skipped[place]);
   }
   for (size_t set = 0; set < compared.size(); ++set)
     compared[set] = std::max(compared[set], other.compared[set]);
@@ -59,6 +60,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
     out.put(marks.copies[place]).put(marks.admitted[place]);
   out.put(marks.takeover_until).put(marks.summons);
   out.put(marks.level);
+  for (const Generation date : marks.skipped) out.put(date);
   for (const uint64_t word : marks.spare) out.put(word);
 }
 
@@ -77,6 +79,7 @@ Marks decode_marks(SectorView sector) {
   marks.takeover_until = fields.get<Generation>();
   marks.summons = fields.get<Generation>();
   marks.level = fields.get<uint8_t>();
+  for (Generation& date : marks.skipped) date = fields.get<Generation>();
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
   return marks;
 }

@@ -61,6 +61,8 @@ struct Marks {
   Generation summons = 0;
   // The least kFeatureLevel that a host must have to join.
   uint8_t level = 0;
+  // For each disk, the generation clock when some host was last found to skip it: see Laggards.
+  std::array<Generation, kMaxDisks> skipped{};
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
   std::array<uint64_t, 16> spare{};
 

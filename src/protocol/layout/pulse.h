@@ -56,6 +56,7 @@ struct Pulse {
   // Until then, by the generation clock, its word also holds for hosts that have just left `sees`.
   Generation sees_until = 0;
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
+  DiskSet skips;  // The disks that its host's ballots may not wait for: see Laggards.
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/trust/laggards.h"
+
 namespace tenure {
 namespace {
 
@@ -26,7 +28,8 @@ Task<> BallotPacer::await_turn_to_claim(const Bid& bid) {
   const auto can_write = [this] {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };
-  while (!can_write() || !voting_.can_vote() || (!bid.urgent && way_.must_withdraw()))
+  while (!can_write() || !voting_.can_vote() || must_outlast_leave(disks_, roster_, began_) ||
+         (!bid.urgent && way_.must_withdraw()))
     co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
 }
 

@@ -9,8 +9,12 @@ namespace tenure {
 // Paces this host's ballots, so that an open claim holds up its rivals as briefly as it can.
 class BallotPacer final : public BallotPolicy {
  public:
-  BallotPacer(Disks& disks, Areas& areas, Membership& member)
-      : disks_(disks), member_(member), voting_(disks, member), way_(disks, areas) {}
+  BallotPacer(Disks& disks, const Roster& roster, Areas& areas, Membership& member)
+      : disks_(disks),
+        roster_(roster),
+        member_(member),
+        voting_(disks, member),
+        way_(disks, areas) {}
 
   Task<> await_turn_to_claim(const Bid& bid) override;
   bool may_stand_in_line() const override;
@@ -33,8 +37,10 @@ class BallotPacer final : public BallotPolicy {
   DiskSet writable() const;
 
   Disks& disks_;
+  const Roster& roster_;
   Membership& member_;
   Scheduler& scheduler_ = disks_.scheduler();
+  const Time began_ = scheduler_.now();
   CanVote voting_;
   RightOfWay way_;
   Duration last_round_{};

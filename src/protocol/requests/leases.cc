@@ -29,7 +29,7 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
       disks_, roster, areas, member, *strays_,
       [this](const auto& name, Generation taken) { close_offer(name, taken, [] {}); });
   shares_.emplace(disks_, member, std::bind_front(&Leases::on_share_ended, this));
-  pacer_.emplace(disks_, areas, member);
+  pacer_.emplace(disks_, roster, areas, member);
   ballots_.emplace(disks_, roster, areas, *handovers_, member, *pacer_);
   contention_.emplace(disks_, roster, areas, *ballots_, *pacer_, member);
   silences_.emplace(disks_, roster);

@@ -18,6 +18,19 @@ void HiddenRecords::note_audit(bool complete) {
   if (!lost_.empty()) disks_.drain_since(audited_, disks_.all());
 }
 
+// The first grant would otherwise wait for these checks.
+void HiddenRecords::note_blindness(Time reset_by) {
+  unseen_reset_by_ = std::max(unseen_reset_by_, reset_by);
+  down_for_everyone_.reset();
+  disks_.drain_since(unseen_reset_by_, disks_.answering());
+}
+
+void HiddenRecords::note_down_for_everyone(DiskSet disks) {
+  found_down_ = disks_.scheduler().now();
+  down_for_everyone_ = disks;
+  disks_.changed().notify();
+}
+
 void HiddenRecords::note_bad_record() {
   blind_since_ = std::min(blind_since_, disks_.scheduler().now());
 }
@@ -54,8 +67,13 @@ Generation HiddenRecords::highest() const {
 
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
-DiskSet HiddenRecords::drain(DiskSet wanted) {
-  DiskSet undrained = disks_.drain_since(unseen_ended_by(), wanted);
+DiskSet HiddenRecords::drain(DiskSet wanted, Time read_at) {
+  DiskSet undrained = disks_.drain_since(lost_claims_, wanted);
+  if (disks_.blind_since() != kLongAgo && disks_.scheduler().defends("blind-host-drains")) {
+    const DiskSet excused =
+        read_at >= found_down_ ? down_for_everyone_ & ~disks_.answering() : DiskSet();
+    undrained |= disks_.drain_since(unseen_reset_by_, wanted & ~excused);
+  }
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

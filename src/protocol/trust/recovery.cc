@@ -178,8 +178,10 @@ Task<> Recovery::audit() {
   if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
   last_reads_.rings = rings_asked;
   const DiskSet passed = passing(waited);
-  for (const size_t place : places_in(passed)) trust(place, false);
-  if (passed.any()) drain_for_unseen_holders();
+  for (const size_t place : places_in(passed)) {
+    trust(place, false);
+    go_blind(blind_trust_from(place) - disks_.timers().drain);
+  }
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
 }
 
@@ -272,9 +274,13 @@ void Recovery::trust(size_t place, bool complete) {
   disks_[place].pass_audit(complete);
 }
 
-// The first grant would otherwise wait for these checks.
-void Recovery::drain_for_unseen_holders() {
-  disks_.drain_since(disks_.blind_since(), disks_.answering());
+void Recovery::go_blind(Time reset_by) {
+  roster_.hidden().note_blindness(reset_by);
+  finding_disks_down_.cancel();
+  finding_disks_down_.spawn([](Disks& disks, Roster& roster, LastReads last) -> Task<> {
+    const DiskSet down = co_await await_disks_down_for_everyone(disks, roster, last);
+    roster.hidden().note_down_for_everyone(down);
+  }(disks_, roster_, last_reads_));
 }
 
 Task<> Recovery::await_another_chance(Duration rest) {
@@ -284,6 +290,11 @@ Task<> Recovery::await_another_chance(Duration rest) {
   if (!all_answer()) rest = kShortestRest;
   co_await scheduler_.sleep(
       std::clamp(deadline - scheduler_.now(), kShortestRest, rest + kShortestRest));
+  // The drain checks that blind trust calls for can end as it begins.
+  const Time reset_by = deadline - disks_.timers().drain;
+  if (co_await disks_.changed().until(all_answer, deadline != kNever ? reset_by : kNever))
+    co_return;
+  disks_.drain_since(reset_by, disks_.answering());
   co_await disks_.changed().until(all_answer, deadline);
 }
 
@@ -335,7 +346,7 @@ Task<> Recovery::accept_a_voucher(size_t place) {
                            : "recovery: took a blind voucher's word");
   roster_.hidden().note_audit(false);
   link.take_voucher(fully);
-  if (!fully) drain_for_unseen_holders();
+  if (!fully) go_blind(scheduler_.now());
 }
 
 Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {

@@ -16,6 +16,7 @@ namespace tenure {
 // disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
 // Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
 // the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
+// It does not wait for a disk that is down for everyone.
 class Recovery {
  public:
   Recovery(Disks& disks, Roster& roster);
@@ -65,7 +66,7 @@ class Recovery {
   Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
-  void drain_for_unseen_holders();
+  void go_blind(Time reset_by);
   Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);
@@ -94,6 +95,7 @@ class Recovery {
   Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
   std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
   Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
+  Tasks finding_disks_down_;
   Tasks tasks_;
 };
 

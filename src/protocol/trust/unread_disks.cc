@@ -36,6 +36,19 @@ std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster,
   return std::nullopt;
 }
 
+// A connection that broke lately, or a daemon that is new, may be back in a moment. But nothing can
+// be read on a disk that answers with the wrong label.
+DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
+  DiskSet reached = heard_disks(disks);
+  for (const HostId id : roster.live_ids()) {
+    if (roster.silence(id, disks.scheduler().now()) >= disks.timers().fence) continue;
+    const Pulse& pulse = roster.pulse(id);
+    const DiskSet answering = pulse.reach.value_or(Pulse::Reach()).answering;
+    reached |= pulse.heard | ((pulse.lately_used | pulse.seen_on) & ~answering);
+  }
+  return disks.scheduler().defends("a-peers-disk-is-not-down") ? reached : heard_disks(disks);
+}
+
 // A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
 // trips. That is needless if every running host can renew without those disks.
 DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted) {
@@ -108,6 +121,37 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
     if (pass.rest.count > 0) continue;
     last.survey = pass.began;
     last.surveyed = pass.answered;
+  }
+}
+
+Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastReads last) {
+  Scheduler& scheduler = disks.scheduler();
+  const Layout& layout = disks.layout();
+  const auto are_down = [&](DiskSet some) {
+    return some.any() && (some & reached_by_anybody(disks, roster)).none();
+  };
+  const auto read = [&] {
+    return last.surveyed &
+           disks.where([&](size_t d) { return disks[d].session_opened() <= last.survey; });
+  };
+  for (;; co_await scheduler.sleep(disks.timers().refresh() / kLooksPerRenewal)) {
+    if (disks.blind_since() == kLongAgo) co_return DiskSet();
+    const DiskSet used = disks.answering() & disks.trusted();
+    const DiskSet rest = disks.all() & ~used;
+    if (!disks.is_majority(used) || !are_down(rest)) continue;
+    if ((used & ~read()).any()) {
+      const Reading survey = co_await roster.read(layout.survey(), ReadOptions::patiently());
+      last = {survey.started(), survey.answered()};
+    }
+    if (last.rings < scheduler.now() - disks.timers().refresh()) {
+      Ranges rings;
+      const std::vector<HostId> ids = roster.live_ids();
+      last.rings = (co_await roster.read(add_rings(rings, layout, ids), From::kAll)).started();
+    }
+    if ((used & ~read()).none() && are_down(rest)) {
+      scheduler.reached("recovery: found a disk down for everyone");
+      co_return rest;
+    }
   }
 }
 

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kFirstLook = 100ms;
 constexpr Duration kSlowestLook = 8s;
 constexpr int kLooksPerRenewal = 8;
+constexpr Duration kLookForATurnEvery = 250ms;
+// Time for a peer to take a voucher, and to give one.
+constexpr Duration kLongestWaitToReload = 12s;
 
 // How often one slot has been seen to rise, within one incarnation.
 struct Rises {
@@ -25,6 +28,18 @@ struct Rises {
     seen = stamp;
   }
 };
+
+Task<bool> await_a_peers_word(Disks& disks, Roster& roster, HostId own_id, size_t place) {
+  const HostId first = roster.live_ids().front();
+  Hearing hearing(disks, roster, place);
+  for (std::map<HostId, Rises> slots;; co_await disks.scheduler().sleep(kLookForATurnEvery)) {
+    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
+      slots[id].note(pulse.stamp);
+      const bool will_do = own_id == first ? id != own_id && slots[id].count >= 2 : id == first;
+      if (will_do && pulse.vouches) co_return true;
+    }
+  }
+}
 
 }  // namespace
 
@@ -114,6 +129,23 @@ Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
     }
     if (vouched && !audited) co_return false;
   }
+}
+
+Task<> await_turn_to_reload(Disks& disks, Roster& roster, HostId own_id) {
+  const DiskSet vouched = disks.where([&](size_t d) { return disks[d].vouched_for(); });
+  if (disks.is_everything(disks.answering()) || roster.live_ids().size() < 2 ||
+      !disks.is_majority(vouched & disks.answering()) ||
+      !disks.scheduler().defends("daemons-reload-by-turns")) {
+    co_return;
+  }
+  const auto await_word = [&](size_t place) -> Task<> {
+    co_await with_deadline(disks.scheduler(), disks.scheduler().now() + kLongestWaitToReload,
+                           await_a_peers_word(disks, roster, own_id, place));
+  };
+  std::vector<Task<>> waits;
+  for (const size_t place : places_in(vouched & disks.answering()))
+    waits.push_back(await_word(place));
+  co_await run_together(disks.scheduler(), std::move(waits));
 }
 
 }  // namespace tenure

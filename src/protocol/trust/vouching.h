@@ -46,4 +46,9 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 // it if the session ends.
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place);
 
+// While a disk is away, the word on the others would be lost if every daemon reloaded at once. So
+// the first host in rank waits until a peer vouches anew, and the others while it does not vouch.
+// This only saves time, and soon gives up.
+Task<> await_turn_to_reload(Disks& disks, Roster& roster, HostId own_id);
+
 }  // namespace tenure

@@ -37,13 +37,6 @@ Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer) {
   return Duration(until - now);
 }
 
-// A lookout sees a new host's pulses long before its record.
-bool may_run(const Roster& roster, HostId id) {
-  const Record& record = roster.record(id);
-  const Epoch epoch = std::max(record.stamp.epoch, roster.pulse(id).stamp.epoch);
-  return !roster.retired(id, epoch) && !(record.left && record.stamp.epoch == epoch);
-}
-
 std::vector<HostId> running_ids(const Roster& roster) {
   std::vector<HostId> ids;
   for (HostId id = 1; id <= roster.size(); ++id) {
@@ -139,6 +132,13 @@ Task<> read_every_pulse(const Disks& disks, Roster& roster, ReadOptions options)
 }
 
 }  // namespace
+
+// A lookout sees a new host's pulses long before its record.
+bool may_run(const Roster& roster, HostId id) {
+  const Record& record = roster.record(id);
+  const Epoch epoch = std::max(record.stamp.epoch, roster.pulse(id).stamp.epoch);
+  return !roster.retired(id, epoch) && !(record.left && record.stamp.epoch == epoch);
+}
 
 // In the largest tables two IDs share a bit, and a live host must not cover for a dead one.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {

@@ -18,6 +18,9 @@
 
 namespace tenure {
 
+// Whether the ID has a holder that has neither left nor had its verdict.
+bool may_run(const Roster& roster, HostId id);
+
 // For this host's next pulse.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster);
 Generation end_of_word(const Disks& disks, const Roster& roster);

@@ -43,9 +43,10 @@ Hazards::Hazards(World& world, Story& story)
 void Hazards::run(Kind kind) {
   if (!story_.start_all()) return world_.context().fail("the hosts of a calm cluster did not join");
   story_.wait(2 * timers().fence + random_.up_to(timers().renew));
+  if (kind <= Kind::kSnapshots && random_.chance(0.5)) move_disks_far_away();
   if (kind == Kind::kRollback) roll_back_a_grant();
   if (kind == Kind::kHiddenRenewals) hide_renewals();
-  if (kind == Kind::kSnapshots) show_snapshots();
+  if (kind == Kind::kSnapshots) far_.empty() ? show_snapshots() : show_young_snapshots();
   if (kind == Kind::kRestore) restore_every_disk();
   if (kind == Kind::kBacklog) die_with_a_backlog();
 
@@ -75,6 +76,27 @@ void Hazards::hide(HostNumber host, const Disks& disks, Duration length) {
 
 void Hazards::wait_some_renewals(uint32_t least) {
   story_.wait(least * timers().refresh() + random_.any_scale(1ms, 4 * timers().renew));
+}
+
+// Ballots would rather pass over these, which may be the only ones with the truth.
+void Hazards::move_disks_far_away() {
+  world_.context().reach("sim: a minority is far away");
+  far_ = random_.chance(0.5) ? holders_disks_ : rivals_disks_;
+  story_.slow(far_, {.latency = random_.between(20ms, 45ms)}, kForGood);
+  wait_some_renewals(1);
+}
+
+// S16. The rival is shown snapshots of the near disks, and it and the holder ask in either order.
+void Hazards::show_young_snapshots() {
+  for (const DiskNumber disk : world_.all_disks()) {
+    if (std::ranges::count(far_, disk) == 0)
+      story_.divert({rival_}, disk, world_.array(disk).storage(), kForGood);
+  }
+  story_.wait(random_.up_to(10s));
+  const bool rival_first = random_.chance(0.5);
+  take(rival_first ? rival_ : holder_, lease_);
+  const HostNumber second = rival_first ? holder_ : rival_;
+  if (story_.up(second)) take(second, lease_);
 }
 
 // S15. A disk loses a grant and breaks no connection, and the rival can reach one that has it.

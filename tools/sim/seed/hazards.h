@@ -20,6 +20,8 @@ class Hazards {
   void run(Kind kind);
 
  private:
+  void move_disks_far_away();
+  void show_young_snapshots();
   void roll_back_a_grant();
   void hide_renewals();
   void show_snapshots();
@@ -44,6 +46,7 @@ class Hazards {
   DiskNumber shared_;
   Disks holders_disks_;
   Disks rivals_disks_;
+  Disks far_;
 };
 
 }  // namespace tenure::sim

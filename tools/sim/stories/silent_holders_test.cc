@@ -103,7 +103,8 @@ TEST(SilentHosts, AreShownOnSlowDisksToo) {
 TEST(UnseenHolders, KeepANameFromBeingShownAsFree) {
   Stage stage;
   stage.wait(2min);
-  stage.kill_disk(kA);
+  stage.cut({kRival, kWitness}, {kA}, Cut::kErrors, kForGood);
+  stage.hide(kHolder, {kB});
   stage.wait(5s);
   stage.crash_disk(kB, 10ms, 500ms);
   stage.wait(2min);

@@ -1,0 +1,206 @@
+#include "protocol/trust/laggards.h"
+
+#include "base/backoff.h"
+#include "protocol/core/rings.h"
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+namespace {
+
+// A pulse tells of a lost disk within 2 s. With this, that is less than the 6 s of promise S15.
+constexpr Duration kLeaveLasts = 3s;
+constexpr Duration kSurveyEvery = 1500ms;
+// A silent disk is noticed within 1.2 s, and must be passed over within 2 s.
+constexpr Duration kLastTurn = 600ms;
+constexpr Duration kLookAfter = 100ms;
+constexpr int kLagsIfSlowerBy = 4;
+constexpr Duration kLeastLag = 2ms;
+constexpr Duration kSilent = 150ms;
+constexpr Duration kFarAfter = 2s;
+constexpr Duration kStaysALaggard = 2s;
+constexpr Duration kMayBeLost = 500ms;
+
+// A running host's newest pulse is younger than this.
+Duration lateness(const Timers& timers) { return timers.renew + 1s; }
+
+bool lags_behind(Duration one, Duration other) { return one > kLagsIfSlowerBy * other + kLeastLag; }
+
+DiskSet disks_lost(const Disks& disks) {
+  const DiskSet writable = disks.taking_writes();
+  return disks.where([&](size_t d) {
+    return !writable[d] || !disks[d].keeps_up() ||
+           disks[d].longest_wait() > kMayBeLost + disks[d].latency();
+  });
+}
+
+bool has_a_far_disk(const Disks& disks) {
+  Duration least = Duration::max();
+  Duration most{};
+  for (const size_t place : places_in(disks.all() & ~disks_lost(disks))) {
+    least = std::min(least, disks[place].latency());
+    most = std::max(most, disks[place].latency());
+  }
+  return most > least && lags_behind(most, least);
+}
+
+// What a host's last two pulses say, and the date of the later.
+struct Word {
+  DiskSet skips;
+  Generation clock = 0;
+};
+
+Word word_of(const Reading& reading, const Layout& layout, HostId id) {
+  Word word;
+  for (const size_t slot : {0, 1}) {
+    const auto sector = reading.newest(layout.pulse(id, slot));
+    if (!sector) continue;
+    const Pulse pulse = decode_pulse(*sector);
+    word = {word.skips | pulse.skips, std::max(word.clock, pulse.clock)};
+  }
+  return word;
+}
+
+}  // namespace
+
+// A new daemon that has yet to connect lets the last one's word stand.
+DiskSet disks_skipped(const Disks& disks) {
+  if (!disks.is_majority(disks.usable()) || !disks.scheduler().defends("pulses-name-skipped-disks"))
+    return {};
+  return disks.laggards() | disks_lost(disks);
+}
+
+bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined) {
+  Scheduler& scheduler = disks.scheduler();
+  const Time now = scheduler.now();
+  // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
+  const Generation surveyed = std::ranges::max(roster.board().marks().skipped);
+  if (surveyed + disks.timers().fence.count() < roster.clock().at(now) || !has_a_far_disk(disks))
+    return false;
+  const DiskSet no_snapshots = disks.usable() & disks.where([&](size_t d) {
+    return !disks[d].label().wwid.empty() ||
+           disks[d].session_opened() < now - lateness(disks.timers()) - kLeaveLasts;
+  });
+  const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any();
+  return (is_unannounced && scheduler.defends("joiner-outlasts-leave")) ||
+         (!disks.is_majority(no_snapshots) && scheduler.defends("new-connections-outlast-leave"));
+}
+
+Laggards::Laggards(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
+  tasks_.spawn(keep_finding());
+  tasks_.spawn(keep_getting_leave());
+}
+
+DiskSet Laggards::lagging_now() const {
+  // Crowded arrays differ by chance, and which is the slowest keeps changing.
+  const DiskSet quick = disks_.usable() & ~disks_.slow();
+  const Timers& timers = disks_.timers();
+  return disks_.where([&](size_t place) {
+    const Link& link = disks_[place];
+    // Rare pulses tell late of a lost disk, so then it takes much more to pass over another.
+    if (!timers.alternates() && link.queue().last_prompt() + timers.renew > scheduler_.now())
+      return false;
+    const DiskSet ahead =
+        disks_.where([&](size_t d) { return lags_behind(link.delay(), disks_[d].delay()); });
+    return link.keeps_up() && disks_.is_majority(quick & ahead);
+  });
+}
+
+// Each pulse is news, so this looks soon after it has gone to every disk.
+Task<> Laggards::keep_finding() {
+  std::array<Time, kMaxDisks> kept_pace;
+  std::array<Time, kMaxDisks> lagged;
+  kept_pace.fill(scheduler_.now());
+  lagged.fill(kLongAgo);
+  for (DiskSet lagging;;) {
+    if (lagging.none()) co_await disks_.changed().wait();
+    co_await scheduler_.sleep(kLookAfter);
+    const Time now = scheduler_.now();
+    lagging = lagging_now();
+    for (size_t place = 0; place < disks_.size(); ++place) {
+      if (!lagging[place]) {
+        kept_pace[place] = now;
+      } else if (disks_[place].longest_wait() > kSilent || kept_pace[place] + kFarAfter < now) {
+        lagged[place] = now;
+      }
+    }
+    disks_.set_laggards(disks_.where([&](size_t d) { return lagged[d] + kStaysALaggard > now; }));
+    found_.notify();
+  }
+}
+
+// A date far ahead of this host's clock is forged, or that clock has yet to be set.
+Time Laggards::skipped_at(size_t place) const {
+  const Time now = scheduler_.now();
+  const Generation latest = roster_.clock().at(now + kLastTurn);
+  const Generation date = roster_.board().marks().skipped[place];
+  if (date == 0 || latest - date > static_cast<Generation>(Duration(1h).count())) return kLongAgo;
+  return now + kLastTurn - Duration(latest - date);
+}
+
+DiskSet Laggards::skipped_since(Time time) const {
+  return disks_.where([&](size_t d) { return skipped_at(d) > time; });
+}
+
+Task<> Laggards::keep_getting_leave() {
+  const auto needs_a_survey = [this] {
+    return (disks_.laggards() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
+  };
+  for (;;) {
+    co_await found_.until([this] { return disks_.laggards().any(); });
+    if (needs_a_survey()) {
+      co_await scheduler_.sleep(stagger(scheduler_, roster_.live_ids().size(), kLastTurn));
+      if (needs_a_survey()) co_await roster_.read({disks_.layout().marks()}, From::kOne);
+      if (needs_a_survey()) co_await survey();
+    }
+    take_leave();
+    co_await scheduler_.sleep(kLookAfter);
+  }
+}
+
+Task<> Laggards::survey() {
+  scheduler_.reached("laggards: surveyed the pulses");
+  const Layout& layout = disks_.layout();
+  const Reading reading = co_await roster_.read(
+      Range::between(layout.pulse(1, 0), layout.pulse(1, 2)), {From::kMajority, Lane::kUrgent});
+  const Generation date = roster_.clock().at(reading.started());
+  DiskSet skipped = disks_lost(disks_) | disks_.laggards();
+  const auto is_late = [this](Word word, Generation at) {
+    return word.clock + lateness(disks_.timers()).count() < at;
+  };
+  std::vector<HostId> late;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (!may_run(roster_, id)) continue;
+    const Word word = word_of(reading, layout, id);
+    skipped |= word.skips;
+    if (is_late(word, date)) late.push_back(id);
+  }
+  if (!late.empty() && !disks_.is_majority(skipped)) {
+    // Their last pulses may be in other slots, or only on the laggard if one of us is on snapshots.
+    ReadOptions options(From::kAll, Lane::kUrgent);
+    options.passed_over = disks_.where([this](size_t d) { return !disks_[d].keeps_up(); });
+    Ranges rings;
+    co_await roster_.read(add_rings(rings, layout, late), options);
+    for (const HostId id : late) {
+      const Pulse& last = roster_.pulse(id);
+      const bool renews_elsewhere = is_late(word_of(reading, layout, id), last.clock);
+      skipped |= renews_elsewhere ? disks_.all() : last.skips;
+    }
+  }
+  // A post hides all that its host has not read.
+  co_await roster_.read({layout.marks()}, {From::kMajority, Lane::kUrgent});
+  Marks marks;
+  for (const size_t place : places_in(skipped)) marks.skipped[place] = date;
+  roster_.board().post(marks);
+}
+
+void Laggards::take_leave() {
+  const DiskSet skipped = skipped_since(scheduler_.now() - kLeaveLasts);
+  Time surveyed = kLongAgo;
+  for (const size_t place : places_in(skipped)) surveyed = std::max(surveyed, skipped_at(place));
+  if (skipped.none() || disks_.is_majority(skipped) ||
+      !scheduler_.defends("slow-disk-sets-no-pace"))
+    return disks_.set_leave({});
+  disks_.set_leave({disks_.all() & ~skipped, surveyed + kLeaveLasts});
+}
+
+}  // namespace tenure

@@ -1,0 +1,100 @@
+// Ballots pass over a disk that is far or silent, but only while every host uses the others.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+double seconds_to_acquire(Stage& stage, HostNumber host, const std::string& lease) {
+  const Instant asked = stage.now();
+  const Story::Call& call = stage.ask(host, lease);
+  EXPECT_THAT(stage.await(call), granted());
+  return to_seconds(call.returned - asked);
+}
+
+TEST(Laggards, APausedArrayCostsNoWaitAfterTwoSeconds) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage stage({.seed = seed, .hosts = seed == 1 ? 70U : 3U});
+    stage.wait(15s + seed * 50ms);
+    stage.stall({kB}, 7s);
+    stage.wait(2s);
+    for (const HostNumber host : stage.world.all_hosts())
+      EXPECT_LT(seconds_to_acquire(stage, host, std::to_string(host)), 0.02) << seed;
+  }
+}
+
+struct FarArray : testing::TestWithParam<uint64_t> {
+  FarArray() {
+    stage.slow({kC}, {.latency = 40ms}, kForGood);
+    stage.wait(1min + GetParam() * 270ms);
+  }
+
+  // The holder, which lacks B, is granted on A and C. A loses that, and breaks no connection.
+  void expect_a_rollback_to_be_caught() {
+    const Storage old = stage.contents(kA);
+    ASSERT_THAT(stage.acquire(kHolder, "vm", 10s), granted());
+    stage.wait(10ms);
+    stage.begin_doubt(kA);
+    stage.contents(kA) = old;
+    EXPECT_THAT(stage.acquire(kRival, "vm"), Not(granted()));
+  }
+
+  void show_the_rival_snapshots() {
+    for (const DiskNumber disk : {kA, kB})
+      stage.divert({kRival}, disk, stage.contents(disk), kForGood);
+  }
+
+  Stage stage{{.seed = GetParam(), .hosts = 4}};
+};
+
+TEST_P(FarArray, CostsNoRoundTripThoughAHostDies) {
+  stage.kill_host(kWitness);
+  for (int lease = 0; lease < 200; ++lease) {
+    ASSERT_LT(seconds_to_acquire(stage, kHolder, std::to_string(lease)), 0.005) << lease;
+    stage.wait(200ms);
+  }
+}
+
+TEST_P(FarArray, IsReadOnceAPeerLacksAnother) {
+  stage.hide(kHolder, {kB});
+  stage.wait(6s);
+  expect_a_rollback_to_be_caught();
+}
+
+TEST_P(FarArray, IsReadBeforeAJoinerThatLacksAnotherIsGranted) {
+  stage.kill_host(kHolder);
+  stage.wait(1min);
+  stage.hide(kHolder, {kB});
+  stage.world.start(kHolder);
+  ASSERT_TRUE(stage.joins(kHolder));
+  expect_a_rollback_to_be_caught();
+}
+
+TEST_P(FarArray, IsPassedOverAgainOnceThatPathIsBack) {
+  stage.hide(kHolder, {kB}, 10s);
+  stage.wait(25s);
+  EXPECT_LT(seconds_to_acquire(stage, kRival, "vm"), 0.005);
+}
+
+TEST_P(FarArray, KeepsAHostOnYoungSnapshotsOfTheOthersOut) {
+  show_the_rival_snapshots();
+  stage.wait(500ms);
+  ASSERT_THAT(stage.acquire(kHolder, "vm", 10s), granted());
+  EXPECT_THAT(stage.acquire(kRival, "vm", 20s), Not(granted()));
+}
+
+TEST_P(FarArray, HidesNoGrantOfAHostOnYoungSnapshotsOfTheOthers) {
+  show_the_rival_snapshots();
+  const Story::Call& stray = stage.ask(kRival, "vm", 20s);
+  stage.await(stray);
+  const Story::Call& holder = stage.ask(kHolder, "vm");
+  stage.await(holder);
+  EXPECT_FALSE(stray.granted() && holder.granted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Runs, FarArray, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace tenure::sim

@@ -1,0 +1,106 @@
+// One array is down, and every connection to another breaks.
+
+#include "inspect/observer.h"
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+Status status_from_the_disks(Stage& stage, const std::string& lease) {
+  Runtime& tool = stage.world.start_tool(kWitness);
+  inspect::Observer observer(tool.scheduler(), tool.disks());
+  std::optional<Status> status;
+  const std::vector leases{lease};
+  const auto look = [&]() -> Task<> { status = co_await observer.look_until_sure(leases); };
+  Task<> looking = look();
+  tool.process().run([&] { looking.start(); });
+  stage.world.run_until([&] { return status.has_value(); }, 1min);
+  tool.kill();
+  return status.value();
+}
+
+struct OneArrayDown : testing::Test {
+  OneArrayDown() {
+    stage.wait(2min);
+    stage.kill_disk(kA);
+    stage.wait(5s);
+  }
+
+  double seconds_until_a_grant(HostNumber host) {
+    const Instant asked = stage.now();
+    const Story::Call& call =
+        stage.ask(host, {.lease = fmt::format("new-{}", host), .wait = 5min, .names_disk = false});
+    EXPECT_THAT(stage.await(call), granted());
+    return to_seconds(call.returned - asked);
+  }
+
+  Stage stage;
+  const double fence_and_drain = to_seconds(kDefaultTimers.fence + kDrain + 2 * kReconnect);
+};
+
+TEST_F(OneArrayDown, ANewNameIsGrantedAfterASecondRestarts) {
+  stage.crash_disk(kB, 10ms, 500ms);
+  stage.wait(500ms);
+  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain);
+  stage.wait(5s);
+  EXPECT_EQ(status_from_the_disks(stage, "vm").problem, "");
+}
+
+TEST_F(OneArrayDown, ANewNameIsGrantedAfterEveryDaemonCrashes) {
+  for (const HostNumber host : stage.world.all_hosts()) stage.kill_daemon(host, 100ms);
+  stage.wait(100ms);
+  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain);
+}
+
+TEST_F(OneArrayDown, ANewNameIsGrantedOnABlindHostsVoucher) {
+  stage.crash_disk(kB, 10ms, 500ms);
+  stage.wait(1min);
+  stage.kill_daemon(kRival, 100ms);
+  EXPECT_LT(seconds_until_a_grant(kRival), 10);
+}
+
+TEST_F(OneArrayDown, ADeadHostsLeaseStillWaitsForThatArray) {
+  ASSERT_THAT(stage.acquire(kHolder, image_on(kA)), granted());
+  stage.kill_host(kHolder);
+  stage.crash_disk(kB, 10ms, 500ms);
+  EXPECT_THAT(stage.acquire(kRival, image_on(kA), 5min), testing::Not(granted()));
+  EXPECT_LT(seconds_until_a_grant(kRival), 0.1);
+}
+
+TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
+  const Instant began = stage.now();
+  std::vector<HostNumber> paused;
+  for (const HostNumber host : stage.world.all_hosts()) {
+    Daemon& daemon = stage.world.boot(host)->daemon();
+    daemon.process().run([&, host] {
+      daemon.node().pause([&paused, host](const Result<>& result) {
+        if (result) paused.push_back(host);
+      });
+    });
+  }
+  for (size_t done = 0; done < stage.world.setup().hosts; ++done) {
+    ASSERT_TRUE(stage.world.run_until([&] { return paused.size() > done; }, 1min));
+    stage.kill_daemon(paused[done], 50ms);
+  }
+  for (const HostNumber host : stage.world.all_hosts()) seconds_until_a_grant(host);
+  EXPECT_LT(to_seconds(stage.now() - began), 15);
+}
+
+// The grant is on A and B, and B comes back without it. Only the holder reaches A.
+TEST(StatusFromTheDisks, CallsNoLeaseFreeThatADiskHasForgotten) {
+  Stage stage;
+  stage.cut({kRival, kWitness}, {kA}, Cut::kErrors, kForGood);
+  stage.hide(kHolder, {kC});
+  stage.wait(2min);
+  const Storage old = stage.contents(kB);
+  ASSERT_THAT(stage.acquire(kHolder, "vm"), granted());
+  stage.hide(kHolder, {kB}, 25s);
+  stage.swap_disk(kB, old);
+  stage.wait(1s);
+  const Status status = status_from_the_disks(stage, "vm");
+  EXPECT_NE(status.problem, "");
+  EXPECT_TRUE(status.leases.empty());
+}
+
+}  // namespace
+}  // namespace tenure::sim
