@@ -1,9 +1,8 @@
 # K18. A dead host that had lost one path fails over late if another array dies
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/open_bugs/second_paths_test.cc`
-- **Known issue:** If a host that had lost its path to one array dies together with another array, its leases move up to 10 s late, or 30 s if a second host dies meanwhile. Mend lost paths promptly.
+- **Test:** `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc`
 
 ## How it showed
 
@@ -12,3 +11,12 @@ The failover took 50 to 55 s on real processes, and 78 s when a second host died
 ## Cause
 
 The judges hear only one of the disks that the host used, so they wait for the word of witnesses, as [H21](H21.md) requires. A witness that has died holds that up until its own verdict is near.
+
+## Fix
+
+A witness's word was one bit for each host, which only its next pulse could take back. It is now a byte that says when the word ends, which is a fence time after the last pulse that it saw.
+So a dead witness holds up no verdict. The extra pulses that took a word back, and the reads that looked for them, are gone.
+
+## Cost
+
+IDs that are 256 apart share a byte, which has the earlier end. In a fleet of over 16, a witness speaks only of the hosts that it watches.

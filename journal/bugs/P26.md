@@ -1,10 +1,9 @@
 # P26. A failover is some seconds late if the dead host lacked one array and another is very slow
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`
+- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/stories/second_paths_test.cc`
 - **Found by:** a check of the promises
-- **Known issue:** If a host that has lost its path to one array dies while a second takes seconds over each request, its images on the third move a few seconds late.
 
 ## How it showed
 
@@ -12,4 +11,8 @@ On real processes, with the second array at 3 s, the leases moved after 43.9 s, 
 
 ## Cause
 
-Not traced. A verdict hears every disk that answers, and probably waits for the slow one in more than one read.
+The proof of the expiry and the verdict each waited 1.5 s for the slow disk, and the verdict then for the witnesses' next pulses.
+
+## Fix
+
+Once the expiry is proved, the verdict waits only for the disks that keep up. [K18](K18.md) ended the other wait.

@@ -106,8 +106,8 @@ Json page(const Page& page) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
-               comparison, sees, word, seen_on, watches, lately_used, lacks, level, sees_until,
-               deepest_queue, skips] = pulse;
+               comparison, sees, word, seen_on, watches, lately_used, lacks, level, deepest_queue,
+               skips] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -115,7 +115,6 @@ Json pulse(const Pulse& pulse) {
           {"interval", to_seconds(interval)},
           {"age", to_seconds(age)},
           {"level", level},
-          {"sees_until", sees_until},
           {"deepest_queue", deepest_queue},
           {"saved", saved},
           {"lags", lags},
@@ -127,7 +126,7 @@ Json pulse(const Pulse& pulse) {
           {"heard", places_in(heard)},
           {"compared", places_in(comparison.disks)},
           {"compared_from", comparison.began},
-          {"hosts_seen", sees.count()},
+          {"hosts_seen", sees.size() - std::ranges::count(sees, 0)},
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
           {"seen_on", places_in(seen_on)},

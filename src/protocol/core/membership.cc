@@ -142,7 +142,7 @@ void Membership::send_pulse() {
   if (disks_.is_majority(holders) || holders == shared) disowned_ = disks_.all();
   disowned_ &= disks_.disowned();
   note_own_queues(disks_);
-  const Testimony::Word word = testimony_.give();
+  const Testimony::Word word = testimony_.give(renewed_);
   pulses_.send({.stamp = Stamp::of(incarnation(), record_.renewal),
                 .clock = roster_.clock().at(renewed_),
                 .interval = renewed_ - date_,
@@ -156,7 +156,6 @@ void Membership::send_pulse() {
                 .watches = parts_watched(disks_, roster_),
                 .lately_used = disks_lately_used(disks_),
                 .level = kFeatureLevel,
-                .sees_until = word.until,
                 .deepest_queue = disks_.deepest_queue(),
                 .skips = disks_skipped(disks_)});
 }
@@ -258,7 +257,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
-    due = std::min(date_ + renewal_interval(), next_word_due(disks_, roster_));
+    due = date_ + renewal_interval();
   }
 }
 

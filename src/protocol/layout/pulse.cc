@@ -8,31 +8,17 @@ namespace {
 // Two thousand years. A forged age must not overflow a time.
 constexpr uint64_t kLongestAge = uint64_t{1} << 56;
 
-std::array<uint8_t, kMaxDisks> decode_lags(FieldReader& fields) {
-  std::array<uint8_t, kMaxDisks> lags{};
-  for (uint8_t& lag : lags) lag = fields.get<uint8_t>();
-  return lags;
+template <typename Array>
+Array decode_bytes(FieldReader& fields) {
+  Array bytes{};
+  for (uint8_t& byte : bytes) byte = fields.get<uint8_t>();
+  return bytes;
 }
 
 std::optional<Pulse::Reach> decode_reach(FieldReader& fields) {
   const bool counts = fields.get<uint8_t>() != 0;
   const Pulse::Reach reach{fields.get_disks(), fields.get_disks()};
   return counts ? std::optional(reach) : std::nullopt;
-}
-
-constexpr size_t kWordBits = 64;
-
-void encode_hosts(Pulse::Hosts hosts, ExtentBuilder& out) {
-  for (size_t first = 0; first < hosts.size(); first += kWordBits, hosts >>= kWordBits)
-    out.put<uint64_t>((hosts & Pulse::Hosts(UINT64_MAX)).to_ullong());
-}
-
-Pulse::Hosts decode_hosts(FieldReader& fields) {
-  Pulse::Hosts hosts;
-  for (size_t first = 0; first < hosts.size(); first += kWordBits) {
-    if (const auto word = fields.get<uint64_t>()) hosts |= Pulse::Hosts(word) << first;
-  }
-  return hosts;
 }
 
 }  // namespace
@@ -48,11 +34,11 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
-  encode_hosts(pulse.sees, out);
+  for (const uint8_t rest : pulse.sees) out.put(rest);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
   out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
-  out.put(pulse.sees_until).put(pulse.deepest_queue).put_disks(pulse.skips);
+  out.put(pulse.deepest_queue).put_disks(pulse.skips);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -62,21 +48,20 @@ Pulse decode_pulse(SectorView sector) {
           .interval = Duration(fields.get<uint32_t>()),
           .age = Duration(fields.get<uint64_t>() % kLongestAge),
           .saved = fields.get<Generation>(),
-          .lags = decode_lags(fields),
+          .lags = decode_bytes<decltype(Pulse::lags)>(fields),
           .vouches = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .vouches_fully = (fields.get<uint8_t>() & 2) != 0,
           .disowned = fields.get_disks(),
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
           .comparison = {fields.get_disks(), fields.get<Generation>()},
-          .sees = decode_hosts(fields),
+          .sees = decode_bytes<Pulse::Hosts>(fields),
           .word = {fields.get<Generation>(), fields.get_disks()},
           .seen_on = fields.get_disks(),
           .watches = fields.get<uint64_t>(),
           .lately_used = fields.get_disks(),
           .lacks = fields.get_disks(),
           .level = fields.get<uint8_t>(),
-          .sees_until = fields.get<Generation>(),
           .deepest_queue = fields.get<uint32_t>(),
           .skips = fields.get_disks()};
 }

@@ -33,9 +33,9 @@ struct Pulse {
     DiskSet disks;         // What too few of them held is on the board of a majority.
     Generation began = 0;  // By the generation clock.
   } comparison;
-  // The hosts that it has seen renew within a fence time: see witnesses.h.
-  using Hosts = std::bitset<2048>;
-  Hosts sees;
+  // For each host that it has seen renew, how long that word holds: see witnesses.h.
+  using Hosts = std::array<uint8_t, 256>;
+  Hosts sees{};
   // Since its host heard of that Marks::summons, these disks have answered with a label that it
   // cannot use.
   struct Word {
@@ -51,12 +51,10 @@ struct Pulse {
   Parts watches;
   // The disks that have answered it within a fence time, even if the connection has broken since.
   DiskSet lately_used;
-  DiskSet lacks;      // The disks that do not take its host's writes. Only status uses it.
-  uint8_t level = 0;  // The kFeatureLevel of its daemon.
-  // Until then, by the generation clock, its word also holds for hosts that have just left `sees`.
-  Generation sees_until = 0;
+  DiskSet lacks;               // The disks that do not take its host's writes. Only status uses it.
+  uint8_t level = 0;           // The kFeatureLevel of its daemon.
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
-  DiskSet skips;  // The disks that its host's ballots may not wait for: see Laggards.
+  DiskSet skips;               // The disks that its host's ballots may not wait for: see Laggards.
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

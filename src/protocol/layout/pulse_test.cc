@@ -9,11 +9,12 @@ TEST(Pulse, IsReadAsItWasWritten) {
   Pulse pulse{.stamp = {3, 4}, .interval = 1s, .age = 24h * 3650, .lags = {1, 0, 255}, .level = 7};
   pulse.heard = 0b111;
   pulse.comparison = {0b101, 450};
-  pulse.sees.set(0).set(64).set(2047);
+  pulse.sees.front() = 1;
+  pulse.sees.back() = 255;
   pulse.seen_on = 0b110;
   pulse.watches.set(1).set(63);
   pulse.lately_used = 0b011;
-  pulse.sees_until = 600;
+  pulse.skips = 0b100;
   pulse.deepest_queue = 1024;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
@@ -32,7 +33,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.lately_used, pulse.lately_used);
   EXPECT_EQ(read.deepest_queue, pulse.deepest_queue);
   EXPECT_EQ(read.level, pulse.level);
-  EXPECT_EQ(read.sees_until, pulse.sees_until);
+  EXPECT_EQ(read.skips, pulse.skips);
 }
 
 }  // namespace

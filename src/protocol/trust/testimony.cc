@@ -11,21 +11,20 @@ void Testimony::resume(const Note& note) {
 
 void Testimony::look() {
   Word& word = is_early() ? note_.early : note_.whole;
-  word = {hosts_seen(disks_, roster_), disks_.answering(), disks_.scheduler().now(),
-          end_of_word(disks_, roster_)};
+  const Time now = disks_.scheduler().now();
+  word = {hosts_seen(disks_, roster_, now), disks_.answering(), now};
 }
 
-Testimony::Word Testimony::give() {
+Testimony::Word Testimony::give(Time date) {
+  Word given{.sees = hosts_seen(disks_, roster_, date)};
   if (!is_early()) {
-    look();
-    return {.sees = note_.whole.sees, .until = note_.whole.until};
+    note_.whole = {given.sees, disks_.answering(), date};
+    return given;
   }
-  Word given{.sees = hosts_seen(disks_, roster_), .until = end_of_word(disks_, roster_)};
   for (const Word& word : {inherited_.whole, inherited_.early}) {
     if (disks_.scheduler().now() >= word.date + disks_.timers().expiry) continue;
-    given.sees |= word.sees;
+    add_older_word(given.sees, word.sees, date - word.date);
     given.disks |= word.disks;
-    given.until = std::max(given.until, word.until);
   }
   return given;
 }

@@ -11,10 +11,9 @@ namespace tenure {
 class Testimony {
  public:
   struct Word {
-    Pulse::Hosts sees;
+    Pulse::Hosts sees{};
     DiskSet disks;
     Time date = kLongAgo;
-    Generation until = 0;  // See Pulse::sees_until.
   };
   // For a notebook.
   struct Note {
@@ -29,8 +28,8 @@ class Testimony {
   bool is_early() const { return disks_.scheduler().now() < early_until_; }
   // Brings the note up to date.
   void look();
-  // For the next pulse. It names disks only for the word of earlier daemons.
-  Word give();
+  // For a pulse of that date. It names disks only for the word of earlier daemons.
+  Word give(Time date);
 
  private:
   const Disks& disks_;

@@ -1,14 +1,25 @@
 #include "protocol/trust/witnesses.h"
 
 #include <algorithm>
-#include <set>
+#include <cmath>
 
 #include "protocol/core/rings.h"
 
 namespace tenure {
 namespace {
 
-size_t bit_of(HostId id) { return (id - 1) % Pulse::Hosts().size(); }
+// A judge waits out a word that ends sooner, as its next turn may be seconds away.
+constexpr Duration kAboutToEnd = 1s;
+
+size_t byte_of(HostId id) { return (id - 1) % Pulse::Hosts().size(); }
+
+// A byte stands for its square times this, so it is most exact as the word is about to end.
+constexpr Duration kUnit = 2ms;
+Duration rest_in(uint8_t byte) { return byte * byte * kUnit; }
+uint8_t byte_for(Duration rest) {
+  const double units = to_seconds(std::clamp(rest, 0us, rest_in(UINT8_MAX))) / to_seconds(kUnit);
+  return static_cast<uint8_t>(std::min<double>(std::ceil(std::sqrt(units)), UINT8_MAX));
+}
 
 // Each of the lookouts' blocks is made of whole parts.
 size_t part_of(const Roster& roster, HostId id) {
@@ -18,23 +29,20 @@ size_t part_of(const Roster& roster, HostId id) {
 // Time for a peer to find that a block's watchers all lack a disk, read their block, and say so.
 Duration wait_for_a_watcher(const Disks& disks) { return 2 * disks.timers().fence; }
 
-// With a pulse every second, a dead host has left `sees` by the time of its verdict.
-Duration named_for(const Timers& timers) {
-  return timers.fence - std::min<Duration>(timers.renew, 1s);
-}
-
 // A pulse that was fresh at that read is not yet a fence time old.
 bool is_watched(const Disks& disks, const Roster& roster, HostId id) {
   const Timers& timers = disks.timers();
   return roster.watched(id) >= disks.scheduler().now() - timers.expiry + timers.refresh();
 }
 
-// How much longer the peer's word holds for the hosts that have just left its `sees`.
-Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer) {
-  const Generation until = roster.pulse(peer).sees_until;
-  const Generation now = roster.clock().at(disks.scheduler().now());
-  if (until <= now || !disks.scheduler().defends("a-word-lasts-a-whole-fence-time")) return {};
-  return Duration(until - now);
+// How much longer the peer's word holds for that host.
+Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer, HostId id) {
+  const Pulse& pulse = roster.pulse(peer);
+  const Duration said = rest_in(pulse.sees[byte_of(id)]);
+  const Generation now = std::max(roster.clock().at(disks.scheduler().now()), pulse.clock);
+  const Duration rest = said - Duration(now - pulse.clock);
+  const bool is_whole = disks.scheduler().defends("a-word-lasts-a-whole-fence-time");
+  return rest > (is_whole ? 0us : kAboutToEnd) ? rest : 0us;
 }
 
 std::vector<HostId> running_ids(const Roster& roster) {
@@ -102,16 +110,13 @@ std::vector<HostId> objectors(const Disks& disks, const Roster& roster, DiskSet 
   const Time waited_enough = roster.renewals(id).unwatched_since() + wait_for_a_watcher(disks);
   if (disks.scheduler().now() < waited_enough && is_unwatched(disks, roster, answered, id))
     return peers;
-  std::erase_if(peers, [&](HostId peer) {
-    return !roster.pulse(peer).sees[bit_of(id)] && rest_of_word(disks, roster, peer) == 0us;
-  });
+  std::erase_if(peers, [&](HostId peer) { return rest_of_word(disks, roster, peer, id) == 0us; });
   return peers;
 }
 
 // An array that has been down for long gives no judge a reason to read every pulse.
 bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet answered,
                              HostId id) {
-  if (is_overruled_by_a_peer(disks, roster, answered, id)) return false;
   if (!better_witnesses(disks, roster, answered, id).empty()) return true;
   const DiskSet used = disks_of(roster, id);
   const auto is_unheard = [&](HostId peer) {
@@ -140,42 +145,24 @@ bool may_run(const Roster& roster, HostId id) {
   return !roster.retired(id, epoch) && !(record.left && record.stamp.epoch == epoch);
 }
 
-// In the largest tables two IDs share a bit, and a live host must not cover for a dead one.
-Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster) {
-  Pulse::Hosts seen;
-  Pulse::Hosts silent;
+// IDs may share a byte, and a live host must not cover for a dead one.
+Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
+  Pulse::Hosts seen{};
+  std::bitset<Pulse::Hosts().size()> taken;
   for (const HostId id : running_ids(roster)) {
-    const bool is_silent = roster.silence(id, disks.scheduler().now()) >= named_for(disks.timers());
-    (is_silent ? silent : seen).set(bit_of(id));
+    if (roster.are_many() && roster.watched(id) < date - disks.timers().fence) continue;
+    const Duration span = roster.span(id).fence_with_drift();
+    const uint8_t rest = byte_for(span - roster.silence(id, date));
+    const size_t byte = byte_of(id);
+    seen[byte] = taken[byte] ? std::min(seen[byte], rest) : rest;
+    taken.set(byte);
   }
-  return seen & ~silent;
+  return seen;
 }
 
-// Hosts that this one does not watch leave `sees` all the time, and would keep every judge waiting.
-Generation end_of_word(const Disks& disks, const Roster& roster) {
-  const Time now = disks.scheduler().now();
-  Duration rest{};
-  for (const HostId id : running_ids(roster)) {
-    const Duration silence = roster.silence(id, now);
-    if (silence >= named_for(disks.timers()) && is_watched(disks, roster, id))
-      rest = std::max(rest, disks.timers().span().fence_with_drift() - silence);
-  }
-  return rest > 0us ? roster.clock().at(now) + rest.count() : 0;
-}
-
-Time next_word_due(const Disks& disks, const Roster& roster) {
-  // A judge may lack a disk that this host uses, or one that it has lately lost too.
-  const DiskSet lacked = (roster.use_of_disks().not_by_all & disks.answering()) |
-                         (disks_lately_used(disks) & ~disks.answering());
-  if (disks.timers().alternates() || lacked.none()) return kNever;
-  const Time now = disks.scheduler().now();
-  Time due = kNever;
-  for (const HostId id : running_ids(roster)) {
-    const Duration left = named_for(disks.timers()) - roster.silence(id, now);
-    if (left > 0us && is_watched(disks, roster, id))
-      due = std::min(due, now + std::max<Duration>(left, 1s));
-  }
-  return due;
+void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age) {
+  for (size_t byte = 0; byte < seen.size(); ++byte)
+    seen[byte] = std::max(seen[byte], byte_for(rest_in(older[byte]) - std::max(age, 0us)));
 }
 
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
@@ -208,34 +195,19 @@ Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
   options.passed_over = ~answered;
   std::erase_if(ids, [&](HostId id) { return roster.verdict_due(id) > now; });
 
-  // A peer that this host does not watch may have taken its word back.
-  std::set<HostId> outdated;
-  for (const HostId id : ids) {
-    const std::vector<HostId> peers = objectors(disks, roster, answered, id);
-    const auto is_old = [&](HostId peer) {
-      return roster.silence(peer, now) > disks.timers().renew;
-    };
-    if (std::ranges::all_of(peers, is_old)) outdated.insert(peers.begin(), peers.end());
-  }
-  if (!outdated.empty()) {
-    const std::vector peers(outdated.begin(), outdated.end());
-    Ranges pulses;
-    co_await roster.read(add_rings(pulses, disks.layout(), peers, 2), options);
-  }
-
   const auto must_look = [&](HostId id) {
     return must_look_for_objectors(disks, roster, answered, id);
   };
   if (std::ranges::any_of(ids, must_look)) co_await read_every_pulse(disks, roster, options);
 
-  // That takes about a second at most, which is less than the judge's next turn may.
-  Duration rest{};
+  Duration wait{};
   for (const HostId id : ids) {
+    Duration rest{};
     for (const HostId peer : objectors(disks, roster, answered, id))
-      rest = std::max(rest, rest_of_word(disks, roster, peer));
+      rest = std::max(rest, rest_of_word(disks, roster, peer, id));
+    if (rest <= kAboutToEnd) wait = std::max(wait, rest);
   }
-  const Duration longest = disks.timers().span().fence_with_drift() - named_for(disks.timers());
-  if (rest > 0us) co_await disks.scheduler().sleep(std::min(rest, longest));
+  if (wait > 0us) co_await disks.scheduler().sleep(wait);
   for (const HostId id : ids) note_whether_watched(disks, roster, answered, id);
 }
 

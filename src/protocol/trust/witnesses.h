@@ -6,8 +6,8 @@
 // within a fence time.
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
-// and a dead host is named no more a fence time after its last pulse. The last pulse before
-// that time leaves it out already, and says when the word on it ends.
+// and each word says when it ends. That is a fence time after the last pulse seen, even if the peer
+// dies too.
 //
 // In a large fleet it may be that no such peer watches the host yet. The judge then waits until one
 // does, for up to two fence times.
@@ -21,13 +21,11 @@ namespace tenure {
 // Whether the ID has a holder that has neither left nor had its verdict.
 bool may_run(const Roster& roster, HostId id);
 
-// For this host's next pulse.
-Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster);
-Generation end_of_word(const Disks& disks, const Roster& roster);
+// For this host's next pulse, which has that date.
+Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date);
+void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age);
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster);
 DiskSet disks_lately_used(const Disks& disks);
-// When a host whose pulses are rare must send one, as judges may be waiting for its word to end.
-Time next_word_due(const Disks& disks, const Roster& roster);
 
 // Whether peers take this host for a better witness than a read of only those disks makes it.
 bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);
