@@ -76,3 +76,16 @@ On overloaded arrays, a request that is made shortly before a verdict, or after 
 
 - That it would do to announce whenever the disks had been slow in the last two minutes. The announcement was then posted, and `tenth` failed as before.
 - That a glance which shows late claims could correct a sample that had missed them. The glances were the overload.
+
+## Many deaths at once
+
+[K22](bugs/K22.md)'s model has 20 of 120 hosts die with 1,750 leases, on arrays of 2,000 IOPS and 22 MiB/s. The causes came from a count of requests by region, each second. Rows add up, and are single runs.
+
+| Cause | Change | Median failover; leases never moved |
+| --- | --- | --- |
+| | | 54 s; 123 |
+| All 50 watchers of a block proved each expiry, at 30 MiB/s, and 140 verdicts were given. Waiters kept polling every dead host. | Watchers take turns by ID. Four prove the expiry, and the rest first read the notices. Silent hosts are polled every 10 s. | 52 s; 119 |
+| Hosts that were about to get a verdict still had turns. Each loser read every version of every winner's area. | Silent hosts have no turn. A loser that sees a racer's claim reads its area 5 to 10 s after the race. | 47 s; 18 |
+| Twenty judges each checked the drain, and their posts wiped out each other's verdicts. | One host says in the marks that it checks for all, and takes on every verdict. Judges mend the board until the drain is posted. | 43 s; none |
+
+The checker is a hint. If it dies, the other checks go on after 2 s, or 4.4 s on slow disks.

@@ -14,9 +14,12 @@ The judges hear only one of the disks that the host used, so they wait for the w
 
 ## Fix
 
-A witness's word was one bit for each host, which only its next pulse could take back. It is now a byte that says when the word ends, which is a fence time after the last pulse that it saw.
+A witness's word was one bit for each host, which only its next pulse could take back. It is now a byte that says when the word ends, which is a fence time after the last pulse that it saw, once it has found that pulse overdue on all its disks.
+Without that condition, a witness on very slow disks let a verdict through on a running host.
 So a dead witness holds up no verdict. The extra pulses that took a word back, and the reads that looked for them, are gone.
 
 ## Cost
+
+A witness that dies before it has noticed still holds the verdict up until its own expiry. With up to 16 hosts that costs at most 3 s. In a large fleet it takes up to 22 s to notice, and can cost nearly as much.
 
 IDs that are 256 apart share a byte, which has the earlier end. In a fleet of over 16, a witness speaks only of the hosts that it watches.

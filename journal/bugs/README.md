@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-447 fixed, 46 open, 13 no fix possible.
+453 fixed, 42 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
 | [H2](H2.md) | 1 | fixed | A read from the settled disks waits for ever for one hung disk | `SettledReads.ADeadHostsLeaseMovesWhileOneDiskHangs`, `SettledReads.AHostGetsItsIdBackWhileOneDiskHangs` in `tools/sim/stories/settled_reads_test.cc` |
 | [H3](H3.md) | 1 | fixed | A disk counts as caught up while a running host's area is on one disk only | `StaleDisk.ARunningHostWhoseAreaIsLostEverywhereKeepsItsLeases` in `tools/sim/stories/audits_test.cc` |
-| [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `BlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
+| [H6](H6.md) | 1 | fixed | Blind trust skips a drain unless another host posts in time | `BlindTrust.WaitsUntilAHostThatReachesEveryDiskHasAudited`, `MuteWitness.CostsNoDrain`, `PartlyBlindFleet.PassesItsBlindnessOnWithItsVouchers` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H33](H33.md) | 1 | fixed | Judges leave a verdict to each other, and a dead host's leases never move | `SlowSecondDisk.KeepsNoDeadHostsLease`, `LoneWitnessesOfAFleet.TakeADeadHostsLease`, `LoneWitnessesOfAFleet.GiveNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [J2](J2.md) | 1 | fixed | After a take-back or a second share, a scope forgets its processes | `test_so_does_one_from_before_a_take_back`, `test_so_does_one_from_before_a_second_share` in `tests/test_scopes.py` |
 | [J3](J3.md) | 1 | fixed | A scope does not wait for a child that a helper thread started | `test_so_does_one_that_a_helper_thread_started`, `test_so_does_an_orphan_that_the_main_thread_has_adopted` in `tests/test_scopes.py` |
@@ -233,6 +233,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
+| [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
@@ -372,6 +373,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
 | [V90](V90.md) | 3 | fixed | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
+| [Y2](Y2.md) | 3 | fixed | After every disk is restored, a lone survivor gives no verdict and no lease | `RestoredDisks.LetALoneSurvivorJudgeTheRest` in `tools/sim/stories/restored_together_test.cc` |
 | [Z1](Z1.md) | 3 | fixed | A destination refuses a migration for a stall of a few seconds | `test_a_destination_gives_an_image_disk_time_to_return` in `tests/test_libvirt_guests.py` |
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
@@ -398,10 +400,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H60](H60.md) | 4 | open | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/open_bugs/spent_rings_test.cc` |
 | [J8](J8.md) | 4 | open | Hosts do not put back a protective MBR that `wipefs` has erased | `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py` |
-| [K17](K17.md) | 4 | open | With one array down, a restart of a second stops every lease with default image disks until the first returns | `BlindForGood.ANewNameIsGrantedWithTheDefaultImageDisks` in `tools/sim/open_bugs/blind_for_good_test.cc` |
-| [K18](K18.md) | 4 | open | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/open_bugs/second_paths_test.cc` |
+| [K17](K17.md) | 4 | fixed | With one array down, a restart of a second stops every lease with default image disks until the first returns | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `StatusFromTheDisks.CallsNoLeaseFreeThatADiskHasForgotten` in `tools/sim/stories/one_array_down_test.cc` |
+| [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
 | [K19](K19.md) | 4 | open | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
-| [K20](K20.md) | 4 | open | One paused or far array slows every acquire | `SlowMinorities.APausedArrayCostsNoWait`, `SlowMinorities.AFarArrayCostsNoRoundTrip` in `tools/sim/open_bugs/slow_minorities_test.cc` |
+| [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripThoughAHostDies` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_the_leases_of_many_dead_hosts_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
@@ -448,7 +450,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P22](P22.md) | 4 | open | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [P24](P24.md) | 4 | open | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/slow_snapshots_test.cc` |
-| [P26](P26.md) | 4 | open | A failover is some seconds late if the dead host lacked one array and another is very slow | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
+| [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/stories/second_paths_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |

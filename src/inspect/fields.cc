@@ -51,7 +51,7 @@ Json notice(const Notice& notice) {
 
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               spare] = marks;
+               checker, spare] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -68,6 +68,8 @@ Json marks(const Marks& marks) {
           {"takeover_until", takeover_until},
           {"summons", summons},
           {"skipped", skipped},
+          {"checked_at", checker.date},
+          {"checked", places_in(checker.disks)},
           {"level", level}};
 }
 

@@ -72,11 +72,13 @@ void Board::absorb_marks(const Reading& reading) {
   learn(found);
   marks_seen_on_ |= reading.answered();
   for (size_t place = 0; place < disks_.size(); ++place) {
-    // The comparers' counts and the surveys' dates keep rising, and nothing is lost with them.
-    if (copies[place]) copies[place]->compared = marks_.compared;
-    if (copies[place]) copies[place]->skipped = marks_.skipped;
-    // A repair repeats its own summons.
-    if (copies[place]) copies[place]->summons = marks_.summons;
+    // Their authors repeat these, and nothing is lost with them.
+    if (std::optional<Marks>& copy = copies[place]) {
+      copy->compared = marks_.compared;
+      copy->skipped = marks_.skipped;
+      copy->checker = marks_.checker;
+      copy->summons = marks_.summons;
+    }
     if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;
   }
 }

@@ -7,13 +7,19 @@ namespace {
 
 constexpr int kLooksAfterAPost = 8;
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kVolunteerEvery = 1s;
+
+Duration term_of_a_checker(Disks& disks) {
+  return 2 * kVolunteerEvery + 4 * disks.latency_in_a_crowd();
+}
 
 }  // namespace
 
-Drains::Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news,
-               std::function<bool()> some_peer_lacks_a_disk)
+Drains::Drains(Disks& disks, Board& board, GenerationClock& clock,
+               std::function<void(HostId)> on_news, std::function<bool()> some_peer_lacks_a_disk)
     : disks_(disks),
       board_(board),
+      clock_(clock),
       on_news_(std::move(on_news)),
       some_peer_lacks_a_disk_(std::move(some_peer_lacks_a_disk)) {
   tasks_.spawn(keep_posting());
@@ -46,12 +52,35 @@ void Drains::start(HostId id, DiskSet undrained, Lane lane) {
   started_.notify();
 }
 
+bool Drains::is_within(Generation date, Duration age) const {
+  const Generation now = clock_.at(disks_.scheduler().now());
+  return date != 0 && date + age.count() > now && date < now + age.count();
+}
+
+DiskSet Drains::left_to_another() const {
+  const auto& [date, disks] = board_.marks().checker;
+  const bool rests = date != volunteered_ && is_within(date, term_of_a_checker(disks_)) &&
+                     board_.has_joined() && disks_.scheduler().defends("one-check-serves-all");
+  return rests ? disks : DiskSet();
+}
+
+void Drains::volunteer() {
+  if (left_to_another().any() || is_within(volunteered_, kVolunteerEvery)) return;
+  volunteered_ = clock_.next();
+  board_.post(Marks{.checker = {volunteered_, disks_.taking_writes() & disks_.trusted()}});
+}
+
+bool Drains::is_the_checker() const {
+  return left_to_another().none() && is_within(volunteered_, 2 * term_of_a_checker(disks_));
+}
+
 // An ID may have been retired again since its check began.
 void Drains::ask_the_links() {
+  const DiskSet resting = left_to_another();
   for (size_t place = 0; place < disks_.size(); ++place) {
     Link::Wanted wanted;
     for (const auto& [id, check] : draining_) {
-      if (!check.disks[place]) continue;
+      if (!check.disks[place] || resting[place]) continue;
       wanted.add(board_.retired_at(id), check.urgent[place] ? Lane::kUrgent : Lane::kBallot);
     }
     disks_[place].drain_for_the_fleet(wanted);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/core/board.h"
+#include "protocol/core/generation_clock.h"
 
 namespace tenure {
 
@@ -12,7 +13,7 @@ namespace tenure {
 class Drains {
  public:
   // `on_news` is told of each ID for which one of this host's checks passes.
-  Drains(Disks& disks, Board& board, std::function<void(HostId)> on_news,
+  Drains(Disks& disks, Board& board, GenerationClock& clock, std::function<void(HostId)> on_news,
          std::function<bool()> some_peer_lacks_a_disk);
 
   // The disks on which no write of the ID's retired epochs can land any more.
@@ -29,6 +30,13 @@ class Drains {
   // the board has another host's check.
   void start(HostId id, DiskSet undrained, Lane lane);
 
+  // One check serves for any number of deaths, and many at once would only slow each other. So a
+  // host may say in the marks that it is the *checker*, and the others' checks then rest.
+  // This takes or renews that post, unless another host has it.
+  void volunteer();
+  // Others may be relying on this host, which must take on every verdict that it reads.
+  bool is_the_checker() const;
+
  private:
   struct Check {
     DiskSet disks;
@@ -40,6 +48,8 @@ class Drains {
     DiskSet believed;
   };
 
+  bool is_within(Generation date, Duration age) const;
+  DiskSet left_to_another() const;
   void ask_the_links();
   bool post_finished();
   Task<> keep_posted(HostId id);
@@ -47,10 +57,12 @@ class Drains {
 
   Disks& disks_;
   Board& board_;
+  GenerationClock& clock_;
   std::function<void(HostId)> on_news_;
   std::function<bool()> some_peer_lacks_a_disk_;
   std::map<HostId, Check> draining_;
   std::map<HostId, Limit> limits_;
+  Generation volunteered_ = 0;
   DiskSet waived_;  // As on_news_ was last told.
   Signal started_{disks_.scheduler()};
   Tasks tasks_;

@@ -13,6 +13,7 @@ constexpr Duration kTakeoverLasts = 7s;
 // A forged generation must not overflow a time.
 constexpr Generation kLongestEpoch = Generation{1} << 56;
 constexpr Duration kLongestDrainThatHurries = 20s;
+constexpr Duration kLookAtTheBoardEvery = 100ms;
 constexpr size_t kMostWhoHurry = 16;
 
 // Calls `visit` for each host ID whose sectors, in the region that starts at `first`, were read.
@@ -42,11 +43,13 @@ Roster::Roster(Disks& disks)
       scheduler_(disks.scheduler()),
       board_(disks, [this](HostId id) { note_news(id); }),
       drains_(
-          disks, board_, [this](HostId id) { note_news(id); },
+          disks, board_, clock_, [this](HostId id) { note_news(id); },
           [this] { return use_of_disks().not_by_all.any(); }),
       hosts_(size() + 1),
       filters_(size()),
-      floor_(disks.cluster().floor) {}
+      floor_(disks.cluster().floor) {
+  tasks_.spawn(see_takeovers_through());
+}
 
 // A disk that this very reading shows to be stale or replaced had no right to take part in it.
 Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions options) {
@@ -109,14 +112,27 @@ void Roster::announce_takeover(HostId id) {
 
 // On an array that serves hosts by turns, each probe waits for every host that does not give way.
 // But a disk that never drains must not hold the others up for good.
-Task<> Roster::prolong_takeover(HostId id) {
-  for (const Time end = scheduler_.now() + kLongestDrainThatHurries; scheduler_.now() < end;) {
-    co_await scheduler_.sleep(kTakeoverLasts / 4);
-    // Several hosts may have given the verdict, and the first check to pass serves them all.
-    const auto is_over = [&] { return (disks_.answering() & ~drained(id)).none(); };
-    if (!is_over()) co_await read({disks_.layout().notice_page(id)}, {From::kOne, Lane::kUrgent});
-    if (is_over()) break;
-    announce_takeover(id);
+Task<> Roster::see_takeovers_through() {
+  const auto is_drained = [this](HostId id) { return (disks_.answering() & ~drained(id)).none(); };
+  for (;;) {
+    co_await changed_.until([this] { return !takeovers_.empty() || drains_.is_the_checker(); });
+    if (!are_many()) co_await scheduler_.sleep(kTakeoverLasts / 4);
+    // Several hosts may have given verdicts, and each post can wipe out another.
+    co_await read(disks_.layout().board(), {From::kOne, Lane::kUrgent});
+    board_.mend();
+    const Time now = scheduler_.now();
+    for (HostId id = 1, last = drains_.is_the_checker() ? size() : 0; id <= last; ++id) {
+      if (is_drained(id) || is_only_a_lost_claim(id)) continue;
+      takeovers_.try_emplace(id, board_.retired_at(id) + kLongestDrainThatHurries);
+    }
+    std::erase_if(takeovers_,
+                  [&](const auto& one) { return is_drained(one.first) || one.second < now; });
+    if (are_many() && !takeovers_.empty()) drains_.volunteer();
+    for (const auto& [id, end] : takeovers_) {
+      drain_for(id, disks_.all(), Lane::kUrgent);
+      announce_takeover(id);
+    }
+    co_await scheduler_.sleep(kLookAtTheBoardEvery);
   }
 }
 
@@ -290,7 +306,7 @@ void Roster::retire(HostId id, Generation highest) {
   const bool hurries = board_.has_joined() && epoch == record(id).stamp.epoch && !record(id).left;
   if (!is_only_a_lost_claim(id))
     drain_for(id, disks_.all(), hurries ? Lane::kUrgent : Lane::kBallot);
-  if (hurries) tasks_.spawn(prolong_takeover(id));
+  if (hurries) takeovers_[id] = scheduler_.now() + kLongestDrainThatHurries;
 }
 
 bool Roster::is_only_a_lost_claim(HostId id) const {

@@ -81,6 +81,9 @@ class Roster {
   // When this host's lookout last read the ID's pulse.
   Time watched(HostId id) const { return hosts_[id].watched; }
   void note_watched(HostId id, Time time) { hosts_[id].watched = time; }
+  // Whether its lookout has found the ID's newest pulse overdue on every disk that answers.
+  bool stands_still(HostId id) const { return hosts_[id].stood_at == pulse(id).clock; }
+  void note_standstill(HostId id) { hosts_[id].stood_at = pulse(id).clock; }
   // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
   // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
@@ -135,6 +138,7 @@ class Roster {
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
     Time watched = kLongAgo;
+    Generation stood_at = 0;
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);
@@ -144,7 +148,7 @@ class Roster {
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
-  Task<> prolong_takeover(HostId id);
+  Task<> see_takeovers_through();
   void hear_of_takeovers();
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
@@ -152,13 +156,14 @@ class Roster {
 
   Disks& disks_;
   Scheduler& scheduler_;
+  GenerationClock clock_{scheduler_};
   Board board_;
   Drains drains_;
   std::vector<Host> hosts_;
   FilterIndex filters_;
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
-  GenerationClock clock_{scheduler_};
+  std::map<HostId, Time> takeovers_;  // Those that this host hurries, and until when at most.
   HiddenRecords hidden_{disks_, *this};
   std::weak_ptr<const HostId> awaited_record_;
   mutable std::vector<HostId> live_ids_;

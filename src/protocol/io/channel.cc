@@ -256,8 +256,10 @@ Task<> Channel::await_proof_of_loss(uint64_t number) {
   const bool slow = (latency_ > 0us ? latency_ : queue_.delay()) > kPatience;
   Backoff silence(scheduler_, slow ? kLongestSilence : kFirstSilence,
                   slow ? 2 * kLongestSilence : kLongestSilence);
-  for (int overtaken = 0; scheduler_.now() < std::max(request.overdue, woke_) + patience;) {
-    const Time deadline = scheduler_.now() + silence.next() + kPatienceInDelays * latency_;
+  const auto end = [&] { return std::max(request.overdue, woke_) + patience; };
+  for (int overtaken = 0; scheduler_.now() < end();) {
+    const Time deadline =
+        std::min(end(), scheduler_.now() + silence.next() + kPatienceInDelays * latency_);
     overtaken = co_await overtake(request.write, deadline) ? overtaken + 1 : 0;
     note_waking(deadline);
     if (settled()) co_return;

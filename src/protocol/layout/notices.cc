@@ -38,6 +38,7 @@ bool Marks::is_behind(uint8_t heard) const {
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
+  if (other.checker.date > checker.date) checker = other.checker;
   level = std::max(level, other.level);
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
   for (size_t place = 0; place < kMaxDisks; ++place) {
@@ -61,6 +62,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   out.put(marks.takeover_until).put(marks.summons);
   out.put(marks.level);
   for (const Generation date : marks.skipped) out.put(date);
+  out.put(marks.checker.date).put_disks(marks.checker.disks);
   for (const uint64_t word : marks.spare) out.put(word);
 }
 
@@ -80,6 +82,7 @@ Marks decode_marks(SectorView sector) {
   marks.summons = fields.get<Generation>();
   marks.level = fields.get<uint8_t>();
   for (Generation& date : marks.skipped) date = fields.get<Generation>();
+  marks.checker = {fields.get<Generation>(), fields.get_disks()};
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
   return marks;
 }

@@ -63,6 +63,13 @@ struct Marks {
   uint8_t level = 0;
   // For each disk, the generation clock when some host was last found to skip it: see Laggards.
   std::array<Generation, kMaxDisks> skipped{};
+  // A hint: as of that generation clock, one host checks these disks for all dead hosts' writes.
+  struct Checker {
+    Generation date = 0;
+    DiskSet disks;
+
+    bool operator==(const Checker&) const = default;
+  } checker;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
   std::array<uint64_t, 16> spare{};
 

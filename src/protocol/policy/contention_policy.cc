@@ -216,7 +216,9 @@ Task<bool> ContentionPolicy::has_more_readers(const Bid& bid) {
 Task<> ContentionPolicy::take_turn(const Bid& bid, Manner& manner, Duration last) {
   // Ballots take longer on slow disks, and so does the drain check.
   last = std::max(last, kTurnsInLatencies * disks_.latency());
-  const std::vector<HostId>& live = roster_.live_ids();
+  // Hosts that died together get their verdicts one by one, and must have no turns meanwhile.
+  std::vector<HostId> live = roster_.live_ids();
+  std::erase_if(live, [this](HostId id) { return poller_.is_silent(id); });
   manner.rank = rank_of(bid.key, member_.id(), live);
   const size_t rank = manner.rank.ahead;
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };

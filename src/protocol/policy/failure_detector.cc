@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "base/backoff.h"
 #include "protocol/core/rings.h"
@@ -18,8 +19,10 @@ constexpr uint64_t kSamplesPerChore = 4;
 // Doors show only claims that failed, which are in no hurry.
 constexpr uint64_t kChoresPerLookAtDoors = 8;
 constexpr int kTurnsInLatencies = 4;
+constexpr size_t kProveTheExpiry = 4;
 constexpr int kAdoptInLatencies = 300;
 constexpr Duration kLate = 500ms;
+constexpr Duration kOverdue = 2s;
 constexpr Duration kLeadOfBetterPlaced = 100ms;
 
 }  // namespace
@@ -69,14 +72,44 @@ std::vector<HostId> FailureDetector::ids_to_watch() const {
   return ids;
 }
 
+// How many of the block's watchers go before this one.
+size_t FailureDetector::rank() const {
+  size_t ahead = 0;
+  for (HostId id = 1; id < own_id_; ++id) {
+    if (id % blocks_ != own_id_ % blocks_ || !roster_.in_use(id) || roster_.record(id).left)
+      continue;
+    const Time watched = roster_.watched(id);
+    ahead += watched == kLongAgo || !seems_dead(id, watched) ? 1 : 0;
+  }
+  return ahead;
+}
+
 Duration FailureDetector::period() const {
   return static_cast<int64_t>(watchers_) * Duration(1s) / kSamplesPerSecond;
+}
+
+bool FailureDetector::is_overdue(HostId id, Time time) const {
+  Duration slowest{};
+  for (const size_t place : places_in(disks_.answering()))
+    slowest = std::max(slowest, disks_[place].latency());
+  const Duration interval =
+      slowest < kShortestPeriod ? disks_.timers().renew : disks_.timers().refresh();
+  return !roster_.stands_still(id) && roster_.silence(id, time) > interval + kOverdue + 2 * slowest;
+}
+
+void FailureDetector::note_standstills(const Reading& reading) {
+  if ((disks_.answering() & ~reading.answered()).any()) return;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (reading.contains(disks_.layout().pulse(id, 0)) && is_overdue(id, reading.started()))
+      roster_.note_standstill(id);
+  }
 }
 
 Task<> FailureDetector::watch(std::vector<Block> blocks, ReadOptions options) {
   Ranges pulses;
   for (const auto [first, count] : blocks) pulses.add({disks_.layout().pulse(first, 0), count});
   const Reading reading = co_await roster_.read(pulses, options);
+  note_standstills(reading);
   for (const auto [first, count] : blocks) {
     for (HostId id = first; id < first + count; ++id) roster_.note_watched(id, reading.started());
   }
@@ -90,7 +123,9 @@ Task<> FailureDetector::keep_sampling() {
         std::max(kShortestPeriod, period() / 2 + scheduler_.random_up_to(period())));
 
     sampled_ = scheduler_.now();
-    co_await watch(std::vector(1, own_block()), From::kOne);
+    // A new host may lack any one disk.
+    const DiskSet by_turns = DiskSet().set((own_id_ + samples_) % disks_.size());
+    co_await watch(std::vector(1, own_block()), {From::kOne, Lane::kBallot, by_turns});
     ++samples_;
     has_sampled_.notify();
   }
@@ -99,9 +134,13 @@ Task<> FailureDetector::keep_sampling() {
 // What a reading could not prove is tried again after the next sample.
 Task<> FailureDetector::keep_judging() {
   for (Time judged = kLongAgo;;) {
+    // A verdict that comes with the proof of the expiry is only later if some disk is slow. So most
+    // watchers leave that proof until then, by when the board is likely to have the verdict.
+    const size_t rank = this->rank();
     Time next = kNever;
     for (const HostId id : ids_to_watch()) {
-      for (const Time due : {roster_.expiry_due(id), roster_.verdict_due(id)}) {
+      for (const Time due :
+           {rank < kProveTheExpiry ? roster_.expiry_due(id) : kNever, roster_.verdict_due(id)}) {
         if (due > judged || sampled_ > judged) next = std::min(next, due);
       }
     }
@@ -117,14 +156,20 @@ Task<> FailureDetector::keep_judging() {
     }
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
     // One whose proof of the expiry ran past the verdict's time has had that much of its wait.
-    const Duration turn =
-        stagger(scheduler_, watchers_, kTurnsInLatencies * disks_.latency_in_a_crowd());
+    const double place = std::log1p(rank) / std::log1p(std::max(watchers_, rank));
+    const auto turn = std::chrono::duration_cast<Duration>(
+        kTurnsInLatencies * disks_.latency_in_a_crowd() * std::sqrt(place));
     const Duration waited = next > judged ? began - next : 0us;
     co_await scheduler_.sleep(turn - std::min(turn, waited));
     // Whoever gives a verdict drains for it, so those who can check more disks go first.
     if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
       co_await scheduler_.sleep(kLeadOfBetterPlaced);
     judged = began;
+    if (rank > 0 && !ids.empty() && roster_.are_many()) {
+      Ranges notices;
+      co_await roster_.read(add_notices(notices, disks_.layout(), ids),
+                            {From::kOne, Lane::kUrgent});
+    }
     co_await judge_expiries(disks_, roster_, ids);
     for (const HostId id : ids) {
       if (!roster_.in_use(id) && !roster_.record(id).filter.empty())
@@ -178,7 +223,10 @@ Task<> FailureDetector::look_into_next_sample() {
   if (samples_ % kSamplesPerChore != 0 && std::ranges::none_of(ids, newly_late) &&
       std::ranges::none_of(ids, seems_dead))
     co_return;
-  co_await follow_late_rings(sampled, Lane::kHint);
+  // Rings that have stood still for half a fence time are the dearest reads of a mass death.
+  if (samples_ % kSamplesPerChore == 0 || std::ranges::any_of(ids, newly_late) ||
+      sampled > rings_followed_ + disks_.timers().refresh() || !roster_.are_many())
+    co_await follow_late_rings(sampled, Lane::kHint);
   for (const HostId id : ids) {
     if (seems_dead(id)) roster_.announce_takeover(id);
   }
@@ -189,15 +237,19 @@ Task<> FailureDetector::look_into_next_sample() {
 Task<> FailureDetector::keep_hearing_slow_disks() {
   for (Time began = kLongAgo;;) {
     co_await has_sampled_.wait(kNever);
-    if (sampled_ < began + disks_.timers().refresh()) continue;
+    const bool is_time = sampled_ >= began + disks_.timers().refresh();
+    const bool is_cheap = !roster_.are_many() && disks_.slow().none();
     std::vector<HostId> ids = ids_to_watch();
     std::erase_if(ids, [&](HostId id) {
-      return !seems_dead(id, sampled_) || !could_hear_more(disks_, roster_, rings_answered_, id);
+      if (is_cheap && is_overdue(id, sampled_)) return false;
+      return !is_time || !seems_dead(id, sampled_) ||
+             !could_hear_more(disks_, roster_, rings_answered_, id);
     });
     if (ids.empty()) continue;
     began = sampled_;
     Ranges rings;
-    co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kEvery, Lane::kUrgent});
+    note_standstills(co_await roster_.read(add_rings(rings, disks_.layout(), ids),
+                                           {From::kEvery, Lane::kUrgent}));
   }
 }
 
@@ -252,6 +304,7 @@ Task<> FailureDetector::follow_late_rings(Time as_of, Lane lane) {
   Ranges rings;
   const Reading reading =
       co_await roster_.read(add_rings(rings, disks_.layout(), ids), {From::kSettled, lane});
+  note_standstills(reading);
   rings_answered_ = reading.answered();
   rings_followed_ = std::max(rings_followed_, as_of);
 }

@@ -30,10 +30,13 @@ class FailureDetector {
   bool has_watchers_for_every_block() const;
   void choose_a_block();
   std::vector<HostId> ids_to_watch() const;
+  size_t rank() const;
   Duration period() const;
   bool seems_dead(HostId id, Time time) const;
+  bool is_overdue(HostId id, Time time) const;
   bool is_late(HostId id, Time time) const;
 
+  void note_standstills(const Reading& reading);
   Task<> watch(std::vector<Block> blocks, ReadOptions options);
   Task<> keep_sampling();
   Task<> keep_judging();

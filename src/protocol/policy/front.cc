@@ -14,6 +14,7 @@ constexpr size_t kNearRanks = 16;
 constexpr size_t kLeastFleet = 64;
 constexpr int kSureAt = 2;
 constexpr Duration kRaceLasts = 5s;
+constexpr Duration kTimeToWin = 3s;
 constexpr Duration kPatienceWithFront = 5s;
 // Each loser reads the table and the winners' areas, so the fleet takes turns of this length.
 constexpr Duration kTurnToLookLate = 8ms;
@@ -38,7 +39,7 @@ Task<std::optional<Outcome>> Front::winner(Bid& bid, const Rank& rank) {
   const Race race{bid, rank, roster_.clock().at(scheduler_.now() - kRaceLasts)};
   if (rank.ahead >= kNearRanks) {
     co_await sample_unless_sure(race);
-  } else if (score() >= 0) {
+  } else if (score() >= 0 && !is_lost(race)) {
     co_await sample(race);
   }
   if (is_lost(race)) {
@@ -48,6 +49,8 @@ Task<std::optional<Outcome>> Front::winner(Bid& bid, const Rank& rank) {
   }
   const std::optional<HostId> id = claimant(race);
   if (!id) co_return std::nullopt;
+  if (score() >= kSureAt && roster_.live_ids().size() >= kLeastFleet) co_await await_leisure();
+  if (!rivals_.is_other(*id)) co_return std::nullopt;
   co_return co_await rivals_.examine(bid, *id);
 }
 
@@ -130,9 +133,16 @@ Task<> Front::let_the_storm_pass() {
   scheduler_.reached("front: let a storm pass");
   if (storm_ends_ < scheduler_.now()) {
     const Duration turns = static_cast<int64_t>(roster_.live_ids().size()) * kTurnToLookLate;
-    storm_ends_ = scheduler_.now() + turns / 4 + scheduler_.random_up_to(turns * 3 / 4);
+    const Duration head_start = disks_.slow().any() ? std::max(turns / 4, kTimeToWin) : turns / 4;
+    storm_ends_ = scheduler_.now() + head_start + scheduler_.random_up_to(turns * 3 / 4);
   }
   co_await scheduler_.sleep_until(storm_ends_);
+}
+
+// A winner's area keeps changing until its last grant, and each loser would read every version.
+Task<> Front::await_leisure() {
+  leisure_ = scheduler_.now() + kRaceLasts + turn_at_leisure_;
+  while (scheduler_.now() < leisure_) co_await scheduler_.sleep_until(leisure_);
 }
 
 }  // namespace tenure

@@ -44,6 +44,7 @@ class Front {
   Task<bool> read_peeked();
   Task<bool> read(Ranges ranges);
   Task<> let_the_storm_pass();
+  Task<> await_leisure();
 
   Disks& disks_;
   Roster& roster_;
@@ -57,6 +58,8 @@ class Front {
   int score_ = 0;  // The samples that showed a racer, less those that did not.
   Time sampled_at_ = kLongAgo;
   Time storm_ends_ = kLongAgo;
+  const Duration turn_at_leisure_ = scheduler_.random_up_to(5s);
+  Time leisure_ = kLongAgo;
 };
 
 }  // namespace tenure

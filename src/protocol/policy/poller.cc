@@ -134,6 +134,13 @@ bool Poller::is_late(HostId id, Time time) const {
   return roster_.silence(id, time) > disks_.timers().refresh() + kLate;
 }
 
+bool Poller::is_silent(HostId id) const {
+  const auto found = subjects_.find(id);
+  if (found == subjects_.end() || found->second.pulse_read == kLongAgo) return false;
+  const Time read = found->second.pulse_read;
+  return is_late(id, read) && roster_.silence(id, read) > disks_.timers().fence / 2;
+}
+
 // The hosts that some request here was first in line for, those that the last survey found late,
 // and by turns a few of the others. After a takeover, the whole fleet may wait for all the winners.
 std::vector<HostId> Poller::next_to_poll(HostId& last_by_turn) {
@@ -181,22 +188,30 @@ Task<> Poller::poll_the_rest() {
     co_await busy_.until([this] { return !subjects_.empty(); });
     co_await scheduler_.sleep(rest);
     const bool thorough = round % kMajorityOneIn == 0;
-    const std::vector<HostId> ids = next_to_poll(last_by_turn);
+    std::vector<HostId> ids = next_to_poll(last_by_turn);
+    // When many hosts die together, their waiters must not all keep reading all their sectors.
+    const bool are_many = ids.size() > kSlowAtOnce;
+    std::erase_if(ids, [&](HostId id) {
+      const Time read = subjects_.at(id).pulse_read;
+      return are_many && read > scheduler_.now() - disks_.timers().refresh() && is_silent(id);
+    });
     std::vector<HostId> changing = ids;
     std::erase_if(changing, [&](HostId id) {
-      // When many hosts die together, their waiters must not all keep reading all their records.
-      const bool late = ids.size() > kSlowAtOnce && is_late(id, scheduler_.now());
-      return hurried_.contains(id) || (late && !thorough);
+      return hurried_.contains(id) || (are_many && !thorough && is_late(id, scheduler_.now()));
     });
     Ranges ranges;
     add_records(ranges, disks_.layout(), changing);
     const size_t requests = std::max<size_t>(ranges.size(), ranges.sectors() / IoQueue::cost_of(1));
     rest = std::clamp<Duration>(requests * kSlowPoll / kSlowAtOnce, kSlowPoll, kSlowestPoll);
     // The pulses start this host's own clocks, in case the lookouts have died too.
-    if (round % (subjects_.size() > kSlowAtOnce ? kMajorityOneIn : 2) == 1)
-      add_rings(ranges, disks_.layout(), ids, 1);
+    if (round % (subjects_.size() > kSlowAtOnce ? kMajorityOneIn : 2) != 1) ids.clear();
+    add_rings(ranges, disks_.layout(), ids, 1);
+    const Time began = scheduler_.now();
     if (ranges.size() > 0)
       co_await roster_.read(ranges, {thorough ? From::kMajority : From::kOne, Lane::kHint});
+    for (const HostId id : ids) {
+      if (subjects_.contains(id)) subjects_.at(id).pulse_read = began;
+    }
     co_await survey_pulses_if_old();
   }
 }

@@ -43,6 +43,9 @@ class Poller {
   Poller(Disks& disks, Roster& roster);
   ~Poller();
 
+  // Whether the last poll of the host's pulse found it half a fence time old.
+  bool is_silent(HostId id) const;
+
  private:
   struct Subject {
     explicit Subject(Scheduler& scheduler) : changed(scheduler) {}
@@ -54,6 +57,7 @@ class Poller {
     Time hurried_at = kLongAgo;
     Duration least_interval{};
     Time polled = kLongAgo;
+    Time pulse_read = kLongAgo;
     uint64_t polls = 0;
     Signal changed;
 

@@ -105,6 +105,15 @@ DiskSet Laggards::lagging_now() const {
   });
 }
 
+// It may only be busy with a large read, which would take the others as long.
+bool Laggards::is_silent(size_t place) const {
+  const Duration wait = disks_[place].longest_wait();
+  const auto is_ahead = [&](size_t d) {
+    return d != place && wait > 2 * disks_[d].queue().delay() + kSilent;
+  };
+  return disks_.is_majority(disks_.where(is_ahead));
+}
+
 // Each pulse is news, so this looks soon after it has gone to every disk.
 Task<> Laggards::keep_finding() {
   std::array<Time, kMaxDisks> kept_pace;
@@ -119,7 +128,8 @@ Task<> Laggards::keep_finding() {
     for (size_t place = 0; place < disks_.size(); ++place) {
       if (!lagging[place]) {
         kept_pace[place] = now;
-      } else if (disks_[place].longest_wait() > kSilent || kept_pace[place] + kFarAfter < now) {
+      } else if (disks_.laggards()[place] || is_silent(place) ||
+                 kept_pace[place] + kFarAfter < now) {
         lagged[place] = now;
       }
     }

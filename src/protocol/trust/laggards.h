@@ -17,6 +17,7 @@ class Laggards {
 
  private:
   DiskSet lagging_now() const;
+  bool is_silent(size_t place) const;
   Task<> keep_finding();
   Time skipped_at(size_t place) const;
   DiskSet skipped_since(Time time) const;

@@ -152,7 +152,11 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
   for (const HostId id : running_ids(roster)) {
     if (roster.are_many() && roster.watched(id) < date - disks.timers().fence) continue;
     const Duration span = roster.span(id).fence_with_drift();
-    const uint8_t rest = byte_for(span - roster.silence(id, date));
+    const Duration left = span - roster.silence(id, date);
+    // It may be this host that is behind. Then the word must hold until its next, however late.
+    const bool is_open = left > kAboutToEnd && !roster.stands_still(id) &&
+                         disks.scheduler().defends("a-word-on-a-running-host-is-open");
+    const uint8_t rest = byte_for(is_open ? span : left);
     const size_t byte = byte_of(id);
     seen[byte] = taken[byte] ? std::min(seen[byte], rest) : rest;
     taken.set(byte);

@@ -6,8 +6,8 @@
 // within a fence time.
 //
 // A peer says so only of pulses that it has read itself. So no judge waits for another's verdict,
-// and each word says when it ends. That is a fence time after the last pulse seen, even if the peer
-// dies too.
+// and once a peer has found the host standing still, its word ends by itself a fence time after the
+// last pulse seen, even if the peer dies too.
 //
 // In a large fleet it may be that no such peer watches the host yet. The judge then waits until one
 // does, for up to two fence times.

@@ -110,6 +110,7 @@ TEST(UnseenRollback, IsNoticedThoughAPulseIsAboutToCoverItUp) {
 }
 
 TEST_F(GrantOnAAndB, IsBackOnBWithTheHoldersNextRenewal) {
+  cluster.wait_for_renewal(kHolder);
   cluster.swap_disk(kB, old_b);
   cluster.wait_for_renewal(kHolder);
 

@@ -162,5 +162,27 @@ TEST(RestoredOnlyDisk, AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded) {
   EXPECT_TRUE(cluster.joins(kRival));
 }
 
+// Y2. The first of the others never comes back, and the rest do only for a moment.
+TEST(RestoredDisks, LetALoneSurvivorJudgeTheRest) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage stage({.seed = seed, .hosts = 4});
+    stage.wait(1min);
+    const std::vector<Storage> copies{stage.contents(kA), stage.contents(kB), stage.contents(kC)};
+    stage.wait(5s);
+    for (const DiskNumber disk : {kA, kB, kC}) {
+      stage.begin_doubt(disk);
+      stage.crash_disk(disk, 1ms, 6s);
+      stage.contents(disk) = copies[disk];
+    }
+    Hosts doomed{0, 2, 3};
+    std::ranges::sort(doomed, {}, [&](HostNumber host) { return stage.id_of(host); });
+    stage.cut({doomed[0]}, {kA, kB, kC}, Cut::kErrors, kForGood);
+    stage.cut({doomed[1], doomed[2]}, {kA, kB, kC}, Cut::kErrors, 9s);
+    stage.wait(13s);
+    for (const HostNumber host : doomed) stage.kill_host(host);
+    EXPECT_THAT(stage.acquire(kRival, "vm", 3min), granted()) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -18,6 +18,25 @@ TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
   EXPECT_EQ(storm.resets(), 0);
 }
 
+// Each block of IDs has its own judges, and each death falls due at its own time.
+TEST(Storm, OneHostChecksTheDrainForManyDeaths) {
+  constexpr HostNumber kDead = 20;
+  Stage stage({.hosts = 70});
+  for (HostNumber host = 0; host < kDead; ++host) stage.acquire(host, std::to_string(host));
+  stage.wait(45s);
+  Calls calls;
+  for (HostNumber host = 0; host < kDead; ++host) {
+    stage.kill_host(host);
+    calls.push_back(&stage.ask(kDead, std::to_string(host), kLongWait));
+  }
+  stage.wait(kFailover - 5s);
+  stage.world.array(kA).take_io();
+  stage.wait(5s);
+
+  EXPECT_TRUE(std::ranges::all_of(calls, &Story::Call::granted));
+  EXPECT_LT(stage.world.array(kA).take_io().writes, 2000);
+}
+
 class OverloadedStorm : public testing::TestWithParam<disk::QueuePolicy> {};
 
 TEST_P(OverloadedStorm, OtherAcquiresGiveWayToIt) {
