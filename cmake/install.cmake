@@ -46,10 +46,11 @@ function(install_unit name)
 endfunction()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME tenure)
-install_programs(tenure tenure tenured tenure-watchdog
+install_programs(tenure tenure tenured tenure-ha tenure-watchdog
   SETTINGS ${PROJECT_SOURCE_DIR}/packaging/tenure.toml)
 install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
+install_unit(tenure-ha.service)
 install_unit(tenure-metrics.service)
 install_unit(tenure-mounts.service)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <CLI/Error.hpp>
+#include <CLI/Validators.hpp>
 #include <algorithm>
 #include <array>
 #include <cerrno>
@@ -128,6 +130,39 @@ Result<> read_image_names(const toml::node& node, Config& config) {
   return {};
 }
 
+Result<> read_start(const toml::node& node, Config& config) {
+  if (Result<> read = read_value(node, config.ha.start); !read) return read;
+  if (!config.ha.start.empty() && config.ha.start.front().starts_with('/')) return {};
+  return failure("must begin with a path that starts with /");
+}
+
+Result<> read_libvirt(const toml::node& node, Config& config) {
+  return read_value(node, config.ha.libvirt);
+}
+
+// A bare number is refused, since nobody means bytes.
+Result<> read_memory(const toml::node& node, Config& config) {
+  const auto bad = failure(R"(must be a whole number and a unit in quotes, such as "480 GiB")");
+  const auto& plain = std::locale::classic();
+  std::string text = node.value_or(std::string());
+  if (text.empty() || !std::isdigit(text.front(), plain) || !std::isalpha(text.back(), plain))
+    return bad;
+  try {
+    CLI::AsSizeValue(/*kb_is_1000=*/false)(text);
+  } catch (const CLI::ValidationError&) {
+    return bad;
+  }
+  config.ha.memory = std::stoull(text);
+  return {};
+}
+
+template <auto field, uint32_t least>
+Result<> count_into_ha(const toml::node& node, Config& config) {
+  if (Result<> read = read_value(node, config.ha.*field); !read) return read;
+  if (config.ha.*field < least) return failure("must be at least {}", least);
+  return {};
+}
+
 struct Key {
   std::string_view name;
   Result<> (*read)(const toml::node&, Config&);
@@ -146,6 +181,12 @@ constexpr std::array kKeys = {
     Key{"watchdog.device", path_into<&Config::watchdog_device>},
     Key{"watchdog.allow_softdog", into<&Config::allow_softdog>},
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},
+    Key{"ha.start", read_start},
+    Key{"ha.libvirt", read_libvirt},
+    Key{"ha.memory", read_memory},
+    Key{"ha.at_once", count_into_ha<&HaConfig::at_once, 1>},
+    Key{"ha.start_timeout", count_into_ha<&HaConfig::start_timeout, 1>},
+    Key{"ha.give_up_after", count_into_ha<&HaConfig::give_up_after, 2>},
 };
 
 constexpr std::array kFormatsOptions = {"timers", "hosts", "renew", "fence", "drain"};

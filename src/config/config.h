@@ -1,6 +1,6 @@
 #pragma once
 
-// tenure.toml, which tenured, tenure-watchdog and tenure all read.
+// tenure.toml, which all of Tenure's programs read.
 //
 // To add a key, give it a field here, a row in config.cc and a paragraph in packaging/tenure.toml.
 
@@ -14,6 +14,18 @@
 #include "config/image_map.h"
 
 namespace tenure {
+
+// For tenure-ha.
+struct HaConfig {
+  std::vector<std::string> start;
+  std::string libvirt = "qemu:///system";
+  std::optional<uint64_t> memory;  // In bytes.
+  uint32_t at_once = 8;
+  uint32_t start_timeout = 300;  // In seconds.
+  uint32_t give_up_after = 3;
+
+  bool operator==(const HaConfig&) const = default;
+};
 
 struct Config {
   std::vector<std::string> disks;
@@ -32,6 +44,8 @@ struct Config {
   // trial with no data to lose. See journal/real-watchdogs.md.
   bool allow_softdog = false;
   std::string watchdog_socket = "/run/tenure/watchdog.sock";
+
+  HaConfig ha;
 
   bool operator==(const Config&) const = default;
 };

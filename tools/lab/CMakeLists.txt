@@ -16,6 +16,9 @@ add_executable(tenure-lab-client
   client/own_drain.cc client/player.cc client/player_offers.cc)
 target_link_libraries(tenure-lab-client PRIVATE CLI11::CLI11 lab_common libtenure platform)
 
+add_executable(tenure-lab-guests guests/guests.cc guests/main.cc)
+target_link_libraries(tenure-lab-guests PRIVATE CLI11::CLI11 lab_common libtenure platform)
+
 # Not instrumented: it is preloaded into programs that have no sanitizer, such as a guest's shell.
 add_library(tenure-lab-clock MODULE skewed_clock.cc)
 target_compile_options(tenure-lab-clock PRIVATE -fno-sanitize=all)

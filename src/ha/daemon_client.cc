@@ -1,0 +1,42 @@
+#include "ha/daemon_client.h"
+
+namespace tenure::ha {
+
+Task<Expected<Estates>> DaemonClient::watch_estates(uint64_t seen) {
+  return client_.ask<Estates>(&AsyncClient::watch_estates, seen);
+}
+
+Task<Expected<LostList>> DaemonClient::lost(LostQuery query) {
+  return client_.ask<LostList>(&AsyncClient::lost, std::move(query));
+}
+
+// To name a lease keeps the daemon from reading them all.
+Task<Expected<Status>> DaemonClient::status() {
+  return client_.ask<Status>(&AsyncClient::status, std::vector<std::string>{"tenure: ha"});
+}
+
+Task<Expected<std::vector<LostLease>>> DaemonClient::guests_here() {
+  return client_.ask<std::vector<LostLease>>(&AsyncClient::guests_here);
+}
+
+Task<Expected<uint64_t>> DaemonClient::rescue(LostLease lease, Duration wait) {
+  return client_.ask<uint64_t>(&AsyncClient::rescue, std::move(lease), wait);
+}
+
+Task<Expected<Definition>> DaemonClient::definition(std::string lease, uint64_t generation) {
+  return client_.ask<Definition>(&AsyncClient::definition, std::move(lease), generation);
+}
+
+Task<Expected<>> DaemonClient::settle(std::string lease, uint64_t generation) {
+  return client_.ask<void>(&AsyncClient::settle, std::move(lease), generation);
+}
+
+Task<Expected<>> DaemonClient::give_back(std::string lease, uint64_t generation) {
+  return client_.ask<void>(&AsyncClient::give_back, std::move(lease), generation);
+}
+
+Task<Expected<std::vector<OpenRescue>>> DaemonClient::open_rescues() {
+  return client_.ask<std::vector<OpenRescue>>(&AsyncClient::open_rescues);
+}
+
+}  // namespace tenure::ha

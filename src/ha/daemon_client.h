@@ -1,0 +1,27 @@
+#pragma once
+
+#include "ha/awaited_client.h"
+#include "ha/machine.h"
+
+namespace tenure::ha {
+
+// The real daemon, through libtenure.
+class DaemonClient final : public LocalDaemon {
+ public:
+  explicit DaemonClient(AwaitedClient& client) : client_(client) {}
+
+  Task<Expected<Estates>> watch_estates(uint64_t seen) override;
+  Task<Expected<LostList>> lost(LostQuery query) override;
+  Task<Expected<Status>> status() override;
+  Task<Expected<std::vector<LostLease>>> guests_here() override;
+  Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) override;
+  Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override;
+  Task<Expected<>> settle(std::string lease, uint64_t generation) override;
+  Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
+  Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
+
+ private:
+  AwaitedClient& client_;
+};
+
+}  // namespace tenure::ha

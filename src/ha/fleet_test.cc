@@ -1,0 +1,226 @@
+// Times are from the verdict on a dead host.
+
+#include <gtest/gtest.h>
+
+#include "ha/test_fleet.h"
+
+namespace tenure::ha {
+namespace {
+
+using Guest = TestFleet::Guest;
+
+double seconds_after_the_drain(TestFleet& fleet) {
+  return to_seconds(fleet.run_until_none_is_lost() - TestFleet::kDrainTime);
+}
+
+TEST(Fleet, OneHostsGuestsAreSpreadWithNoRace) {
+  TestFleet fleet(800);
+  fleet.add_guests(1, 150);
+  fleet.kill(1);
+  EXPECT_LT(seconds_after_the_drain(fleet), 3);
+  fleet.env.run_for(10min);
+  EXPECT_LT(fleet.ballots, 165);
+  EXPECT_LT(fleet.statuses, 100);
+  for (const TestFleet::Host& host : fleet.hosts) EXPECT_LE(host.guests.size(), 8);
+}
+
+TEST(Fleet, FortyHostsDie) {
+  TestFleet fleet(800);
+  for (HostId id = 1; id <= 40; ++id) fleet.add_guests(id, 150);
+  for (HostId id = 1; id <= 40; ++id) fleet.kill(id);
+  EXPECT_LT(seconds_after_the_drain(fleet), 6);
+  EXPECT_LT(fleet.ballots, 6600);
+}
+
+TEST(Fleet, AfterAPowerLossEachHostStartsItsOwnGuests) {
+  TestFleet fleet(200);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 75);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);
+  for (const TestFleet::Host& host : fleet.hosts) {
+    fleet.boot(host.id);
+    fleet.env.run_for(20ms);
+  }
+  EXPECT_LT(seconds_after_the_drain(fleet), 15);
+  EXPECT_LT(fleet.ballots, fleet.guests.size() * 102 / 100);
+  EXPECT_LT(fleet.names_checked, 2 * fleet.guests.size());
+  // Those that booted first help the last.
+  const auto has_moved = [](const Guest& guest) { return guest.host != guest.lease.estate; };
+  EXPECT_LT(std::ranges::count_if(fleet.guests, has_moved), fleet.guests.size() / 20);
+}
+
+TEST(Fleet, TheOnlyHostWithRoomIsFoundHoweverFarDownTheLine) {
+  TestFleet fleet(300);
+  fleet.add_guests(1, 5);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = 0;
+  fleet.kill(1);
+  fleet.env.run_for(5min);
+  EXPECT_EQ(fleet.count(Guest::kLost), 5);
+  EXPECT_EQ(fleet.lines_with("there is no room here"), 5 * 3);
+  EXPECT_EQ(fleet.ballots, 0);
+
+  for (HostId id = 100; id < 105; ++id) fleet.host(id).memory = kGiB;
+  EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 25);
+}
+
+TEST(Fleet, ImportantGuestsStartFirstAndSeveralAtOnce) {
+  TestFleet fleet(2);
+  for (int32_t priority = -12; priority < 12; ++priority) fleet.add_guest(1, priority);
+  fleet.kill(1);
+  const Time drained = fleet.env.now() + TestFleet::kDrainTime;
+  fleet.run_until_none_is_lost();
+  for (const Guest& guest : fleet.guests)
+    EXPECT_EQ((guest.started - drained) / 1s, (11 - guest.lease.guest.priority) / 8);
+}
+
+TEST(Fleet, ImportantGuestsGetTheLastRoom) {
+  TestFleet fleet(21);
+  for (int guest = 0; guest < 100; ++guest) fleet.add_guest(1, guest % 5);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = host.id % 2 == 0 ? 4 * kGiB : 0;
+  fleet.kill(1);
+  fleet.env.run_for(1min);
+  for (const Guest& guest : fleet.guests)
+    EXPECT_EQ(guest.state == Guest::kRunning, guest.lease.guest.priority >= 3) << guest.lease.name;
+}
+
+TEST(Fleet, GuestsThatWaitForAnArrayHoldUpNoOthers) {
+  TestFleet fleet(2);
+  for (int guest = 0; guest < 40; ++guest) fleet.add_guest(1, 9).lease.image_disks = {2};
+  for (int guest = 0; guest < 8; ++guest) fleet.add_guest(1, 0).lease.image_disks = {0};
+  fleet.stalled.set(2);
+  fleet.kill(1);
+  fleet.env.run_for(TestFleet::kDrainTime + 2s);
+  EXPECT_EQ(fleet.count(Guest::kRunning), 8);
+  fleet.env.run_for(1min);
+  fleet.stalled.reset();
+  EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 10);
+}
+
+TEST(Fleet, OnlyHostsThatReachTheArrayAndAreNotCordonedTry) {
+  TestFleet fleet(6);
+  fleet.add_guests(1, 30);
+  for (HostId id = 2; id <= 5; ++id) fleet.host(id).lacks.set(1);
+  fleet.host(6).cordoned = true;
+  fleet.kill(1);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(fleet.count(Guest::kLost), 10);
+  EXPECT_GT(fleet.lines_with("does not reach the array of disk 1"), 0);
+
+  fleet.host(6).cordoned = false;
+  EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 10);
+  EXPECT_EQ(fleet.ballots, 30);
+}
+
+TEST(Fleet, AFailedStartMovesOnUntilSomeHostSucceeds) {
+  TestFleet fleet(6);
+  fleet.add_guests(1, 20);
+  for (HostId id = 2; id <= 5; ++id) fleet.host(id).fails_starts = true;
+  fleet.kill(1);
+  EXPECT_LT(seconds_after_the_drain(fleet), 60);
+  EXPECT_EQ(fleet.host(6).guests.size(), 20);
+}
+
+TEST(Fleet, AGuestThatStartsNowhereIsTriedEverMoreRarely) {
+  TestFleet fleet(10);
+  const Guest& guest = fleet.add_guest(1);
+  for (TestFleet::Host& host : fleet.hosts) host.fails_starts = true;
+  fleet.kill(1);
+  fleet.env.run_for(1h);
+  EXPECT_GT(guest.starts, 12);
+  EXPECT_LT(guest.starts, 50);
+}
+
+TEST(Fleet, AGuestThatKillsItsHostsIsGivenUpAndItsNeighboursAreNot) {
+  TestFleet fleet(6);
+  fleet.add_guests(1, 100);
+  fleet.guests[7].kills_its_host = true;
+  fleet.kill(1);
+  fleet.env.run_for(5min);
+  EXPECT_EQ(std::ranges::count(fleet.hosts, false, &TestFleet::Host::is_up), 3);
+  EXPECT_EQ(fleet.count(Guest::kRunning), 99);
+  EXPECT_GT(fleet.lines_with("giving up on \"vm-7\": 3 hosts died"), 0);
+}
+
+TEST(Fleet, ADefinitionThatWasChangingIsNotStarted) {
+  TestFleet fleet(3);
+  fleet.add_guest(1).lease.defined = Defined::kChanging;
+  fleet.kill(1);
+  fleet.env.run_for(5min);
+  EXPECT_EQ(fleet.ballots, 0);
+  EXPECT_EQ(fleet.lines_with("its definition was being changed"), 2);
+}
+
+void strike(TestFleet& fleet, std::mt19937_64& random) {
+  TestFleet::Host& host = fleet.hosts[random() % fleet.hosts.size()];
+  Guest& guest = fleet.guests[random() % fleet.guests.size()];
+  switch (random() % 9) {
+    case 0:
+    case 1:
+      return fleet.kill(host.id);
+    case 2:
+      return fleet.stop_service(host.id);
+    case 3:
+      host.cordoned = !host.cordoned;
+      return;
+    case 4:
+      host.fails_starts = !host.fails_starts;
+      return;
+    case 5:
+      host.lacks = host.lacks.any() ? 0 : 1 << random() % 3;
+      fleet.stalled = random() % 3;
+      return;
+    case 6:
+      if (guest.state == Guest::kRunning) fleet.stop(guest);
+      return;
+    default:
+      return fleet.boot(host.id);
+  }
+}
+
+// TestFleet checks each start. This checks what is left in the end.
+TEST(Fleet, UnderRandomFaultsNoGuestStaysLostWhileSomeHostCouldStartIt) {
+  size_t starts = 0;
+  size_t left_for_lack_of_room = 0;
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    TestFleet fleet(seed % 30 == 0 ? 90 : 2 + random() % 8);
+    for (TestFleet::Host& host : fleet.hosts) {
+      for (size_t left = 1 + random() % 12; left > 0; --left) {
+        Guest& guest = fleet.add_guest(host.id, static_cast<int32_t>(random() % 3));
+        guest.lease.guest.memory_bytes = random() % 9 * kGiB;
+        if (random() % 20 == 0) guest.lease.defined = Defined::kChanging;
+      }
+      host.memory = host.used() + random() % 40 * kGiB;
+    }
+    for (int fault = 0; fault < 40; ++fault) {
+      strike(fleet, random);
+      fleet.env.run_for(random() % 3000 * 1ms);
+    }
+    fleet.stalled.reset();
+    for (TestFleet::Host& host : fleet.hosts) {
+      host.fails_starts = false;
+      if (host.is_up) fleet.boot(host.id);
+    }
+    fleet.run_until_none_is_lost(8min);
+    fleet.env.run_for(15s);
+
+    EXPECT_EQ(fleet.count(Guest::kRescued) + fleet.count(Guest::kStarting), 0);
+    for (const Guest& guest : fleet.guests) {
+      starts += guest.starts;
+      if (guest.state != Guest::kLost || guest.lease.defined != Defined::kReady ||
+          guest.lease.hosts_lost >= fleet.config.give_up_after)
+        continue;
+      for (const TestFleet::Host& host : fleet.hosts) {
+        if (!host.is_up || host.cordoned || (host.lacks & arrays_of(guest.lease)).any()) continue;
+        ++left_for_lack_of_room;
+        ASSERT_GT(host.used() + guest.lease.guest.memory_bytes, host.memory)
+            << host.name << " could start " << guest.lease.name;
+      }
+    }
+  }
+  EXPECT_GT(starts, 1000);
+  EXPECT_GT(left_for_lack_of_room, 10);
+}
+
+}  // namespace
+}  // namespace tenure::ha

@@ -1,0 +1,43 @@
+#pragma once
+
+// All that a rescuer sees of the world, so that tests can run a fleet of them in virtual time.
+
+#include "base/result.h"
+#include "base/task.h"
+#include "base/time.h"
+#include "tenure/lost.h"
+#include "tenure/types.h"
+
+namespace tenure::ha {
+
+// This host's tenured. The calls are as in AsyncClient.
+class LocalDaemon {
+ public:
+  virtual ~LocalDaemon() = default;
+
+  virtual Task<Expected<Estates>> watch_estates(uint64_t seen) = 0;
+  virtual Task<Expected<LostList>> lost(LostQuery query) = 0;
+  // Of the hosts and the disks.
+  virtual Task<Expected<Status>> status() = 0;
+  virtual Task<Expected<std::vector<LostLease>>> guests_here() = 0;
+
+  virtual Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) = 0;
+  virtual Task<Expected<Definition>> definition(std::string lease, uint64_t generation) = 0;
+  virtual Task<Expected<>> settle(std::string lease, uint64_t generation) = 0;
+  virtual Task<Expected<>> give_back(std::string lease, uint64_t generation) = 0;
+  virtual Task<Expected<std::vector<OpenRescue>>> open_rescues() = 0;
+};
+
+class Hypervisor {
+ public:
+  virtual ~Hypervisor() = default;
+
+  virtual bool can_start(const std::string& kind) const = 0;
+  // The memory that is left, if guests have been promised `promised`, and those that are yet to
+  // start have `unclaimed` of that.
+  virtual uint64_t room(uint64_t promised, uint64_t unclaimed) const = 0;
+  // The guest is to take the lease itself, which this host has rescued at that generation.
+  virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) = 0;
+};
+
+}  // namespace tenure::ha

@@ -1,0 +1,166 @@
+// What a placer knows. Its decisions are in placer_plan.cc.
+
+#include "ha/placer.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <unordered_set>
+
+namespace tenure::ha {
+namespace {
+
+// Time for the host ahead to hear of a guest and to win its lease.
+constexpr Duration kLeastTurn = 300ms;
+// In each turn some host reads two sectors for each guest. This keeps that to 10,000 a second.
+constexpr Duration kTurnPerGuest = 200us;
+constexpr int kDelaysPerTurn = 5;
+constexpr Duration kLongestDelay = 2s;
+// Tokens are hints, so a crew lists an estate again after this many turns.
+constexpr int kTurnsBetweenLists = 3 * Line::kCrew;
+constexpr Duration kLongestPause = 5min;
+constexpr Duration kPauseAfterClaim = 1s;
+constexpr Duration kLongestPausePerPlace = 2s;
+constexpr size_t kMostSetbacks = 4;
+
+// The first failures may be those hosts' own. More of them suggest that the guest is at fault.
+Duration pause_after(uint32_t tries) {
+  constexpr uint32_t kPromptTries = 3;
+  if (tries < kPromptTries) return {};
+  return std::min<Duration>(1s * (1 << std::min(tries - kPromptTries, 16U)), kLongestPause);
+}
+
+}  // namespace
+
+void Placer::note_delay(Duration delay) {
+  delay_ = std::clamp(delay, delay_ * 3 / 4, kLongestDelay);
+}
+
+Duration Placer::turn() const {
+  return kLeastTurn + kTurnPerGuest * lost_guests_ + kDelaysPerTurn * delay_;
+}
+
+// Each failure puts this host behind the crew once more, so that all the others try first.
+size_t Placer::place_for(const LostLease& guest) const {
+  const auto failed = failed_starts_.find({guest.estate, guest.name});
+  return estates_.at(guest.estate).line.place_for(guest) +
+         (failed == failed_starts_.end() ? 0
+                                         : std::min(failed->second, kMostSetbacks) * Line::kCrew);
+}
+
+void Placer::set_view(View view) {
+  view_ = std::move(view);
+  for (auto& [id, watched] : estates_)
+    watched.line = Line(view_, watched.estate, watched.is_of_an_outage);
+  for (Guest& guest : guests_) guest.place = place_for(guest.lost);
+  sort_guests();
+}
+
+bool Placer::set_estates(const std::vector<Estate>& estates) {
+  const size_t lost_hosts = estates.size() - std::ranges::count(estates, 0U, &Estate::defined);
+  const bool is_an_outage = 2 * lost_hosts > view_.others.size() + 2;
+  bool is_needed = false;
+  lost_guests_ = 0;
+  std::map<HostId, Watched> before = std::exchange(estates_, {});
+  for (const Estate& estate : estates) {
+    if (estate.defined == 0) continue;
+    lost_guests_ += estate.defined;
+    auto known = before.extract(estate.host_id);
+    const bool was_of_an_outage = known && known.mapped().is_of_an_outage;
+    if (known && known.mapped().estate.token == estate.token &&
+        (was_of_an_outage || !is_an_outage)) {
+      estates_.insert(std::move(known));
+      continue;
+    }
+    const bool is_of_an_outage = is_an_outage || was_of_an_outage;
+    const Line line(view_, estate, is_of_an_outage);
+    is_needed |= line.least_place() < Line::kCrew;
+    estates_.emplace(estate.host_id, Watched{estate, is_of_an_outage, line});
+  }
+  std::erase_if(guests_, [&](const Guest& guest) { return !estates_.contains(guest.lost.estate); });
+  return is_needed;
+}
+
+std::vector<HostId> Placer::to_list(Time now) const {
+  std::vector<HostId> due;
+  for (const auto& [id, watched] : estates_) {
+    const size_t place = watched.line.least_place();
+    const bool is_old = place < Line::kCrew ? now >= watched.listed + kTurnsBetweenLists * turn()
+                                            : watched.listed == kLongAgo;
+    if (is_old && watched.patience.turns >= static_cast<double>(place)) due.push_back(id);
+  }
+  return due;
+}
+
+void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now) {
+  // An unchecked list can have a guest once for each host that has died with it.
+  std::ranges::sort(lost, {}, &LostLease::generation);
+  std::unordered_map<std::string, LostLease> news;
+  for (LostLease& lease : lost) {
+    if (estates_.contains(lease.estate)) news[lease.name] = lease;
+  }
+
+  const std::unordered_set<std::string_view> names(query.names.begin(), query.names.end());
+  std::vector<Guest> kept;
+  for (Guest& guest : guests_) {
+    const auto found = news.find(guest.lost.name);
+    if (found == news.end()) {
+      const bool was_asked_for = std::ranges::count(query.estates, guest.lost.estate) > 0 &&
+                                 (names.empty() || names.contains(guest.lost.name));
+      if (!was_asked_for) kept.push_back(std::move(guest));
+    } else if (query.unchecked ? found->second.generation <= guest.lost.generation
+                               : found->second == guest.lost) {
+      guest.checked = query.unchecked ? kLongAgo : now;
+      news.erase(found);
+      kept.push_back(std::move(guest));
+    }
+  }
+  guests_ = std::move(kept);
+
+  for (auto& [name, lease] : news) {
+    const Watched& watched = estates_.at(lease.estate);
+    const bool is_first_list = query.unchecked && watched.listed == kLongAgo;
+    guests_.push_back({.lost = lease,
+                       .arrays = arrays_of(lease),
+                       .place = place_for(lease),
+                       .patience = {is_first_list ? watched.patience.turns : 0},
+                       .found = now,
+                       .paused_until = now + pause_after(lease.tries),
+                       .checked = query.unchecked ? kLongAgo : now});
+  }
+  if (!news.empty()) sort_guests();
+  for (const HostId id : query.estates) {
+    if (query.unchecked) estates_.at(id).listed = now;
+  }
+}
+
+void Placer::sort_guests() {
+  std::ranges::sort(guests_, [](const Guest& a, const Guest& b) {
+    return std::tie(b.lost.guest.priority, a.place, a.lost.name) <
+           std::tie(a.lost.guest.priority, b.place, b.lost.name);
+  });
+}
+
+void Placer::note_end(const LostLease& claim, End end, Time now) {
+  claimed_.erase(claim.name);
+  if (end == End::kFailed) {
+    if (now > std::exchange(last_failed_, now) + 2 * kLongestPause) failed_starts_.clear();
+    ++failed_starts_[{claim.estate, claim.name}];
+  }
+  const auto guest = std::ranges::find_if(
+      guests_, [&](const Guest& known) { return known.lost.name == claim.name; });
+  if (guest == guests_.end()) return;
+  if (end == End::kRuns && guest->lost == claim) {
+    guests_.erase(guest);
+    return;
+  }
+  guest->place = place_for(guest->lost);
+  guest->patience = {};
+  guest->checked = kLongAgo;
+  // A lease that nobody can win, as for want of a drain, is left more and more to the first in
+  // line.
+  const Duration per_place = std::min((now - guest->found) / 8, kLongestPausePerPlace);
+  const auto place = static_cast<int64_t>(std::min(guest->place, Line::kCrew));
+  guest->paused_until = now + kPauseAfterClaim + (end == End::kNotWon ? per_place * place : 0s);
+}
+
+}  // namespace tenure::ha

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <unordered_set>
+
+#include "ha/line.h"
+
+namespace tenure::ha {
+
+// What this host has to spare just now.
+struct Means {
+  uint64_t memory = 0;
+  size_t starts = 0;
+  std::vector<DiskSet> claims;       // The arrays of each guest that it is trying for.
+  std::unordered_set<DiskSet> late;  // Those for which a try has lately taken too long.
+  bool has_a_suspect = false;        // It has just started a guest on its last chance.
+};
+
+// What to do next.
+struct Plan {
+  std::vector<LostLease> claims;  // The most important first.
+  LostQuery check;                // If it has names, ask whether those are still lost.
+  std::vector<std::string> warnings;
+  // How old the view may get. It is shorter while some guest waits for it to change.
+  Duration view_lasts = Duration::max();
+  Time next = kNever;  // When to plan again, if nothing happens first.
+};
+
+// Decides which lost guests this host tries for, and when. It does no I/O. It need not be right to
+// be safe, since a guest starts only where its lease is won.
+//
+// A host tries for a guest once it has waited one turn for each host ahead of it in that guest's
+// Line. Only time in which it could have started the guest counts. So a busy or a full fleet does
+// not end up with every host racing for every guest.
+class Placer {
+ public:
+  // A host leaves this long between two guests that are on their last chance.
+  static constexpr Duration kProbation = 30s;
+
+  struct Rules {
+    uint32_t give_up_after = 0;
+    std::function<bool(const std::string& kind)> can_start;
+  };
+
+  explicit Placer(Rules rules) : rules_(std::move(rules)) {}
+
+  void set_view(View view);
+  const View& view() const { return view_; }
+  // Returns whether this host is near the head of some new line, and so needs a fresh view.
+  bool set_estates(const std::vector<Estate>& estates);
+  bool has_estates() const { return !estates_.empty(); }
+
+  // The estates in which this host's turn may have come, and whose guests it has yet to list.
+  std::vector<HostId> to_list(Time now) const;
+  // Takes the answer to a list of such estates, or to a plan's check.
+  void learn(const LostQuery& query, std::vector<LostLease> lost, Time now);
+
+  // How long such an answer has just taken. The hosts ahead are as slow, so turns grow with it.
+  void note_delay(Duration delay);
+  Duration turn() const;
+
+  Plan plan(Means means, Time now);
+  // Each of a plan's claims ends with this. If the guest is still lost, this host waits for its
+  // turn again.
+  enum class End : uint8_t { kNotWon, kFailed, kRuns };
+  void note_end(const LostLease& claim, End end, Time now);
+
+  bool is_on_its_last_chance(const LostLease& guest) const;
+
+ private:
+  // Counts turns, while it runs.
+  struct Patience {
+    double turns = 0;
+    Time since = kNever;
+    Duration each{};
+
+    void stop(Time now);
+    // Returns when it will have counted that many.
+    Time run(Time from, size_t place, Duration turn);
+  };
+  struct Watched {
+    Estate estate;
+    bool is_of_an_outage;  // Most of the fleet went at once, so it has likely lost its power.
+    Line line;
+    Patience patience;
+    Time listed = kLongAgo;
+  };
+  struct Guest {
+    LostLease lost;
+    DiskSet arrays;
+    size_t place = 0;
+    Patience patience;
+    Time found;
+    Time paused_until;
+    Time checked = kLongAgo;
+    Time reported = kLongAgo;
+  };
+  enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kArray, kRoom };
+
+  size_t place_for(const LostLease& guest) const;
+  void sort_guests();
+  bool is_given_up(const LostLease& guest) const;
+  Obstacle obstacle_to(const Guest& guest, const Means& means) const;
+  std::string describe(Obstacle obstacle, const Guest& guest, const Means& means) const;
+  void report(Obstacle obstacle, Guest& guest, const Means& means, Time now, Plan& plan) const;
+
+  Rules rules_;
+  View view_;
+  Duration delay_{};
+  std::map<HostId, Watched> estates_;
+  size_t lost_guests_ = 0;     // At most so many, in all the estates.
+  std::vector<Guest> guests_;  // The most important first, and then by this host's place.
+  std::set<std::string> claimed_;
+  std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
+  Time last_failed_ = kLongAgo;
+};
+
+}  // namespace tenure::ha

@@ -1,0 +1,194 @@
+// A placer's decisions.
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/words.h"
+#include "ha/placer.h"
+#include "ha/wording.h"
+
+namespace tenure::ha {
+namespace {
+
+// Room is kept for a more important guest whose turn here is at most this far off.
+constexpr Duration kKeepRoomFor = 10s;
+// So many hosts at the head of a guest's line say why it waits, after this long, and this often.
+constexpr int kReporters = 3;
+constexpr Duration kReportAfter = 3s;
+constexpr Duration kReportEvery = 10min;
+constexpr Duration kLookForRoomEvery = 1s;
+constexpr Duration kViewLastsPerPlace = 2s;
+// Generations rise by at least one each microsecond.
+constexpr Duration kClearlyLater = Placer::kProbation / 2;
+// Once a guest is given up, those that died with it are no longer suspects.
+constexpr Duration kCulpritClearsFor = 10min;
+
+void ask_about(const LostLease& guest, LostQuery& check) {
+  check.names.push_back(guest.name);
+  if (std::ranges::count(check.estates, guest.estate) == 0) check.estates.push_back(guest.estate);
+}
+
+// A claim that seems to wait for an array holds up only the guests that need that array too.
+bool has_a_start_for(const Means& means, DiskSet arrays, size_t backlog = 0) {
+  const size_t ahead = std::ranges::count_if(means.claims, [&](DiskSet claim) {
+    return !means.late.contains(claim) || (claim & ~arrays).none();
+  });
+  return ahead < means.starts + backlog;
+}
+
+}  // namespace
+
+void Placer::Patience::stop(Time now) {
+  if (now > since) turns += to_seconds(now - since) / to_seconds(each);
+  since = kNever;
+}
+
+Time Placer::Patience::run(Time from, size_t place, Duration turn) {
+  since = from;
+  each = turn;
+  return from + from_seconds((static_cast<double>(place) - turns) * to_seconds(turn)) + 1ms;
+}
+
+bool Placer::is_on_its_last_chance(const LostLease& guest) const {
+  return guest.hosts_lost > 1 && guest.hosts_lost + 1 == rules_.give_up_after;
+}
+
+Plan Placer::plan(Means means, Time now) {
+  Plan plan;
+  const auto wake_by = [&](Time time) { plan.next = std::min(plan.next, time); };
+  const bool knows_the_culprit = std::ranges::any_of(guests_, [&](const Guest& guest) {
+    return guest.lost.hosts_lost >= rules_.give_up_after && now < guest.found + kCulpritClearsFor;
+  });
+
+  std::vector<const Guest*> awaited;  // Those that may soon need room here.
+  size_t more_important = 0;          // How many of them matter more than the guest at hand.
+  uint64_t kept = 0;                  // The memory that those need.
+  size_t in_the_way = 0;
+  for (Guest& guest : guests_) {
+    const GuestFacts& facts = guest.lost.guest;
+    guest.patience.stop(now);
+    if (claimed_.contains(guest.lost.name)) continue;
+    if (const Obstacle obstacle = obstacle_to(guest, means); obstacle != Obstacle::kNone) {
+      report(obstacle, guest, means, now, plan);
+      continue;
+    }
+    const auto is_of_an_outage = [&] { return estates_.at(guest.lost.estate).is_of_an_outage; };
+    // A host starts one suspect at a time, so that no guest is given up for its neighbour's fault.
+    const bool is_suspect =
+        !knows_the_culprit && is_on_its_last_chance(guest.lost) && !is_of_an_outage();
+    if (now < guest.paused_until || (is_suspect && means.has_a_suspect)) {
+      wake_by(now < guest.paused_until ? guest.paused_until : now + kLookForRoomEvery);
+      continue;
+    }
+    for (; more_important < awaited.size(); ++more_important) {
+      const GuestFacts& other = awaited[more_important]->lost.guest;
+      if (other.priority == facts.priority) break;
+      kept += other.memory_bytes;
+    }
+
+    // Claims that are made together share a ballot. After an outage no other host is idle anyway.
+    const size_t backlog = guest.place > 0 ? 0 : is_of_an_outage() ? guests_.size() : means.starts;
+    const bool can_begin = has_a_start_for(means, guest.arrays, backlog);
+    if (guest.patience.turns < static_cast<double>(guest.place)) {
+      // Nobody can win the lease before its arrays have drained.
+      const Time from = std::max(now, guest.found + view_.drain);
+      if (can_begin) wake_by(guest.patience.run(from, guest.place, turn()));
+      if (turn() * guest.place <= kKeepRoomFor) awaited.push_back(&guest);
+    } else if (guest.checked == kLongAgo) {
+      ask_about(guest.lost, plan.check);
+    } else if (kept + facts.memory_bytes > means.memory) {
+      in_the_way = more_important;
+    } else if (!can_begin || !plan.check.names.empty()) {
+      awaited.push_back(&guest);
+    } else {
+      plan.claims.push_back(guest.lost);
+      claimed_.insert(guest.lost.name);
+      means.claims.push_back(guest.arrays);
+      means.memory -= facts.memory_bytes;
+      means.has_a_suspect |= is_suspect;
+    }
+  }
+
+  // Their room is free for the others as soon as they are seen to have gone elsewhere.
+  for (const Guest* guest : std::span(awaited).first(in_the_way)) {
+    const Time due = std::max(guest->checked + turn() / 2, guest->found + view_.drain);
+    due <= now ? ask_about(guest->lost, plan.check) : wake_by(due);
+  }
+  for (auto& [id, watched] : estates_) {
+    watched.patience.stop(now);
+    if (watched.listed == kLongAgo && has_a_start_for(means, {}))
+      wake_by(watched.patience.run(now, watched.line.least_place(), turn()));
+  }
+  return plan;
+}
+
+// Of the suspects that died on one host, the last to start is blamed. The others get one more
+// chance.
+bool Placer::is_given_up(const LostLease& guest) const {
+  if (guest.hosts_lost != rules_.give_up_after) return guest.hosts_lost > rules_.give_up_after;
+  const auto started_later = [&](const Guest& other) {
+    return other.lost.hosts_lost == guest.hosts_lost && other.lost.host_id == guest.host_id &&
+           other.lost.generation > guest.generation + kClearlyLater.count();
+  };
+  return std::ranges::none_of(guests_, started_later);
+}
+
+Placer::Obstacle Placer::obstacle_to(const Guest& guest, const Means& means) const {
+  if (guest.lost.defined != Defined::kReady) return Obstacle::kStale;
+  if (is_given_up(guest.lost)) return Obstacle::kKiller;
+  if (view_.cordoned) return Obstacle::kCordon;
+  if (!rules_.can_start(guest.lost.guest.kind)) return Obstacle::kKind;
+  if ((guest.arrays & view_.self.lacks).any()) return Obstacle::kArray;
+  return guest.lost.guest.memory_bytes > means.memory ? Obstacle::kRoom : Obstacle::kNone;
+}
+
+void Placer::report(Obstacle obstacle, Guest& guest, const Means& means, Time now,
+                    Plan& plan) const {
+  if (obstacle == Obstacle::kRoom) plan.next = std::min(plan.next, now + kLookForRoomEvery);
+  if (obstacle == Obstacle::kCordon || obstacle == Obstacle::kArray)
+    plan.view_lasts = std::min<Duration>(plan.view_lasts, kViewLastsPerPlace * (guest.place + 1));
+  if (guest.place >= kReporters) return;
+
+  const Duration grace =
+      obstacle == Obstacle::kStale ? Duration() : view_.drain + kReportAfter + kReporters * turn();
+  const Time due = std::max(guest.found + grace, guest.reported + kReportEvery);
+  if (now < due) {
+    plan.next = std::min(plan.next, due);
+  } else if (guest.checked < std::max(due, now - kReportAfter)) {
+    ask_about(guest.lost, plan.check);
+  } else {
+    plan.warnings.push_back(describe(obstacle, guest, means));
+    guest.reported = now;
+  }
+}
+
+std::string Placer::describe(Obstacle obstacle, const Guest& guest, const Means& means) const {
+  const std::string name = title_of(guest.lost);
+  const auto waits = [&](std::string_view why) {
+    return fmt::format("waiting to start {}: no other host has taken it, and {}", name, why);
+  };
+  constexpr std::string_view kRemedy = "Start it by hand, or run `tenure lost --forget`";
+  switch (obstacle) {
+    case Obstacle::kStale:
+      return fmt::format("not starting {}: its definition was being changed when host {} died. {}",
+                         name, in_quotes(guest.lost.host_name), kRemedy);
+    case Obstacle::kKiller:
+      return fmt::format("giving up on {}: {} died with it, and it has not run for long since. {}",
+                         name, counted(guest.lost.hosts_lost, "host"), kRemedy);
+    case Obstacle::kCordon:
+      return waits("this host is cordoned");
+    case Obstacle::kKind:
+      return waits(guest.lost.guest.kind == kLibvirt ? "this host has no virsh"
+                                                     : "this host's [ha] has no start command");
+    case Obstacle::kArray:
+      return waits(fmt::format("this host does not reach the array of disk {}",
+                               fmt::join(places_in(guest.arrays & view_.self.lacks), " or ")));
+    default:
+      return waits(fmt::format("there is no room here: it needs {} MiB, and {} MiB is free",
+                               guest.lost.guest.memory_bytes >> 20, means.memory >> 20));
+  }
+}
+
+}  // namespace tenure::ha

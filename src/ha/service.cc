@@ -1,0 +1,104 @@
+#include "ha/service.h"
+
+#include "ha/insist.h"
+
+namespace tenure::ha {
+namespace {
+
+// A view costs a read of the table of hosts. So it is fetched only when there are guests to place,
+// and rarely by a host that is far down their lines.
+constexpr Duration kViewForPlacing = 5s;
+constexpr Duration kLongestRest = 30s;
+constexpr Duration kRestAfterError = 1s;
+
+}  // namespace
+
+Service::Service(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervisor,
+                 const HaConfig& config)
+    : scheduler_(scheduler),
+      daemon_(daemon),
+      placer_({config.give_up_after, std::bind_front(&Hypervisor::can_start, &hypervisor)}),
+      rescues_(scheduler, daemon, hypervisor, placer_, config, [this] { wake(); }) {
+  tasks_.spawn(serve());
+}
+
+void Service::wake() {
+  woken_ = true;
+  changed_.notify();
+}
+
+Task<> Service::watch_estates() {
+  for (uint64_t seen = 0;;) {
+    news_ = co_await insist(scheduler_, "watch for lost guests",
+                            [&] { return daemon_.watch_estates(seen); });
+    seen = news_->token;
+    wake();
+  }
+}
+
+Task<> Service::serve() {
+  // The watch answers once this host has joined. Until then, a view would only slow the joins.
+  tasks_.spawn(watch_estates());
+  co_await changed_.until([this] { return woken_; });
+  co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
+  scheduler_.log(LogLevel::kInfo, "watching for lost guests");
+  for (;;) {
+    woken_ = false;
+    const bool is_needed = news_ && placer_.set_estates(std::exchange(news_, {})->estates);
+    Time next = kNever;
+    if (placer_.has_estates()) next = co_await take_a_step(is_needed);
+    co_await changed_.until([this] { return woken_; }, next);
+  }
+}
+
+// Returns when to take the next.
+Task<Time> Service::take_a_step(bool is_needed) {
+  const Duration age = scheduler_.now() - viewed_;
+  const bool is_placing =
+      rescues_.was_refused() || is_needed || !placer_.to_list(scheduler_.now()).empty();
+  // If it fails, the old view will do.
+  if (age >= view_lasts_ || (is_placing && age >= std::max(kViewForPlacing, 5 * placer_.turn())))
+    std::ignore = co_await look_around();
+  if (std::vector<HostId> estates = placer_.to_list(scheduler_.now()); !estates.empty()) {
+    LostQuery list{.estates = std::move(estates), .only_defined = true, .unchecked = true};
+    co_await ask(std::move(list));
+  }
+
+  const std::vector<LostLease> here =
+      co_await insist(scheduler_, "list this host's guests", [&] { return daemon_.guests_here(); });
+  const Time now = scheduler_.now();
+  Plan plan = placer_.plan(rescues_.means(here), now);
+  for (const std::string& warning : plan.warnings)
+    scheduler_.log(LogLevel::kWarning, "{}", warning);
+  for (LostLease& guest : plan.claims) rescues_.begin(std::move(guest));
+  view_lasts_ = plan.view_lasts;
+  if (plan.check.names.empty())
+    co_return std::min(plan.next, now + std::min(view_lasts_, kLongestRest));
+  co_await ask(std::move(plan.check));
+  co_return now;
+}
+
+Task<Expected<Time>> Service::look_around() {
+  const Expected<Status> status = co_await daemon_.status();
+  viewed_ = scheduler_.now();
+  if (!status) co_return tl::make_unexpected(status.error());
+  if (!status->host_id || !status->problem.empty()) {
+    co_return tl::make_unexpected(
+        Error{ErrorCode::kUnavailable, status->host_id ? status->problem : "this host has no ID"});
+  }
+  placer_.set_view(View::of(*status));
+  co_return viewed_;
+}
+
+Task<> Service::ask(LostQuery query) {
+  const Time asked = scheduler_.now();
+  Expected<LostList> lost = co_await daemon_.lost(query);
+  placer_.note_delay(scheduler_.now() - asked);
+  if (lost) co_return placer_.learn(query, std::move(lost->leases), scheduler_.now());
+  scheduler_.log(LogLevel::kWarning, "cannot list lost guests: {}",
+                 printable(lost.error().message));
+  co_await scheduler_.sleep(kRestAfterError);
+  wake();
+}
+
+}  // namespace tenure::ha

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "ha/rescues.h"
+
+namespace tenure::ha {
+
+// One host's tenure-ha. It fetches what its Placer needs to know, and has Rescues carry out the
+// plans. It runs from its construction on.
+class Service {
+ public:
+  Service(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervisor,
+          const HaConfig& config);
+
+ private:
+  Task<> watch_estates();
+  Task<> serve();
+  Task<Time> take_a_step(bool is_needed);
+  Task<Expected<Time>> look_around();
+  Task<> ask(LostQuery query);
+  void wake();
+
+  Scheduler& scheduler_;
+  LocalDaemon& daemon_;
+  Placer placer_;
+  Time viewed_ = kLongAgo;
+  Duration view_lasts_ = Duration::max();
+  std::optional<Estates> news_;
+  bool woken_ = false;
+  Signal changed_{scheduler_};
+  Rescues rescues_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure::ha

@@ -1,0 +1,83 @@
+#include "ha/starter.h"
+
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "ha/program.h"
+#include "ha/wording.h"
+
+namespace tenure::ha {
+namespace {
+
+// For the host itself, and for what each guest needs beyond its own memory.
+constexpr uint64_t kPercentKeptBack = 10;
+
+uint64_t less(uint64_t whole, uint64_t part) { return whole - std::min(whole, part); }
+
+uint64_t meminfo(std::string_view key) {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word && word != key;) {
+  }
+  uint64_t kib = 0;
+  file >> kib;
+  return kib << 10;
+}
+
+bool is_program(const std::filesystem::path& path) {
+  return access(path.c_str(), X_OK) == 0 && !is_directory(path);
+}
+
+std::optional<std::string> find_virsh() {
+  const char* const path = std::getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (is_program(folder + "/virsh")) return folder + "/virsh";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Starter::Starter(EventLoop& loop, HaConfig config, std::string socket)
+    : loop_(loop), config_(std::move(config)), socket_(std::move(socket)) {
+  if (const std::optional<std::string> virsh = find_virsh())
+    virsh_ = {*virsh, "--quiet", "--connect", config_.libvirt, "create", "/dev/stdin"};
+}
+
+Result<> Starter::check() const {
+  if (config_.start.empty() && virsh_.empty())
+    return failure("no guest could be started: install virsh, or set start under [ha]");
+  if (!config_.start.empty() && !is_program(config_.start.front()))
+    return failure("ha.start names {}, which is not a program", in_quotes(config_.start.front()));
+  return {};
+}
+
+const std::vector<std::string>& Starter::command_for(const std::string& kind) const {
+  return kind == kLibvirt ? virsh_ : config_.start;
+}
+
+bool Starter::can_start(const std::string& kind) const { return !command_for(kind).empty(); }
+
+// What is available counts too, since other programs, and guests with no definition, use memory.
+uint64_t Starter::room(uint64_t promised, uint64_t unclaimed) const {
+  if (config_.memory) return less(*config_.memory, promised);
+  return std::min(less(meminfo("MemTotal:") / 100 * (100 - kPercentKeptBack), promised),
+                  less(meminfo("MemAvailable:"), unclaimed));
+}
+
+Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {
+  const GuestFacts& guest = definition.guest;
+  return run_program(loop_, {.words = command_for(guest.kind),
+                             .variables = {{"TENURE_SOCKET", socket_},
+                                           {"TENURE_LEASE", lease},
+                                           {"TENURE_RESCUE", std::to_string(generation)},
+                                           {"TENURE_GUEST", guest.name},
+                                           {"TENURE_KIND", guest.kind}},
+                             .input = std::move(definition.body)});
+}
+
+}  // namespace tenure::ha

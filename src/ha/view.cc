@@ -1,0 +1,30 @@
+#include "ha/view.h"
+
+namespace tenure::ha {
+
+View View::of(const Status& status) {
+  View view{.self = {*status.host_id, status.host_name},
+            .drain = from_seconds(status.timers->drain_s)};
+  for (size_t disk = 0; disk < status.disks.size(); ++disk) {
+    const std::string& state = status.disks[disk].state;
+    view.self.lacks[disk] = state == "unreachable" || state == "failing" || state == "unshared";
+  }
+  for (const Status::Host& host : status.hosts) {
+    // Hosts that died together get their verdicts a moment apart.
+    const bool renews = host.state == "live" && host.renewed_ago_s < status.timers->fence_s / 2;
+    if (host.id == view.self.id) {
+      view.cordoned = host.cordoned;
+    } else if (renews && !host.cordoned) {
+      view.others.push_back({host.id, host.name, set_of(host.lacks)});
+    }
+  }
+  return view;
+}
+
+DiskSet set_of(const std::vector<uint32_t>& disks) {
+  DiskSet set;
+  for (const uint32_t disk : disks) set.set(disk);
+  return set;
+}
+
+}  // namespace tenure::ha

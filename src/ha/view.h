@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/types.h"
+#include "tenure/types.h"
+
+namespace tenure::ha {
+
+// The cluster, as far as it matters for placing guests. Hosts need not agree on it: where they do
+// not, two may try for one guest, and its lease lets only one start it.
+struct View {
+  struct Peer {
+    HostId id = 0;
+    std::string name;
+    DiskSet lacks;
+  };
+
+  Peer self;
+  bool cordoned = false;
+  std::vector<Peer> others;  // Those that renew, and are not cordoned.
+  Duration drain{};
+
+  // The host must have joined.
+  static View of(const Status& status);
+};
+
+DiskSet set_of(const std::vector<uint32_t>& disks);
+
+}  // namespace tenure::ha

@@ -1,0 +1,87 @@
+"""The lab's chaos, on hosts whose guests are also stopped, changed and migrated."""
+
+import json
+import random
+import subprocess
+import time
+from pathlib import Path
+
+from .check import judge
+from .fleet import BIN, Fleet, Json
+
+GUESTS_PER_HOST = 10
+ROOM = 25
+STEP = 0.1
+# In each step, for each host.
+CHANCES = {"change": 0.02, "offer": 0.005, "stop": 0.002, "kill": 0.005, "restart": 0.05}
+PATIENCE = 180
+
+
+class Operator:
+    """Gives random orders, and carries each migration from its source to some other host."""
+
+    def __init__(self, fleet: Fleet, seed: int):
+        self._fleet = fleet
+        self._random = random.Random(seed)
+        self._places: dict[str, int] = {}
+        self._seen = 0
+
+    def follow(self) -> None:
+        self._fleet.tend()
+        for record in self._fleet.records[self._seen:]:
+            self._places[record["guest"]] = record["host"]
+            if record["ev"] == "offered":
+                others = [boot for boot in self._fleet.boots.values()
+                          if boot.host != record["host"]]
+                self._random.choice(others).order(
+                    "arrive {guest} {generation} {version}".format(**record))
+        self._seen = len(self._fleet.records)
+
+    def meddle(self) -> None:
+        for boot in self._fleet.boots.values():
+            for verb, chance in CHANCES.items():
+                if self._random.random() >= chance:
+                    continue
+                if verb == "kill":
+                    boot.kill_service()
+                elif verb != "restart":
+                    guest = self._random.choice(list(self._places))
+                    self._fleet.boots[self._places[guest]].order(f"{verb} {guest}")
+                elif not boot.service_runs():
+                    boot.start_service()
+
+
+def run(out: Path, hosts: int, seed: int, fence: float) -> tuple[str, list[str]]:
+    """Returns what happened, and what was wrong with it."""
+    text = subprocess.check_output([BIN / "tenure-lab", "generate", "chaos", f"--hosts={hosts}",
+                                    f"--seed={seed}", "--renew=1", f"--fence={fence}"])
+    cluster, *events = map(json.loads, text.splitlines())
+    del cluster["duration"]
+    # Here it is not the guests that kill the hosts.
+    settings: Json = {"memory": f"{ROOM} GiB", "give_up_after": 1000}
+    with Fleet(out, cluster, settings, fail_one_in=8) as fleet:
+        fleet.create_guests([GUESTS_PER_HOST] * hosts)
+        operator = Operator(fleet, seed)
+        began = time.monotonic()
+        last_fault = max(event["at"] for event in events if event["do"] == "start_host")
+        for event in events:
+            at = event.pop("at")
+            while time.monotonic() < began + at:
+                operator.follow()
+                if at <= last_fault:
+                    operator.meddle()
+                time.sleep(STEP)
+            fleet.play(event)
+
+        deadline = time.monotonic() + PATIENCE
+        while (verdict := judge(fleet.history(), ROOM)).lost and time.monotonic() < deadline:
+            for boot in fleet.boots.values():
+                if not boot.service_runs():
+                    boot.start_service()
+            # The lab skips a repair if no host has joined just then, and a blank disk never drains.
+            for event in events:
+                if event["do"] == "repair_disk":
+                    fleet.play(event)
+            time.sleep(5)
+    wrongs = verdict.breaches + [f"{guest} stays lost" for guest in verdict.lost]
+    return f"{verdict.starts} starts", wrongs + fleet.broken_promises()

@@ -1,0 +1,69 @@
+"""Judges a history of guests by what tenure-ha promises."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from .fleet import Json
+
+Place = tuple[int, int]  # A host, and which boot of it.
+
+
+@dataclass
+class Guest:
+    place: Place | None = None
+    version: int = 0
+    stopped: bool = False
+    # It has a good definition, and nobody has begun to stop it, move it or change it.
+    must_run: bool = False
+
+
+@dataclass
+class Verdict:
+    breaches: list[str] = field(default_factory=list)
+    lost: list[str] = field(default_factory=list)  # Those that should run in the end, and do not.
+    starts: int = 0
+
+
+def judge(history: list[Json], room: int) -> Verdict:
+    """`room` is how many guests tenure-ha may fill a host up to."""
+    verdict = Verdict()
+    guests: dict[str, Guest] = defaultdict(Guest)
+    running: dict[Place, set[str]] = defaultdict(set)
+    by_hand: Counter[Place] = Counter()
+    for record in history:
+        event, place = record["ev"], (record["host"], record["boot"])
+        if event == "down":
+            for name in running.pop(place, ()):
+                if guests[name].place == place:
+                    guests[name].place = None
+            continue
+        name = record["guest"]
+        guest = guests[name]
+        wrongs = []
+        if event in ("create", "start", "arrive"):
+            if guest.place:
+                wrongs.append(f"runs twice: it is on host {guest.place[0]} too")
+            guest.place = place
+            running[place].add(name)
+            by_hand[place] += event == "arrive"
+        if event == "start":
+            verdict.starts += 1
+            guest.must_run = True
+            if record["version"] != guest.version:
+                wrongs.append(f"is started at version {record['version']}, not {guest.version}")
+            if guest.stopped:
+                wrongs.append("is started, though it was stopped on purpose")
+            if len(running[place]) > room + by_hand[place]:
+                wrongs.append("is started where there is no room")
+        elif event == "ended":
+            guest.place = None
+            running[place].discard(name)
+        elif event == "changed":
+            guest.version = record["version"]
+        elif event in ("defined", "changing", "leaving", "stopping"):
+            guest.must_run = event == "defined"
+        guest.stopped |= event == "stopped"
+        verdict.breaches += [f"at {record['t']:.3f} on host {place[0]}, {name} {wrong}"
+                             for wrong in wrongs]
+    verdict.lost = [name for name, guest in guests.items() if guest.must_run and not guest.place]
+    return verdict
