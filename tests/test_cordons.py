@@ -3,6 +3,7 @@
 import json
 
 from small_cluster import eventually
+from test_disk_health import from_disks, states, with_spoiling
 
 CORDONS = slice(4288 * 512, 4352 * 512)
 
@@ -39,6 +40,7 @@ def test_a_cordoned_host_keeps_its_leases_and_takes_no_more(cluster):
     assert is_refused(beta) and not is_refused(alpha)
     assert not alpha.gets("kept")
     assert cordoned(alpha) == {"beta"}
+    assert {row["name"] for row in from_disks(cluster)["hosts"] if row["cordoned"]} == {"beta"}
     assert "beta  cordoned" in alpha.tenure("status").stdout
 
     succeeds(beta.tenure("restart"))
@@ -82,6 +84,17 @@ def test_a_cordon_outlives_a_reboot_a_new_disk_and_a_maintenance(cluster):
 
     (beta,) = cluster.join("beta")
     assert is_refused(beta)
+
+
+def test_an_unreadable_bucket_is_mended_though_it_lists_nobody(cluster):
+    cluster.format()
+    spoil = with_spoiling(cluster, 0)
+    (alpha,) = cluster.join("alpha")
+    cluster.stop_disk(2)
+    before = cluster.start_of("disk0")[CORDONS]
+    spoil(4300)
+    eventually(lambda: alpha.status() and cluster.start_of("disk0")[CORDONS] != before)
+    eventually(lambda: states(alpha.status())[0] == "ok")
 
 
 def test_a_name_that_no_host_has_is_refused(cluster):

@@ -6,6 +6,7 @@
 #include "inspect/disk_table.h"
 #include "inspect/parts.h"
 #include "protocol/io/identify.h"
+#include "protocol/layout/cordon_list.h"
 #include "protocol/requests/directory.h"
 #include "wire/translate.h"
 
@@ -116,6 +117,17 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
   return directory.report(leases);
 }
 
+Task<> note_cordons(Group& group, std::vector<HostStatus>& hosts) {
+  co_await group.read(std::vector(1, Layout::kCordons));
+  CordonList list(group.cluster.origin);
+  for (const Group::Member& member : group.members) {
+    for (SectorNo sector = Layout::kCordons.first; sector < Layout::kCordons.end(); ++sector) {
+      if (const auto copy = member.copy->sector(sector)) list.absorb(sector, *copy);
+    }
+  }
+  for (HostStatus& host : hosts) host.cordoned = list.has(host.name);
+}
+
 // A host joins only through a majority of open headers.
 bool is_closed(const Group& group) {
   const size_t closed = std::ranges::count_if(group.members, [](const Group::Member& member) {
@@ -138,6 +150,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     found.hosts = std::move(*hosts);
     const std::vector<HostId> ids = ids_to_read(*group, found.hosts, leases);
     co_await group->read_areas(ids);
+    co_await note_cordons(*group, found.hosts);
     list_leases(*group, ids, leases)
         .map([&](std::vector<LeaseStatus> listed) { found.leases = std::move(listed); })
         .map_error([&](std::string why) { found.problem = std::move(why); });

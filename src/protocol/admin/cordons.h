@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
-#include <set>
-
 #include "protocol/admin/chore.h"
 #include "protocol/io/quorum_read.h"
+#include "protocol/layout/cordon_list.h"
 
 namespace tenure {
 
@@ -23,29 +21,23 @@ class Cordons {
           std::function<void(bool)> on_news);
 
   // As last read.
-  bool has(std::string_view host) const;
+  bool has(std::string_view host) const { return list_.has(host); }
   Task<> read_all() { return read(Layout::kCordons, From::kMajority); }
   // The caller holds kCordonLease at that generation. It returns once a majority has the change.
   Task<Chore<>> set(std::string host, bool cordoned, Generation generation);
 
  private:
-  // One sector.
-  struct Bucket {
-    Generation version = 0;
-    std::set<uint64_t> hosts;
-    DiskSet written;  // By this host.
-  };
-
   Task<> follow();
   Task<> read(Range range, From from);
   Task<> write(SectorNo sector, size_t place);
-  Bucket& at(SectorNo sector) { return buckets_[sector - Layout::kCordons.first]; }
 
   Disks& disks_;
   const std::string own_name_;
   std::function<bool()> may_write_;
   std::function<void(bool)> on_news_;
-  std::array<Bucket, Layout::kCordons.count> buckets_;
+  CordonList list_{disks_.cluster().origin};
+  Generation last_change_ = 0;  // Of this host's.
+  DiskSet have_last_change_;
   Signal wrote_{disks_.scheduler()};
   Tasks tasks_;
 };
