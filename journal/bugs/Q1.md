@@ -25,3 +25,6 @@ Waiting tells each run from an honest one, and no promise forbids it. A6 allows 
 | --- | --- |
 | A joiner waits for some peer's next pulse, or else has every host check in | 1 s for each join, and a fence time for the first after a power loss. It was built once, and 16 stories that join sooner failed. |
 | Hosts check in whenever a majority reconnects | That was dropped at 20.3 s, with renewals 10 s apart. It should now take 2 to 3 s, or a fence time if a host has just died, so [U20](U20.md) would grow. |
+| A joiner joins at once, but holds back its ballots until a host that the disks showed has renewed twice, or all have verdicts | Up to 2 s before its first grant. Not built. |
+
+The first was built again with 1 s pulses. It mended only the first of the three tests, and about 40 stories failed, since it delays every join that finds no host running.
