@@ -52,6 +52,7 @@ install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
 install_unit(tenure-ha.service)
 install_unit(tenure-metrics.service)
+install_unit(tenure-serve.service)
 install_unit(tenure-mounts.service)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon
   packaging/systemd/stop-daemon
@@ -66,7 +67,8 @@ install(PROGRAMS packaging/watchdog/reload-watchdog-drivers DESTINATION lib/tenu
 install(FILES packaging/tenure.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)
 install(FILES README.md ARCHITECTURE.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
-install(FILES packaging/prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(FILES packaging/prometheus/alerts.yml packaging/grafana/dashboard.json
+  DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME libtenure-dev)
 install(TARGETS libtenure_shared LIBRARY COMPONENT libtenure1 NAMELINK_COMPONENT libtenure-dev)

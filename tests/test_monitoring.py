@@ -62,7 +62,8 @@ def test_promtool_accepts_the_metrics_of_a_host_with_any_name(cluster, promtool)
 def test_the_alerts_and_the_manual_name_the_metrics_that_exist(hosts):
     text = eventually(lambda: (done := hosts[0].tenure("metrics")).returncode == 0 and done.stdout)
     assert set(re.findall(r"tenure_(\w+)", (ALERTS / "alerts.yml").read_text())) <= {
-        name.partition("{")[0] for name in samples(text)}
+        name.partition("{")[0] for name in samples(text)} | set(
+            re.findall(r"# TYPE tenure_(\w+) gauge", text))
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [name for name in re.findall(r"# TYPE tenure_(\w+)", text)
             if not re.search(f"`{name}[`{{]", manual)] == []

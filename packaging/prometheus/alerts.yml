@@ -137,11 +137,11 @@ groups:
           action: "`tenure dump --disagree` lists them."
 
       - alert: TenureHostDeclaredDead
-        expr: sum by (job) (increase(tenure_verdicts_total[10m])) > 0
+        expr: max by (job, name) (max_over_time(tenure_dead_host[5m]))
         labels: {severity: warning}
         annotations:
-          summary: "A host was found dead, and its leases may move."
-          action: "`tenure status` names it."
+          summary: "{{ $labels.name }} was found dead, and its leases may move."
+          action: "`tenure lost` lists those that no other host has taken."
 
       - alert: TenureLeaseKept
         expr: tenure_lease_kept_seconds > 60

@@ -219,18 +219,18 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'tenure_verdicts_total{instance="a",job="tenure"}', values: '0 0 1x20'}
-      - {series: 'tenure_verdicts_total{instance="b",job="tenure"}', values: '3x22'}
+      - {series: 'tenure_dead_host{instance="a",job="tenure",name="c"}', values: '_ _ 1 stale'}
+      - {series: 'tenure_dead_host{instance="b",job="tenure",name="c"}', values: '_ _ 1 stale'}
     alert_rule_test:
       - {alertname: TenureHostDeclaredDead, eval_time: 1m}
       - {alertname: TenureHostDeclaredDead, eval_time: 15m}
       - alertname: TenureHostDeclaredDead
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {severity: warning, job: tenure}
+          - exp_labels: {severity: warning, job: tenure, name: c}
             exp_annotations:
-              summary: "A host was found dead, and its leases may move."
-              action: "`tenure status` names it."
+              summary: "c was found dead, and its leases may move."
+              action: "`tenure lost` lists those that no other host has taken."
 
   - interval: 1m
     input_series:

@@ -1,11 +1,13 @@
-add_library(status_view STATIC status/status_facts.cc status/status_json.cc status/status_view.cc)
-target_link_libraries(status_view PUBLIC base images nlohmann_json::nlohmann_json)
+add_library(status_view STATIC
+  status/disk_loss.cc status/status_facts.cc status/status_json.cc status/status_view.cc)
+target_link_libraries(status_view PUBLIC base images libtenure nlohmann_json::nlohmann_json)
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
   ask_daemon.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
   lost.cc main.cc maintain.cc messages.cc metrics.cc observe.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/run.cc
-  run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc)
-target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor exporter guests inspection libtenure status_view wire)
+  run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc
+  can_stop.cc serve/api.cc serve/serve.cc)
+target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests http_server inspection libtenure status_view wire)
 
 tenure_test(cli_test SOURCES status/status_view_test.cc LIBRARIES status_view)

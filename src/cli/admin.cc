@@ -2,6 +2,7 @@
 
 #include "base/printable.h"
 #include "cli/ask_daemon.h"
+#include "cli/can_stop.h"
 #include "cli/command.h"
 #include "config/option.h"
 
@@ -74,9 +75,24 @@ void add_gone(CLI::App& disk, Invocation& invocation) {
   });
 }
 
+void add_can_stop(CLI::App& disk, Invocation& invocation) {
+  CLI::App& command = *disk.add_subcommand("can-stop", "Say whether an array can be stopped now");
+  const auto number = add_disk_number(command);
+  add_json_flag(command, "Print a JSON object");
+  command.footer(
+      "A yes takes about 10 s, as it waits for every host to say which disks it has.\n\n"
+      "Example:\n  tenure disk can-stop 2\n\n"
+      "Exit status: 0 it can, 1 it cannot, 2 there is no such disk, 69 this host cannot tell.");
+  with_socket(command, invocation, [&invocation, number](const std::string& socket) {
+    refuse_dashes(invocation);
+    return can_stop(socket, *number);
+  });
+}
+
 void add_disk(CLI::App& app, Invocation& invocation) {
   CLI::App& disk = *app.add_subcommand("disk", "Look after the cluster's disks");
   disk.require_subcommand(1);
+  add_can_stop(disk, invocation);
   add_repair(disk, invocation);
   add_gone(disk, invocation);
 }
@@ -93,9 +109,8 @@ void add_leave(CLI::App& app, Invocation& invocation) {
   });
 }
 
-// To name a lease keeps the daemon from reading them all.
 std::string unapplied(const std::string& socket) {
-  const Expected<Status> status = ask_status(socket, {"tenure: restart"});
+  const Expected<Status> status = ask_for_hosts(socket);
   if (!status) return " See `tenure status` for any setting that it could not apply.";
   std::string text;
   for (const std::string& setting : status->unapplied)

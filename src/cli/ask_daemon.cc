@@ -65,6 +65,13 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
       .map([&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); });
 }
 
+// To name a lease keeps the daemon from reading them all.
+Expected<Status> ask_for_hosts(const std::string& socket) {
+  Expected<Status> status = ask_status(socket, {"tenure: no lease"});
+  if (status) status->leases.clear();
+  return status;
+}
+
 Expected<> ask_to_restart(const std::string& socket) {
   return ask<wire::Done>(socket, wire::Restart{1}, kRestartSeconds).map([](const wire::Done&) {});
 }

@@ -13,6 +13,8 @@
 namespace tenure::cli {
 
 Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases);
+// A status with no leases, which is far cheaper than one with all.
+Expected<Status> ask_for_hosts(const std::string& socket);
 Expected<std::string> ask_metrics(const std::string& socket);
 // Returns once the successor has renewed.
 Expected<> ask_to_restart(const std::string& socket);

@@ -6,32 +6,13 @@
 #include "base/in_quotes.h"
 #include "base/printable.h"
 #include "cli/command.h"
-#include "cli/json.h"
+#include "cli/status/status_json.h"
 
 namespace tenure::cli {
 namespace {
 
-Json as_json(const LostLease& lease) {
-  const GuestFacts& guest = lease.guest;
-  const Json facts{{"name", guest.name},
-                   {"kind", guest.kind},
-                   {"priority", guest.priority},
-                   {"memory_bytes", guest.memory_bytes},
-                   {"image_disks", guest.image_disks}};
-  return {{"name", lease.name},
-          {"lost", true},
-          {"generation", lease.generation},
-          {"host_name", lease.host_name},
-          {"host_id", lease.host_id},
-          {"image_disks", lease.image_disks},
-          {"definition", name_of(lease.defined)},
-          {"guest", lease.defined == Defined::kNone ? Json() : facts},
-          {"tries", lease.tries},
-          {"hosts_lost", lease.hosts_lost}};
-}
-
 std::string describe(const LostLease& lease) {
-  if (speaks_json()) return as_line(as_json(lease));
+  if (speaks_json()) return as_line(lost_as_json(lease));
   std::string text = fmt::format("{}: lost by {} (ID {}), generation {}", printable(lease.name),
                                  printable(lease.host_name), lease.host_id, lease.generation);
   if (!lease.guest.name.empty()) text += ", guest " + in_quotes(lease.guest.name);

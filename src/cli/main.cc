@@ -60,6 +60,7 @@ int main(int argc, char** argv) {
   add_status(app, invocation);
   add_dump(app, invocation);
   add_metrics(app, invocation);
+  add_serve(app, invocation);
   add_doctor(app, invocation);
   add_adopt(app, invocation);
   add_cordons(app, invocation);

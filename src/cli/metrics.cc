@@ -1,12 +1,17 @@
+#include "cli/metrics.h"
+
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
-#include "monitor/exporter.h"
 #include "monitor/exposition.h"
 
 namespace tenure::cli {
 namespace {
+
+using Response = monitor::HttpServer::Response;
 
 std::string page_of(const Expected<std::string>& answer) {
   monitor::Exposition up;
@@ -21,20 +26,33 @@ int print_once(const std::string& socket) {
 }
 
 int serve(const std::string& socket, const std::string& address) {
-  std::string trouble;
-  auto exporter = monitor::Exporter::listen(address, [&] {
-    const Expected<std::string> answer = ask_metrics(socket);
-    const std::string now = answer ? "" : answer.error().message;
-    if (std::exchange(trouble, now) != now) say(answer ? "tenured answers again" : now);
-    return page_of(answer);
+  monitor::SharedPage page = metrics_page(socket);
+  return serve_http(address, "/metrics", [&page](const monitor::HttpServer::Request& request) {
+    constexpr unsigned kNoSuchPage = 404;
+    if (request.path == "/metrics") return page.get();
+    return Response(kNoSuchPage, "text/plain", "The metrics are at /metrics.\n");
   });
-  if (!exporter) return report({ErrorCode::kRefused, exporter.error()});
-  say(fmt::format("serving /metrics on port {}", (*exporter)->port()));
-  say((*exporter)->run());
-  return kFailed;
 }
 
 }  // namespace
+
+monitor::SharedPage metrics_page(const std::string& socket) {
+  return monitor::SharedPage([socket, trouble = std::string()]() mutable {
+    constexpr unsigned kFound = 200;
+    const Expected<std::string> answer = ask_metrics(socket);
+    const std::string now = answer ? "" : answer.error().message;
+    if (std::exchange(trouble, now) != now) say(answer ? "tenured answers again" : now);
+    return Response(kFound, "text/plain; version=0.0.4; charset=utf-8", page_of(answer));
+  });
+}
+
+int serve_http(const std::string& address, std::string_view what,
+               monitor::HttpServer::Handler handler) {
+  const auto server = monitor::HttpServer::listen(address, std::move(handler));
+  if (!server) return report({ErrorCode::kRefused, server.error()});
+  say(fmt::format("serving {} on port {}", what, (*server)->port()));
+  for (;;) pause();
+}
 
 void add_metrics(CLI::App& app, Invocation& invocation) {
   CLI::App& command =

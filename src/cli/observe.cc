@@ -19,13 +19,6 @@ std::string describe_value(const LeaseHolder& holder) {
   return holder.value.empty() ? "" : ", value " + in_quotes(holder.value);
 }
 
-Json leader_as_json(const std::string& election, const Leader& leader) {
-  return {{"election", election},
-          {"term", leader ? Json(leader->generation) : Json()},
-          {"value", leader ? Json(leader->value) : Json()},
-          {"leader", leader ? holder_as_json(*leader) : Json()}};
-}
-
 bool print_leader(const std::string& election, const Leader& leader) {
   if (speaks_json()) return print(as_line(leader_as_json(election, leader)));
   return print(

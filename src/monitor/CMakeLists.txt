@@ -1,8 +1,8 @@
 add_library(exposition STATIC exposition.cc)
 target_link_libraries(exposition PUBLIC base)
 
-add_library(exporter STATIC exporter.cc)
-target_link_libraries(exporter PUBLIC exposition PRIVATE asio PkgConfig::microhttpd)
+add_library(http_server STATIC http_server.cc)
+target_link_libraries(http_server PUBLIC exposition PRIVATE asio PkgConfig::microhttpd)
 
 add_library(monitor STATIC health_log.cc lease_log.cc metrics.cc monitor.cc sector_check.cc)
 target_link_libraries(monitor PUBLIC protocol PRIVATE exposition sector_parts translate)

@@ -43,6 +43,20 @@ void add_renewals(const Figures& figures, Exposition& out) {
       .add(std::max(figures.vitals.cluster->timers.expiry - age, 0us));
 }
 
+// Every host exports these, so a mass death must not multiply them by the fleet.
+void add_deaths(std::vector<HostStatus> hosts, Duration fence, Exposition& out) {
+  constexpr size_t kMostNamed = 32;
+  constexpr Duration kNamedFor = 10min;
+  std::erase_if(hosts, [&](const HostStatus& host) {
+    return host.state != HostStatus::State::kDead || host.silence > fence + kNamedFor;
+  });
+  std::ranges::sort(hosts, {}, &HostStatus::silence);
+  hosts.resize(std::min(hosts.size(), kMostNamed));
+  out.gauge("dead_host", "1 for each host that has died in the last 10 minutes, up to 32.");
+  for (const HostStatus& host : hosts)
+    out.add(1, {{"name", host.name}, {"host_id", std::to_string(host.id)}});
+}
+
 void add_cluster(const Figures& figures, Exposition& out) {
   out.counter("verdicts_total", "Hosts that this one found dead. Several may find the same one.")
       .add(figures.vitals.verdicts);
@@ -60,6 +74,7 @@ void add_cluster(const Figures& figures, Exposition& out) {
     out.add(std::ranges::count(figures.hosts, state, &HostStatus::state),
             {{"state", name_of(state)}});
   }
+  add_deaths(figures.hosts, cluster->timers.fence, out);
 }
 
 void add_leases(const Figures& figures, Exposition& out) {

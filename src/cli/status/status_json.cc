@@ -83,6 +83,32 @@ Json lease_as_json(const Status::Lease& lease) {
   return json;
 }
 
+Json leader_as_json(const std::string& election, const Leader& leader) {
+  return {{"election", election},
+          {"term", leader ? Json(leader->generation) : Json()},
+          {"value", leader ? Json(leader->value) : Json()},
+          {"leader", leader ? holder_as_json(*leader) : Json()}};
+}
+
+Json lost_as_json(const LostLease& lease) {
+  const GuestFacts& guest = lease.guest;
+  const Json facts{{"name", guest.name},
+                   {"kind", guest.kind},
+                   {"priority", guest.priority},
+                   {"memory_bytes", guest.memory_bytes},
+                   {"image_disks", guest.image_disks}};
+  return {{"name", lease.name},
+          {"lost", true},
+          {"generation", lease.generation},
+          {"host_name", lease.host_name},
+          {"host_id", lease.host_id},
+          {"image_disks", lease.image_disks},
+          {"definition", name_of(lease.defined)},
+          {"guest", lease.defined == Defined::kNone ? Json() : facts},
+          {"tries", lease.tries},
+          {"hosts_lost", lease.hosts_lost}};
+}
+
 Json status_as_json(const Status& status, const Health& health) {
   const std::optional<double>& age = status.renewed_ago_s;
   Json json{{"health", health.word},

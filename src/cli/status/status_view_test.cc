@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/status/disk_loss.h"
 #include "cli/status/status_json.h"
 
 namespace tenure::cli {
@@ -27,6 +28,24 @@ TEST(StatusView, TheFirstLineSaysHowTheClusterIs) {
   EXPECT_THAT(text_of(with_disks({"ok", "stale", "ok"})), HasSubstr("degraded: 2 of 3"));
   EXPECT_THAT(text_of(with_disks({"ok", "empty", "unreachable"})),
               HasSubstr("unavailable: 1 of 3"));
+}
+
+TEST(DiskLoss, CountsWhatEachHostWouldHaveLeftOfFiveDisks) {
+  Status status = with_disks({"ok", "ok", "ok", "stale", "ok"});
+  status.hosts = {{.name = "one", .state = "live", .lacks = {1}},
+                  {.name = "two", .state = "live", .lacks = {1, 2}},
+                  {.name = "dead", .state = "dead", .lacks = {1, 2, 3}}};
+  EXPECT_THAT(loss_of_disk(status, 0).reset, testing::ElementsAre("two"));
+  EXPECT_TRUE(loss_of_disk(status, 2).is_harmless());
+
+  status.disks[4].state = "unverified";
+  EXPECT_THAT(loss_of_disk(status, 2).unfit, testing::ElementsAre(3, 4));
+}
+
+TEST(DiskLoss, OfTheOnlyDiskResetsEveryHost) {
+  Status status = with_disks({"ok"});
+  status.hosts = {{.name = "a", .state = "live"}};
+  EXPECT_THAT(loss_of_disk(status, 0).reset, testing::ElementsAre("a"));
 }
 
 TEST(StatusView, NamesStayText) {

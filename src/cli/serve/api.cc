@@ -1,0 +1,153 @@
+#include "cli/serve/api.h"
+
+#include <future>
+#include <thread>
+
+#include "base/names.h"
+#include "cli/ask_daemon.h"
+#include "cli/metrics.h"
+#include "cli/status/status_json.h"
+#include "tenure/client.h"
+
+namespace tenure::cli {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::chrono::seconds kPatience = 15s;
+constexpr Duration kBetweenTurns = 50ms;
+
+enum HttpStatus : unsigned { kFound = 200, kBad = 400, kNoSuchPage = 404, kNotNow = 503 };
+
+Api::Response as_response(unsigned status, const Json& json) {
+  return {status, "application/json", as_line(json)};
+}
+
+Api::Response error_response(unsigned status, const Error& error) {
+  return as_response(status, {{"error", name_of(error.code)}, {"message", error.message}});
+}
+
+Api::Response as_response(const Expected<Json>& answer) {
+  if (answer) return as_response(kFound, *answer);
+  return error_response(answer.error().code == ErrorCode::kRefused ? kBad : kNotNow,
+                        answer.error());
+}
+
+tl::unexpected<Error> error(ErrorCode code, std::string message) {
+  return tl::unexpected(Error{code, std::move(message)});
+}
+
+Expected<Names> names_in(const Api::Request& request) {
+  Names names;
+  for (const auto& [key, value] : request.query) {
+    if (key != "name" || request.path == "/v1/hosts")
+      return error(ErrorCode::kRefused,
+                   fmt::format("{} takes no {}", request.path, in_quotes(key)));
+    if (const Result<> valid = check_lease_name(value); !valid)
+      return error(ErrorCode::kRefused, valid.error());
+    names.push_back(value);
+  }
+  return names;
+}
+
+// The library's calls wait for a frozen daemon, and an HTTP client must not.
+template <typename Call>
+Expected<Json> ask_client(const std::string& socket, Call call) {
+  Canceller canceller;
+  auto answer = std::async(std::launch::async, [&]() -> Expected<Json> {
+    return Client::connect(socket).and_then(
+        [&](Client&& client) { return call(client, &canceller); });
+  });
+  if (answer.wait_for(kPatience) == std::future_status::ready) return answer.get();
+  canceller.cancel();
+  return error(ErrorCode::kUnavailable, fmt::format("no answer for {} s", kPatience.count()));
+}
+
+Expected<Json> hosts(const std::string& socket) {
+  return ask_for_hosts(socket).map([](const Status& status) {
+    Json json = status_as_json(status, health_of(status));
+    json.erase("leases");
+    return json;
+  });
+}
+
+// A status that has a problem lists no leases, which must not be read as "all are free".
+Expected<Json> leases(const std::string& socket, const Names& names) {
+  return ask_status(socket, names).and_then([](const Status& status) -> Expected<Json> {
+    if (!status.problem.empty()) return error(ErrorCode::kUnavailable, status.problem);
+    Json json;
+    Json& list = json["leases"] = Json::array();
+    for (const Status::Lease& lease : status.leases) list.push_back(lease_as_json(lease));
+    return json;
+  });
+}
+
+Expected<Json> leaders(const std::string& socket, const Names& elections) {
+  if (elections.empty())
+    return error(ErrorCode::kRefused, "name the elections, as in /v1/leaders?name=scheduler");
+  return ask_client(socket, [&](Client& client, const Canceller* canceller) -> Expected<Json> {
+    Json json;
+    for (const std::string& election : elections) {
+      const Expected<Leader> leader = client.leader(election, canceller);
+      if (!leader) return tl::unexpected(leader.error());
+      json["leaders"].push_back(leader_as_json(election, *leader));
+    }
+    return json;
+  });
+}
+
+Expected<Json> lost(const std::string& socket, const Names& names) {
+  return ask_client(socket, [&](Client& client, const Canceller* canceller) {
+    return client.lost({.names = names}, canceller).map([](const LostList& found) {
+      Json json;
+      Json& list = json["lost"] = Json::array();
+      for (const LostLease& lease : found.leases) list.push_back(lost_as_json(lease));
+      json["unlisted"] = found.unlisted;
+      return json;
+    });
+  });
+}
+
+}  // namespace
+
+Api::Api(const std::string& socket)
+    : socket_(socket),
+      metrics_(metrics_page(socket)),
+      hosts_([this] { return as_response(hosts(socket_)); }),
+      leases_([this] { return as_response(leases(socket_, {})); }),
+      lost_([this] { return as_response(lost(socket_, {})); }) {}
+
+Expected<Json> Api::in_turn(const std::function<Expected<Json>()>& ask) {
+  const std::unique_lock turn(turn_, kPatience);
+  if (!turn) {
+    return error(
+        ErrorCode::kUnavailable,
+        fmt::format("earlier questions kept this one waiting for {} s", kPatience.count()));
+  }
+  std::this_thread::sleep_until(next_turn_);
+  next_turn_ = std::chrono::steady_clock::now() + kBetweenTurns;
+  return ask();
+}
+
+Api::Response Api::answer(const Request& request) {
+  struct Route {
+    std::string_view path;
+    monitor::SharedPage* whole;
+    Expected<Json> (*by_name)(const std::string& socket, const Names& names);
+  };
+  if (request.path == "/metrics") return metrics_.get();
+  for (const Route& route :
+       {Route{"/v1/hosts", &hosts_, nullptr}, Route{"/v1/leases", &leases_, leases},
+        Route{"/v1/lost", &lost_, lost}, Route{"/v1/leaders", nullptr, leaders}}) {
+    if (request.path != route.path) continue;
+    const Expected<Names> names = names_in(request);
+    if (!names) return error_response(kBad, names.error());
+    if (names->empty() && route.whole != nullptr) return route.whole->get();
+    return as_response(in_turn([&] { return route.by_name(socket_, *names); }));
+  }
+  return error_response(
+      kNoSuchPage, {ErrorCode::kRefused,
+                    "the pages are /v1/hosts, /v1/leases, /v1/lost, /v1/leaders and /metrics"});
+}
+
+}  // namespace tenure::cli

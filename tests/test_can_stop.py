@@ -1,0 +1,48 @@
+"""`tenure disk can-stop`."""
+
+import json
+import signal
+
+from small_cluster import Host, eventually
+from test_cluster_health import NO_VERDICTS
+from test_status import stop
+
+
+def can_stop(host, disk):
+    done = host.tenure("disk", "can-stop", str(disk), "--json")
+    answer = json.loads(done.stdout or "{}")
+    assert done.returncode == {True: 0, False: 1, None: 69}[answer.get("can_stop")], done.stderr
+    return answer
+
+
+def test_a_path_that_has_only_just_broken_is_noticed(cluster):
+    cluster.format(*NO_VERDICTS)
+    [beta] = cluster.join("beta")
+    path = cluster.folder / "path"
+    path.symlink_to(cluster.folder / "disk0")
+    alpha = Host(cluster, "alpha")
+    alpha.start_daemon(disks=[own := cluster.serve(path), *cluster.disks[1:]])
+    eventually(lambda: alpha.event("joined") and can_stop(beta, 1).get("can_stop"))
+
+    cluster.servers[own].send_signal(signal.SIGSTOP)
+    assert not can_stop(beta, 1).get("can_stop")
+    eventually(lambda: can_stop(beta, 2).get("would_reset") == ["alpha"])
+    eventually(lambda: "alpha would be reset" in beta.tenure("disk", "can-stop", "1").stdout)
+
+    eventually(lambda: can_stop(beta, 0).get("can_stop"))
+    cluster.stop_disk(0)
+    assert alpha.gets("a", wait=20) and beta.gets("b", wait=20)
+    eventually(lambda: can_stop(beta, 1).items() >= {
+        "would_reset": ["alpha", "beta"], "unfit_disks": [0]}.items())
+
+
+def test_no_yes_is_given_without_every_hosts_word(cluster):
+    cluster.format(*NO_VERDICTS)
+    alpha, beta = cluster.join("alpha", "beta")
+    done = beta.tenure("disk", "can-stop", "3")
+    assert done.returncode == 2 and "the disks are 0 to 2" in done.stderr
+
+    stop([alpha])
+    assert not can_stop(beta, 0).get("can_stop")
+    eventually(lambda: can_stop(beta, 0).get("silent") == ["alpha"])
+    assert alpha.tenure("disk", "can-stop", "0").returncode == 69
