@@ -26,8 +26,9 @@ only until 1.5 s after its first unanswered request, when it no longer counts as
 - **Nor has a host that was just moved to snapshots of the near disks,** as its pulses now reach only the far one. So beside a far disk, a host whose connections are new holds its claims for 5 s, unless
   the headers name their LUNs. By then the survey has found it renewing elsewhere.
 - That wait first depended on which disks the marks named. The host's own survey then changed those, and ended the wait while its peers still had leave.
+- **A late host's last word was believed,** so that a death would not slow the fleet. But a frozen host can lose a disk, wake, and be granted before it says so: [Y3](bugs/Y3.md).
 
 ## Costs
 
-Those two waits. And while any host lacks a second disk, or finds another one far, all wait for the slow one, even if it takes a second.
+Those two waits. And while any host is late, as a dead one is until its verdict, or lacks a second disk, or finds another one far, all wait for the slow one, even if it takes a second.
 With renewals over 1 s apart, a pulse tells too late, so only a disk that has taken over 50 ms for a whole interval is passed over.

@@ -17,13 +17,14 @@
  * without only_a_minority breaks shares_two
  * without needs_the_rest breaks shares_two
  * without joiner_waits breaks shares_two
+ * without late_hosts_count breaks shares_two
  *
  * reach both_pass
  */
 #include "common.inc"
 
 mtype = { pulses_name_lost_disks, pulses_name_laggards, dated_from_the_read, leave_runs_out,
-          only_a_minority, needs_the_rest, joiner_waits };
+          only_a_minority, needs_the_rest, joiner_waits, late_hosts_count };
 mtype = { shares_two };
 mtype = { both_pass };
 
@@ -34,8 +35,8 @@ mtype = { both_pass };
 byte mark_age[DISKS] = LASTS;
 byte changes;
 
-/* Host 1 joins at any time. */
-bit joined;
+/* Host 1 joins at any time, and may be frozen for any ticks. */
+bit joined, frozen, is_late;
 byte joiner_waits_for;
 
 byte lost[2], laggards[2], pulse[2];
@@ -61,14 +62,16 @@ proctype clock() {
   :: d_step {
        for (i : 0 .. DISKS - 1) { grow(mark_age[i], LASTS) }
        for (i : 0 .. 1) {
-         when(i == 0 || joined, pulse[i] = word(i));
+         when(i == 0 || joined && !frozen, pulse[i] = word(i));
          grow(unchanged_for[i], LASTS + 1);
          when(found[i] != 0 && with(dated_from_the_read), grow(found_age[i], LASTS));
          when(needed[i] != 0 && with(leave_runs_out), leave_age[i]++);
          when(leave_age[i] == LASTS, needed[i] = 0; leave_age[i] = 0)
        }
        count_down(joiner_waits_for);
+       is_late = frozen;
        judge() }
+  :: d_step { joined -> frozen = !frozen }
   :: d_step { !joined ->
        joined = true; pulse[1] = word(1);
        joiner_waits_for = LASTS * (lost[1] != 0 && with(joiner_waits));
@@ -89,7 +92,7 @@ proctype fault(byte h; byte set) {
 proctype host(byte h) {
   do
   :: d_step { laggards[h] != 0 && found[h] == 0 ->
-       found[h] = lost[h] | laggards[h] | pulse[1 - h] }
+       found[h] = lost[h] | laggards[h] | pulse[1 - h] | EVERY * is_late * with(late_hosts_count) }
   :: d_step { found[h] != 0 ->
        for (i : 0 .. DISKS - 1) { mark_age[i] = (has(found[h], i) -> found_age[h] : LASTS) }
        found[h] = 0; found_age[h] = 0 }

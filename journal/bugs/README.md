@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-455 fixed, 42 open, 13 no fix possible.
+457 fixed, 41 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -90,6 +90,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W1](W1.md) | 1 | fixed | A dead daemon's NFS writes stay in the kernel, and its successor disarms | `nfs_write_outlives_its_daemon`, `crash_while_nfs_has_a_write` in `tools/san/crashes.py`; `DirectDiskTest.ADaemonSendsAFileNoWriteWithoutItsToken` in `src/platform/disks/direct_disk_test.cc` |
 | [W2](W2.md) | 1 | fixed | A LUN that is taken offline, restored and brought back is taken for the same connection | `restore_while_offline`, `outages_on_iscsi`, `outage_on_nfs` in `tools/san/hidden_outages.py`; `BlockDeviceTest.AnOutageThatMultipathHidesIsAReconnection` in `src/platform/disks/direct_disk_test.cc`; `PathWatchTest.ALunThatIsOfflineOnStandingConnectionsEndsIt` in `src/platform/disks/path_watch_test.cc` |
 | [W3](W3.md) | 1 | fixed | systemd's `...WatchdogSec=default` is read as off | `Doctor.DoesNotTakeTheDevicesOwnTimeoutForOff` in `src/cli/doctor/doctor_test.cc`; `systemds_default_timeout` in `tools/qemu/devices.py` |
+| [Y3](Y3.md) | 1 | fixed | Ballots pass over a far disk on the old word of a frozen host | `FarArray.IsReadOnceAPeerHasLostAnotherWhileFrozen` in `tools/sim/stories/laggards_test.cc` |
 | [Z5](Z5.md) | 1 | fixed | A file on a server gets another lease through a bind mount | `test_so_it_has_through_a_bind_mount` in `tests/test_images.py` |
 | [Z6](Z6.md) | 1 | fixed | A guest's `<lease>` does not wait for a file that it gained with no identity | `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py` |
 | [Z7](Z7.md) | 1 | fixed | An image's lease moves while a loop device on another node of it is mounted | `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py` |
@@ -402,10 +403,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [J8](J8.md) | 4 | open | Hosts do not put back a protective MBR that `wipefs` has erased | `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py` |
 | [K17](K17.md) | 4 | fixed | With one array down, a restart of a second stops every lease with default image disks until the first returns | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `StatusFromTheDisks.CallsNoLeaseFreeThatADiskHasForgotten` in `tools/sim/stories/one_array_down_test.cc` |
 | [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
-| [K19](K19.md) | 4 | open | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
-| [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripThoughAHostDies` in `tools/sim/stories/laggards_test.cc` |
+| [K19](K19.md) | 4 | fixed | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
+| [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripOnceADeadHostHasItsVerdict` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
-| [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_the_leases_of_many_dead_hosts_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
+| [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |

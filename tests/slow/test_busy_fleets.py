@@ -1,17 +1,17 @@
 """Simulated fleets that are late because their hosts are busy, dense or die in numbers."""
 
+import pytest
 from lab import at, generate
 from simulated import assert_fails_over, fleet, new_names, open_bug, simulate
 
 
-@open_bug("K19: churn that overloads the arrays holds up a takeover")
 def test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads(bin_dir, tmp_path):
     size = ["--hosts", 120, "--settle", 10, "--seed", 1]
     cluster, storm = generate(bin_dir, "storm", "--length", 110, *size)
     _, churn = generate(bin_dir, "churn", "--leases", 0, "--length", 106, "--rate", 150, *size)
     slow = at(10, "slow", disks="all", for_=1000, latency_ms=0.5, jitter_ms=0.2, iops=750,
               mib_s=2.5)
-    assert_fails_over(simulate(bin_dir, tmp_path, cluster, [*storm, *churn, slow]), 150, 75)
+    assert_fails_over(simulate(bin_dir, tmp_path, cluster, [*storm, *churn, slow]), 150, 60)
 
 
 def test_an_acquire_is_as_quick_among_dense_hosts(bin_dir, tmp_path):
@@ -27,11 +27,19 @@ def test_an_acquire_is_as_quick_among_dense_hosts(bin_dir, tmp_path):
     assert usual_wait(1000) <= 1.5 * usual_wait(75)
 
 
-@open_bug("K22: every survivor races for every lease")
-def test_the_leases_of_many_dead_hosts_move_within_3_s_of_a_single_failover(bin_dir, tmp_path):
-    """The arrays are narrow, so that 120 hosts will do. One death takes 47.2 s on them."""
+@pytest.fixture(scope="module")
+def many_deaths(bin_dir, tmp_path_factory):
+    """The arrays are narrow, so that 120 hosts will do."""
     workload = generate(bin_dir, "storm", "--hosts", 120, "--victims", 20, "--victim-leases", 1750,
                         "--iops", 2000, "--mib-s", 22, "--length", 56, "--settle", 6, "--seed", 1)
-    failovers = simulate(bin_dir, tmp_path, *workload)["failovers"]
-    assert sum(each["held_again"] for each in failovers["each"]) == 1750
-    assert failovers["worst"] <= 50.2
+    return simulate(bin_dir, tmp_path_factory.mktemp("storm"), *workload)["failovers"]
+
+
+def test_the_leases_of_many_dead_hosts_all_move(many_deaths):
+    assert sum(each["held_again"] for each in many_deaths["each"]) == 1750
+    assert many_deaths["worst"] <= 50.2
+
+
+@open_bug("K22: the winners' claims slow the drain check")
+def test_they_move_within_3_s_of_a_single_failover(many_deaths):
+    assert many_deaths["worst"] <= 41.5

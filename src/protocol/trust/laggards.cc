@@ -43,21 +43,23 @@ bool has_a_far_disk(const Disks& disks) {
   return most > least && lags_behind(most, least);
 }
 
-// What a host's last two pulses say, and the date of the later.
-struct Word {
+// The disks that the host's last two pulses say it skips. There is no telling if the last is late,
+// or ends a gap: a host that was frozen or cut off may have lost any disk, and not know it yet.
+std::optional<DiskSet> word_of(const Disks& disks, const Reading& reading, HostId id,
+                               Generation date) {
   DiskSet skips;
-  Generation clock = 0;
-};
-
-Word word_of(const Reading& reading, const Layout& layout, HostId id) {
-  Word word;
+  Pulse last;
   for (const size_t slot : {0, 1}) {
-    const auto sector = reading.newest(layout.pulse(id, slot));
+    const auto sector = reading.newest(disks.layout().pulse(id, slot));
     if (!sector) continue;
     const Pulse pulse = decode_pulse(*sector);
-    word = {word.skips | pulse.skips, std::max(word.clock, pulse.clock)};
+    skips |= pulse.skips;
+    if (pulse.clock > last.clock) last = pulse;
   }
-  return word;
+  const bool is_late = last.clock + lateness(disks.timers()).count() < date ||
+                       last.interval > disks.timers().renew + kMayBeLost;
+  if (is_late && disks.scheduler().defends("a-late-host-ends-leave")) return std::nullopt;
+  return skips;
 }
 
 }  // namespace
@@ -174,33 +176,23 @@ Task<> Laggards::survey() {
       Range::between(layout.pulse(1, 0), layout.pulse(1, 2)), {From::kMajority, Lane::kUrgent});
   const Generation date = roster_.clock().at(reading.started());
   DiskSet skipped = disks_lost(disks_) | disks_.laggards();
-  const auto is_late = [this](Word word, Generation at) {
-    return word.clock + lateness(disks_.timers()).count() < at;
-  };
   std::vector<HostId> late;
   for (HostId id = 1; id <= roster_.size(); ++id) {
     if (!may_run(roster_, id)) continue;
-    const Word word = word_of(reading, layout, id);
-    skipped |= word.skips;
-    if (is_late(word, date)) late.push_back(id);
-  }
-  if (!late.empty() && !disks_.is_majority(skipped)) {
-    // Their last pulses may be in other slots, or only on the laggard if one of us is on snapshots.
-    ReadOptions options(From::kAll, Lane::kUrgent);
-    options.passed_over = disks_.where([this](size_t d) { return !disks_[d].keeps_up(); });
-    Ranges rings;
-    co_await roster_.read(add_rings(rings, layout, late), options);
-    for (const HostId id : late) {
-      const Pulse& last = roster_.pulse(id);
-      const bool renews_elsewhere = is_late(word_of(reading, layout, id), last.clock);
-      skipped |= renews_elsewhere ? disks_.all() : last.skips;
-    }
+    const std::optional<DiskSet> word = word_of(disks_, reading, id, date);
+    skipped |= word.value_or(disks_.all());
+    if (!word) late.push_back(id);
   }
   // A post hides all that its host has not read.
   co_await roster_.read({layout.marks()}, {From::kMajority, Lane::kUrgent});
   Marks marks;
   for (const size_t place : places_in(skipped)) marks.skipped[place] = date;
   roster_.board().post(marks);
+  // If it is this host that is on snapshots, a late peer's ring on every disk shows it.
+  if (late.empty()) co_return;
+  const std::array one{late[scheduler_.random() % late.size()]};
+  Ranges ring;
+  co_await roster_.read(add_rings(ring, layout, one), {From::kAll, Lane::kUrgent});
 }
 
 void Laggards::take_leave() {

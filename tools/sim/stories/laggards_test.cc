@@ -49,8 +49,9 @@ struct FarArray : testing::TestWithParam<uint64_t> {
   Stage stage{{.seed = GetParam(), .hosts = 4}};
 };
 
-TEST_P(FarArray, CostsNoRoundTripThoughAHostDies) {
+TEST_P(FarArray, CostsNoRoundTripOnceADeadHostHasItsVerdict) {
   stage.kill_host(kWitness);
+  stage.wait(kFailover + 3s);
   for (int lease = 0; lease < 200; ++lease) {
     ASSERT_LT(seconds_to_acquire(stage, kHolder, std::to_string(lease)), 0.005) << lease;
     stage.wait(200ms);
@@ -60,6 +61,14 @@ TEST_P(FarArray, CostsNoRoundTripThoughAHostDies) {
 TEST_P(FarArray, IsReadOnceAPeerLacksAnother) {
   stage.hide(kHolder, {kB});
   stage.wait(6s);
+  expect_a_rollback_to_be_caught();
+}
+
+TEST_P(FarArray, IsReadOnceAPeerHasLostAnotherWhileFrozen) {
+  const Duration frozen = 2s + static_cast<int>(GetParam()) * 1s;
+  stage.hide(kHolder, {kB});
+  stage.freeze(kHolder, Part::kDaemon, frozen);
+  stage.wait(std::max<Duration>(frozen, 6s));
   expect_a_rollback_to_be_caught();
 }
 
