@@ -123,7 +123,10 @@ TEST(Pages, AReleaseBetweenTwoReadsLeavesAFloor) {
   for (uint32_t nth = 1; nth <= 6; ++nth) {
     DenseStage stage({.timers = kRareRenewals});
     stage.wait_for_renewal(kRival);
-    stage.wait(100ms);
+    // With the old page at hand, it reads the new one only after the table.
+    stage.hold(kRival, {"vm"});
+    stage.release(kRival, "vm");
+    stage.wait(10ms);
     const Story::Call& call = stage.ask(kRival, Ask{.lease = "vm", .wait = 1min});
     stage.freeze_at(kRival, {Moment::kWriteSent, 1}, 100ms);
     stage.wait(50ms);
