@@ -227,6 +227,7 @@ Task<> Areas::keep_forgetting() {
   for (;;) {
     co_await scheduler_.sleep(disks_.timers().refresh());
     shrink_cache_to(0);
+    roster_.filters().shrink();
     std::erase_if(hosts_, [](const auto& host) {
       return !host.second.reads.busy() && !host.second.refreshes.busy();
     });

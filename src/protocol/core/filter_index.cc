@@ -44,6 +44,10 @@ std::vector<HostId> FilterIndex::matches(const Filter::Positions& positions) con
   return ids;
 }
 
+void FilterIndex::shrink() const {
+  for (Block& block : blocks_) block = {block.filters};
+}
+
 uint64_t FilterIndex::Block::match(const Filter::Positions& positions) {
   uint64_t bits = 0;
   if (++lookups < kTransposeAfter) {

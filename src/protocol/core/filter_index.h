@@ -22,6 +22,8 @@ class FilterIndex {
   bool matches(HostId id, const Filter::Positions& positions) const;
   // In rising order.
   std::vector<HostId> matches(const Filter::Positions& positions) const;
+  // Frees the transposed copies, which are as large as the filters.
+  void shrink() const;
 
  private:
   struct Block {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/lazy.h"
 #include "protocol/api.h"
 #include "protocol/core/board.h"
 #include "protocol/core/drains.h"
@@ -25,9 +26,9 @@ class Roster {
   Task<Reading> read(Ranges ranges, ReadOptions options);
 
   HostId size() const { return disks_.layout().host_ids; }
-  const Record& record(HostId id) const { return hosts_[id].record; }
+  const Record& record(HostId id) const { return *hosts_[id].record; }
   Incarnation incarnation(HostId id) const { return record(id).stamp.incarnation(); }
-  const Pulse& pulse(HostId id) const { return hosts_[id].pulse; }
+  const Pulse& pulse(HostId id) const { return *hosts_[id].pulse; }
   // The highest epoch that anybody is known to have tried to claim.
   Epoch newest_epoch(HostId id) const;
   // Whether a majority has shown the door of that epoch closed, or its holder has written.
@@ -132,8 +133,9 @@ class Roster {
 
  private:
   struct Host {
-    Record record;
-    Pulse pulse;
+    // An ID that nobody has used should cost next to nothing.
+    Lazy<Record> record;
+    Lazy<Pulse> pulse;
     Epoch door = 0;
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
