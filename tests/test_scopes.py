@@ -119,6 +119,21 @@ def test_so_does_one_that_a_helper_thread_started(python, hosts):
         """)
 
 
+def test_so_does_one_whose_scope_is_left_by_another_thread(python, hosts):
+    check(python, hosts, """
+        from concurrent.futures import ThreadPoolExecutor
+        from contextlib import ExitStack
+        def launch(name):
+            scope = ExitStack()
+            scope.enter_context(client.acquire(name))
+            return scope, writer()
+        with ThreadPoolExecutor(1) as launcher:
+            _, (scope, process) = launcher.map(launch, ["older", "vm"])
+            scope.close()
+            kept("vm", process)
+        """)
+
+
 def test_so_does_an_orphan_that_the_main_thread_has_adopted(python, hosts):
     check(python, hosts, """
         import ctypes
@@ -130,6 +145,21 @@ def test_so_does_an_orphan_that_the_main_thread_has_adopted(python, hosts):
                 return orphan()
         with client.acquire("leader"), ThreadPoolExecutor() as pool:
             kept("vm", pool.submit(work).result())
+        """)
+
+
+def test_so_does_an_adopted_orphan_that_began_after_the_block(python, hosts):
+    check(python, hosts, """
+        import ctypes
+        PR_SET_CHILD_SUBREAPER = 36
+        assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1) == 0
+        with client.acquire("vm"):
+            shell = subprocess.Popen(["sh", "-c", "read _; exec 3<&0; cat <&3 & exit"],
+                                     stdin=subprocess.PIPE, text=True)
+        print(file=shell.stdin, flush=True)
+        shell.wait()
+        eventually(lambda: f" {shell.pid}," not in str(client.who_holds(["vm"])[0].waits_for))
+        kept("vm", shell)
         """)
 
 

@@ -219,7 +219,8 @@ int tenure_release_grants(tenure_client* client, const char* const* leases,
 int tenure_release(tenure_client* client, const char* const* leases, size_t count, uint32_t flags,
                    const tenure_canceller* canceller, tenure_error** error);
 /* Says that the calling thread is in the scope of a lease, until the result is passed to
- * tenure_leave_scope. What it starts then holds up no other thread's TENURE_END_OF_SCOPE. */
+ * tenure_leave_scope. What it starts then holds up no other thread's TENURE_END_OF_SCOPE.
+ * Leave the scope just before its release, on the thread that releases. */
 int32_t tenure_enter_scope(void);
 void tenure_leave_scope(int32_t scope);
 /* Keeps leases for whoever presents their generations. Every write must have been acknowledged. */

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-457 fixed, 41 open, 13 no fix possible.
+459 fixed, 41 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -71,6 +71,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T72](T72.md) | 1 | fixed | One disk's pivot releases the base of another disk's copy | `test_a_copys_base_stays_leased_though_qemu_has_yet_to_open_it` in `tests/test_libvirt_overwrites.py` |
 | [T75](T75.md) | 1 | fixed | A copy with no `--format` puts a guest on a base that another guest writes | `test_a_reused_target_of_no_stated_format_has_its_base_checked` in `tests/test_libvirt_overwrites.py` |
 | [T79](T79.md) | 1 | fixed | A restored array goes unnoticed if its NBD server fails the old connections and keeps them open | `NbdDiskTest.AsksAgainAfterProbesFail` in `src/platform/disks/nbd_disk_test.cc` |
+| [T200](T200.md) | 1 | fixed | A scope that another thread ends does not wait for what its own thread started | `test_so_does_one_whose_scope_is_left_by_another_thread` in `tests/test_scopes.py` |
+| [T201](T201.md) | 1 | fixed | A subreaper's scope does not wait for an orphan that begins after its end | `test_so_does_an_adopted_orphan_that_began_after_the_block` in `tests/test_scopes.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |

@@ -123,8 +123,8 @@ std::optional<wire::Children> Holdings::children_under(const std::vector<Place>&
   if (oldest == nullptr ||
       !(oldest->may_have_had_children() || std::ranges::any_of(places, inherits)))
     return std::nullopt;
-  if (!picks.ends_a_scope) return wire::Children{};
-  return wire::Children{true, scopes::of_other_threads()};
+  if (!picks.ends_a_scope) return wire::Children{.are_adopted = scopes::adopts_orphans()};
+  return wire::Children{true, scopes::of_other_threads(), scopes::adopts_orphans()};
 }
 
 std::optional<wire::Written> Holdings::written_under(const std::vector<Place>& places,

@@ -1,6 +1,7 @@
 #include "client/scopes.h"
 
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <map>
@@ -24,6 +25,8 @@ Open& open() {
   return *scopes;
 }
 
+thread_local int32_t last_left = 0;
+
 }  // namespace
 
 int32_t enter() {
@@ -34,6 +37,7 @@ int32_t enter() {
 }
 
 void leave(int32_t thread) {
+  last_left = thread;
   const std::scoped_lock lock(open().mutex);
   const auto found = open().by_thread.find(thread);
   if (found != open().by_thread.end() && --found->second == 0) open().by_thread.erase(found);
@@ -44,9 +48,14 @@ std::vector<int32_t> of_other_threads() {
   std::vector<int32_t> threads;
   const std::scoped_lock lock(open().mutex);
   for (const auto& [thread, count] : open().by_thread) {
-    if (thread != own) threads.push_back(thread);
+    if (thread != own && thread != last_left) threads.push_back(thread);
   }
   return threads;
+}
+
+bool adopts_orphans() {
+  int is_subreaper = 0;
+  return prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper) != 0 || is_subreaper != 0;
 }
 
 }  // namespace tenure::scopes

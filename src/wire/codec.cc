@@ -59,7 +59,9 @@ auto fields(OneOf<Written> auto& v) {
                   v.same_mounts);
 }
 auto fields(OneOf<Origin> auto& v) { return std::tie(v.request, v.index); }
-auto fields(OneOf<Children> auto& v) { return std::tie(v.of_a_scope, v.other_scopes); }
+auto fields(OneOf<Children> auto& v) {
+  return std::tie(v.of_a_scope, v.other_scopes, v.are_adopted);
+}
 auto fields(OneOf<Release> auto& v) {
   return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins, v.children);
 }

@@ -82,6 +82,7 @@ struct Origin {
 struct Children {
   bool of_a_scope = false;  // The leases' scope has ended. Otherwise something has failed.
   std::vector<int32_t> other_scopes{};  // The client's other threads that are in a scope.
+  bool are_adopted = false;             // Some may be orphans, as the client is a subreaper.
 };
 struct Release {
   Id id = 0;

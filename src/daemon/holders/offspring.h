@@ -13,6 +13,7 @@ namespace tenure {
 // last process ID that it had given out tells those of one tick apart.
 struct Birth {
   static Birth now();
+  static Birth never() { return {.ticks = INT64_MAX}; }
 
   bool is_before(const Birth& other) const;
 

@@ -36,7 +36,9 @@ void Session::end_with_children(const wire::Children& children, const std::vecto
   // Each costs a look at /proc for each descendant. Those that are left out only add to the wait.
   constexpr size_t kMostThreads = 1024;
   const auto threads = children.other_scopes | std::views::take(kMostThreads);
-  Offspring offspring{now, now, {threads.begin(), threads.end()}};
+  // An adopted orphan looks like any other child, however late it begins.
+  const Birth given_up = children.are_adopted ? Birth::never() : now;
+  Offspring offspring{now, given_up, {threads.begin(), threads.end()}};
   for (const auto& [lease, number] : grants) {
     const Birth granted = find_grant(lease, number)->second.offspring.granted;
     if (granted.is_before(offspring.granted)) offspring.granted = granted;
