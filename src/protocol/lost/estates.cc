@@ -139,6 +139,7 @@ Task<> Estates::read_heads(std::vector<HostId> ids, bool surely) {
       const std::shared_ptr<View> old = std::exchange(known.view, nullptr);
       std::tie(known.ended, known.strays, known.read_at, known.is_sure) =
           std::tuple(then.ended, then.strays, reading.started(), is_sure);
+      is_sure ? void(unsure_.erase(id)) : void(unsure_.insert(id));
       if (!found.head) continue;
       const bool is_same = old && old->head.order() == found.head->order();
       known.view = is_same ? old : std::make_shared<View>(std::move(*found.head));

@@ -34,6 +34,9 @@ class Estates {
 
   // Every item that a grant of the lease must write a receipt for. It rarely reads anything.
   Task<std::vector<Found>> find(std::string lease);
+  // Whether that can have missed none on a disk that had yet to be swept.
+  bool is_sure() const { return unsure_.empty(); }
+  Task<> make_sure();
   // Its receipt is durable.
   void note_receipt(const Found& found);
   // The slots of those items that have one.
@@ -101,7 +104,6 @@ class Estates {
   Task<bool> read_wanted_heads(bool surely);
   Task<> read_heads(std::vector<HostId> ids, bool surely);
   Task<> read_head(HostId id, bool surely);
-  Task<> make_sure();
   Task<bool> read_index(HostId id);
   Task<std::optional<View>> open(HostId id, bool surely);
   Task<> forget_index_later(std::weak_ptr<View> view);
@@ -115,6 +117,7 @@ class Estates {
   WillReader& reader_;
   size_t winners_ = 0;  // Those that are in find(). Other hosts wait for them.
   std::map<HostId, Known> known_;
+  std::set<HostId> unsure_;
   std::array<std::set<HostId>, 2> wanted_heads_;  // By whether they must be sure.
   Batcher<bool> refreshes_{scheduler_, [this] { return read_new_heads(false); }};
   Batcher<bool> refreshes_for_grants_{scheduler_, [this] { return read_new_heads(true); }};

@@ -19,9 +19,7 @@ bool is_later(const Estates::Lost& one, const Estates::Lost& other) {
 
 Task<> Estates::make_sure() {
   co_await refresh();
-  for (const auto& [id, known] : known_) {
-    if (!known.is_sure) wanted_heads_[1].insert(id);
-  }
+  wanted_heads_[1].insert(unsure_.begin(), unsure_.end());
   if (!wanted_heads_[1].empty()) co_await sure_head_reads_.next();
 }
 

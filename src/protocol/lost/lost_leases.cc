@@ -4,6 +4,7 @@ namespace tenure::wills {
 namespace {
 
 constexpr Duration kSlowReceipt = 100ms;
+constexpr size_t kMostUnsureGrants = 4 * kMaxLeasesPerHost;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -96,6 +97,7 @@ Task<bool> LostLeases::before_grant(const AcquireRequest& asked, Generation gene
     if (!lost) co_return !scheduler_.defends("rescue-looks-again-after-its-ballot");
   }
   std::vector<Estates::Found> items = co_await estates_.find(lease);
+  if (!estates_.is_sure() && asked.if_lost == 0) note_unsure_grant(lease, generation);
   const bool rescues = lost && asked.if_lost != kAnyGeneration;
   std::erase_if(items, [&](const Estates::Found& found) {
     return rescues && found.estate == lost->estate && found.item.receipt == lost->item.receipt;
@@ -116,6 +118,24 @@ Task<bool> LostLeases::before_grant(const AcquireRequest& asked, Generation gene
   const Rescue& rescue = rescues_[lease] = {*lost, trial};
   note(rescue);
   co_await write_trial(rescue);
+  co_return true;
+}
+
+void LostLeases::note_unsure_grant(const std::string& lease, Generation generation) {
+  if (unsure_grants_.size() >= kMostUnsureGrants || !scheduler_.defends("unsure-grant-looks-again"))
+    return;
+  unsure_grants_[lease] = generation;
+  second_looks_.start();
+}
+
+// No grant waits for a sweep, so it looks again after one.
+Task<bool> LostLeases::look_again() {
+  while (!estates_.is_sure()) co_await estates_.make_sure();
+  for (const auto& [lease, generation] : std::exchange(unsure_grants_, {})) {
+    std::vector<Estates::Found> items = co_await estates_.find(lease);
+    std::erase_if(items, [&](const auto& found) { return found.item.generation >= generation; });
+    if (!items.empty()) co_await write_receipts(std::move(items));
+  }
   co_return true;
 }
 

@@ -62,6 +62,8 @@ class LostLeases {
 
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<> look_ahead(std::string lease, bool is_nearly_granted);
+  void note_unsure_grant(const std::string& lease, Generation generation);
+  Task<bool> look_again();
   Task<> write_receipts(std::vector<Estates::Found> items);
   Task<> write_trial(Rescue rescue);
   Rescue* find_rescue(const std::string& lease, Generation generation);
@@ -78,6 +80,7 @@ class LostLeases {
   Holdings holdings_;
   std::map<std::string, Rescue> rescues_;
   std::set<std::string> preparing_;
+  std::map<std::string, Generation> unsure_grants_;
   Signal changed_{scheduler_};
   WillReader reader_;
   Estates estates_;
@@ -85,6 +88,7 @@ class LostLeases {
   Will will_;
   EstateNews news_;
   Sweeper sweeper_;
+  Batcher<bool> second_looks_{scheduler_, [this] { return look_again(); }};
   Tasks tasks_;
 };
 

@@ -61,8 +61,13 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& pla
 }
 
 Command Arrays::format_command() const {
-  return {.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
-          .log = kFormatLog};
+  // Every sector is written, and the usual wills would take 6 GiB at 800 hosts.
+  constexpr uint32_t kMostHostsWithUsualWills = 200;
+  Command format{.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
+                 .log = kFormatLog};
+  if (cluster_.hosts > kMostHostsWithUsualWills)
+    format.arguments.emplace_back("--will-size=512KiB");
+  return format;
 }
 
 void Arrays::set_up(judge::DiskState contents, Done done) {

@@ -195,6 +195,13 @@ TEST_P(LostOnTwoDisks, AHostThatLacksTheOtherWaitsForTheSweep) {
   EXPECT_THAT(cluster_.names(kWitness), ElementsAre("lost"));
 }
 
+TEST(LostLeases, AGrantThatCameBeforeTheSweepWritesItsReceiptAfterIt) {
+  LostStage cluster;
+  cluster.run_and_stop_before_the_sweep();
+  cluster.wait(10min);
+  EXPECT_THAT(cluster.names(kWitness), IsEmpty());
+}
+
 class LostAndOutranked : public RepeatedEpochs {
  protected:
   LostAndOutranked() : RepeatedEpochs(1) {}

@@ -83,6 +83,23 @@ class LostStage : public Stage {
     hide(host, {disk}, length);
     wait(10s);
   }
+
+  // Only A still has the dead host's will, and no sweep succeeds for five minutes. Meanwhile the
+  // rival, which lacks A, runs the guest and stops it.
+  void run_and_stop_before_the_sweep() {
+    wait(1min);
+    hide(kHolder, {kC});
+    lose_sight(kRival, kA);
+    const Storage old = contents(kB);
+    run_guest(kHolder, image_on(kB), "x");
+    bury(kHolder);
+    fail_sectors({kWitness}, {kB, kC}, full_layout(kWitness).wills(), 5min);
+    swap_disk(kB, old);
+    kill_daemon(kRival, 1s);
+    wait(2min);
+    ASSERT_THAT(await(ask(kRival, {.lease = image_on(kB), .wait = 1min, .hold = 0s})), granted());
+    wait(1s);
+  }
 };
 
 }  // namespace tenure::sim
