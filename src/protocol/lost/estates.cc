@@ -125,7 +125,7 @@ Task<> Estates::read_heads(std::vector<HostId> ids, bool surely) {
     const Reading reading = co_await (surely ? reader_.read_surely(ranges, Lane::kBallot, true)
                                              : read(disks_, ranges, {From::kWhole, lane()}));
     for (const auto& [id, then] : before) {
-      FoundHead found = find_head(reading, disks_.layout(), id);
+      const FoundHead found = find_head(reading, disks_.layout(), id);
       const bool is_sure = reader_.is_sure(reading, found.good);
       if (!is_sure && !reading.proves(disks_.layout().will_heads(id).first, found.good)) {
         ids.push_back(id);
@@ -142,7 +142,7 @@ Task<> Estates::read_heads(std::vector<HostId> ids, bool surely) {
       is_sure ? void(unsure_.erase(id)) : void(unsure_.insert(id));
       if (!found.head) continue;
       const bool is_same = old && old->head.order() == found.head->order();
-      known.view = is_same ? old : std::make_shared<View>(std::move(*found.head));
+      known.view = is_same ? old : std::make_shared<View>(*found.head);
       const Head& head = known.view->head;
       known.view->has_ended = head.revision < disks_.cluster().revision || head.epoch <= then.ended;
       known.view->is_on_a_majority =

@@ -223,7 +223,7 @@ void Will::note_durable() {
     if (item.part) space_.free(item.body);
     if (head_.unlisted > 0) list_soon();
     item_bytes_ -= item.bytes();
-    items_.erase(Slot{item.receipt});
+    items_.erase(std::prev(next));
   }
   for (const auto& [version, body] : spent_) {
     if (version <= durable_) space_.free(body);

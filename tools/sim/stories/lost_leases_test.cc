@@ -103,35 +103,29 @@ TEST(LostLeases, AnyGrantEndsTheListingForGood) {
   EXPECT_THAT(cluster.names(kHolder), IsEmpty());
 }
 
-// The host dies as it writes its will. A taker hears two disks, and a later reader another two.
-void die_in_a_write(const std::function<void(LostStage&)>& begin) {
-  for (uint32_t nth = 1; nth <= 12; ++nth) {
-    for (const DiskNumber unheard : {kA, kB, kC}) {
-      LostStage cluster;
-      cluster.wait(1min);
-      cluster.lose_sight(kRival, unheard);
-      cluster.wait_for_renewal(kHolder);
-      ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
-      begin(cluster);
-      cluster.upon(kHolder, {Moment::kWriteLanded, nth}, [&] { cluster.kill_host(kHolder); });
-      cluster.wait(kFailover);
-      ASSERT_THAT(
-          cluster.await(cluster.ask(kRival, {.lease = "vm", .wait = 1min, .election = true})),
-          granted());
-      ASSERT_THAT(cluster.names(kWitness), IsEmpty()) << nth << " " << unheard;
-    }
-  }
+// The last version of the host's will reaches only A, which either the taker or the reader lacks.
+void die_in_a_write(LostStage& cluster, HostNumber lacks_a, const Step& change) {
+  cluster.wait(1min);
+  cluster.lose_sight(lacks_a, kA);
+  const Range heads = cluster.full_layout(kHolder).will_heads(*cluster.id_of(kHolder));
+  for (const DiskNumber disk : {kB, kC}) cluster.contents(disk).refuse_writes(heads);
+  change();
+  cluster.wait(1s);
+  cluster.bury(kHolder);
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, {.lease = "vm", .wait = 1min, .election = true})),
+              granted());
+  EXPECT_THAT(cluster.names(kWitness), IsEmpty());
 }
 
 TEST(LostLeases, AListingThatItsHostDiedWritingDoesNotOutlastTheNextGrant) {
-  die_in_a_write([](LostStage& cluster) { cluster.wait(10ms); });
+  LostStage cluster;
+  die_in_a_write(cluster, kRival, [&] { cluster.acquire(kHolder, "vm"); });
 }
 
 TEST(LostLeases, AReleaseThatItsHostDiedWritingDoesNotOutlastTheNextGrant) {
-  die_in_a_write([](LostStage& cluster) {
-    cluster.wait(200ms);
-    cluster.clients(kHolder).release("vm");
-  });
+  LostStage cluster;
+  cluster.run_guest(kHolder, "vm", "x");
+  die_in_a_write(cluster, kWitness, [&] { cluster.clients(kHolder).release("vm"); });
 }
 
 TEST(LostLeases, NobodyIsGrantedALeaseThatItsHoldersWillStillLists) {
