@@ -210,7 +210,7 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   Manner manner;
   // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
   std::optional<Disks::Hurry> hurry;
-  requests_.at(id).awaits_wills_since = kNever;
+  if (requests_.at(id).asked.if_lost == 0) lease.awaits_wills_since = kNever;
   if (lost_ && requests_.at(id).asked.if_lost != 0 && !co_await ask_wills(id, bid)) {
     end = {Kind::kOutdated};
     co_return lease.changed.notify();

@@ -83,7 +83,6 @@ class Leases {
     Tasks unparker;          // While it is parked, and another has the turn.
     bool has_tried = false;  // Some attempt of its own has ended.
     bool is_early = false;   // The last found that the share which it presents is not on offer.
-    Time awaits_wills_since = kNever;
   };
   // Requests with the same need wait for the same drains.
   struct Need {
@@ -124,6 +123,7 @@ class Leases {
     DiskSet image_disks;       // Of that holder.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
+    Time awaits_wills_since = kNever;
     // While there are any, its entry is behind its state.
     std::vector<std::function<void()>> when_written;
     Signal changed;

@@ -143,7 +143,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
       now >= request.deadline + kPatienceWithAudits)
     return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
-  if (std::max(request.deadline, request.awaits_wills_since) < now - kPatienceWithAudits)
+  if (std::max(request.deadline, lease.awaits_wills_since) < now - kPatienceWithAudits)
     return unavailable("the list of lost leases cannot be read or written on a majority of disks");
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)

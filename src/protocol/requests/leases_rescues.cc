@@ -40,11 +40,12 @@ void Leases::prepare_wills(RequestId id, const Bid& bid, DiskSet undrained) {
 Task<bool> Leases::ask_wills(RequestId id, const Bid& bid) {
   if (!requests_.contains(id)) co_return false;
   const AcquireRequest asked = requests_.at(id).asked;
-  requests_.at(id).awaits_wills_since = scheduler_.now();
+  Time& since = leases_.at(bid.lease).awaits_wills_since;
+  since = std::min(since, scheduler_.now());
   const bool may =
       co_await (bid.stage == Bid::Stage::kWon ? lost_->before_grant(asked, bid.generation)
                                               : lost_->is_lost(asked));
-  if (requests_.contains(id)) requests_.at(id).awaits_wills_since = kNever;
+  since = kNever;
   co_return may;
 }
 

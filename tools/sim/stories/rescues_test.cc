@@ -143,6 +143,20 @@ TEST(Rescues, AGuestThatRanAndWasStoppedWhileARescuerWaitedIsNotRescued) {
   EXPECT_THAT(cluster.await(rescue), has_outcome(Outcome::kOutdated));
 }
 
+// I51. With a disk away, a new daemon's reads are not sure for a fence time.
+TEST(Rescues, ThoseThatQueueDoNotEachWaitForTheListInTurn) {
+  Orphaned cluster;
+  cluster.kill_disk(kA);
+  cluster.kill_daemon(kRival, 10ms);
+  cluster.wait(10s);
+  const Ask rescue{.lease = "vm", .if_lost = cluster.lost.generation};
+  cluster.ask(kRival, rescue);
+  const Story::Call& second = cluster.ask(kRival, rescue);
+  cluster.wait(15s);
+  ASSERT_TRUE(second.result);
+  EXPECT_THAT(second.result->reason, HasSubstr("the list of lost leases"));
+}
+
 // Keeps a watch open on one host.
 class EstateWatcher {
  public:

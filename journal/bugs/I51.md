@@ -1,0 +1,14 @@
+# I51. Rescues of one lease that queue on a host each wait 12 s past their deadline
+
+- **Status:** fixed
+- **Rank:** 3
+- **Test:** `Rescues.ThoseThatQueueDoNotEachWaitForTheListInTurn` in `tools/sim/stories/rescues_test.cc`
+- **Found by:** a seed with guests
+
+## Cause
+
+The patience with a list that cannot be read counted from each request's own turn.
+
+## Fix
+
+It counts from when the lease's first request began to wait.
