@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-460 fixed, 42 open, 13 no fix possible.
+460 fixed, 43 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -184,6 +184,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T113](T113.md) | 2 | fixed | A start empties or removes an image in use, as a character device's file or socket | `test_a_consoles_log_is_no_image_in_use` in `tests/test_libvirt_devices.py`; `test_a_refused_start_removes_no_image_at_the_path_of_a_socket` in `tests/libvirt/overwrite_stories.py` |
 | [T120](T120.md) | 2 | fixed | `disk repair` takes a host's silence for proof that it has left the old array | `Repair.IsRefusedWhileTheOldArrayHangsForTheOtherHosts`, `Repair.IsRefusedIfTheHostThatUsedTheOldArrayHasDied` in `tools/sim/stories/repairs_test.cc` |
 | [T121](T121.md) | 2 | fixed | After `disk gone`, a copy of the old LUN on another array needs no `--vacated` | `Repair.IsRefusedOnACopyOfADiskThatWasDeclaredGone` in `tools/sim/stories/repairs_test.cc` |
+| [T202](T202.md) | 2 | open | A joiner that freezes on young snapshots grants through them once they are old | `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/open_bugs/frozen_joiners_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
