@@ -168,7 +168,7 @@ void Roster::revive(HostId id, Record record) {
                  in_quotes(record.host_name), id);
   Host& host = hosts_[id];
   host.outlived = board_[id].retired;
-  host.pulse = Pulse();
+  pulses_.set(id, {});
   host.renewals = {};
   take_record(id, std::move(record), scheduler_.now());
 }
@@ -178,13 +178,13 @@ void Roster::take_record(HostId id, Record record, Time now) {
   const Epoch epoch = record.stamp.epoch;
   if (record.stamp.incarnation() != incarnation(id)) strays_.note_replacement(id, record);
   host.renewals.note_claim(record.stamp.incarnation(), now);
-  const bool has_a_new_filter = record.filter.words != host.record->filter.words;
+  const bool has_a_new_filter = record.filter.words != records_[id].filter.words;
   floor_ = std::max(floor_, record.floor);
   clock_.observe(record.highest, now);
-  host.record = std::move(record);
-  if (has_a_new_filter) filters_.track(id, host.record->filter);
+  const Record& kept = records_.set(id, std::move(record));
+  if (has_a_new_filter) filters_.track(id, kept.filter);
   note_epoch(id, epoch);
-  if (host.record->inherited && host.record->filter.stems_from_a_claimant())
+  if (kept.inherited && kept.filter.stems_from_a_claimant())
     drains_.limit(id, std::max(epoch - 1, host.outlived), {});
   note_news(id);
 }
@@ -192,12 +192,12 @@ void Roster::take_record(HostId id, Record record, Time now) {
 void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now) {
   Host& host = hosts_[id];
   const auto sector = newest(reading, id, disks_.layout().pulse(id, slot));
-  if (!sector || stamp_of(*sector) <= host.pulse->stamp) return;
-  host.pulse = decode_pulse(*sector);
-  disks_.note_queue(host.pulse->deepest_queue);
-  host.renewals.note_pulse(*host.pulse, now);
-  clock_.observe(host.pulse->clock, now);
-  note_epoch(id, host.pulse->stamp.epoch);
+  if (!sector || stamp_of(*sector) <= pulse(id).stamp) return;
+  const Pulse& kept = pulses_.set(id, decode_pulse(*sector));
+  disks_.note_queue(kept.deepest_queue);
+  host.renewals.note_pulse(kept, now);
+  clock_.observe(kept.clock, now);
+  note_epoch(id, kept.stamp.epoch);
 }
 
 // A claim that left no record is timed from when its door was seen closed on a majority: whoever

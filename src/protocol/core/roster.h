@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/lazy.h"
+#include "base/sparse_array.h"
 #include "protocol/api.h"
 #include "protocol/core/board.h"
 #include "protocol/core/drains.h"
@@ -26,9 +26,9 @@ class Roster {
   Task<Reading> read(Ranges ranges, ReadOptions options);
 
   HostId size() const { return disks_.layout().host_ids; }
-  const Record& record(HostId id) const { return *hosts_[id].record; }
+  const Record& record(HostId id) const { return records_[id]; }
   Incarnation incarnation(HostId id) const { return record(id).stamp.incarnation(); }
-  const Pulse& pulse(HostId id) const { return *hosts_[id].pulse; }
+  const Pulse& pulse(HostId id) const { return pulses_[id]; }
   // The highest epoch that anybody is known to have tried to claim.
   Epoch newest_epoch(HostId id) const;
   // Whether a majority has shown the door of that epoch closed, or its holder has written.
@@ -133,9 +133,6 @@ class Roster {
 
  private:
   struct Host {
-    // An ID that nobody has used should cost next to nothing.
-    Lazy<Record> record;
-    Lazy<Pulse> pulse;
     Epoch door = 0;
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
@@ -162,6 +159,8 @@ class Roster {
   Board board_;
   Drains drains_;
   std::vector<Host> hosts_;
+  SparseArray<Record> records_{hosts_.size()};
+  SparseArray<Pulse> pulses_{hosts_.size()};
   FilterIndex filters_;
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
