@@ -1,5 +1,6 @@
 """The files that libvirtd keeps, and processes in its QEMUs' place. There is no libvirt."""
 
+import contextlib
 import hashlib
 import os
 import subprocess
@@ -8,7 +9,7 @@ import uuid
 from xml.sax.saxutils import escape
 
 from sanlock_driver import resource
-from small_cluster import PATIENCE
+from small_cluster import PATIENCE, RawClient
 
 # As on a server that squashes root, whose files are QEMU's user's.
 SQUASHED = "/usr/bin/setpriv", "--bounding-set", "-dac_override,-dac_read_search"
@@ -91,6 +92,24 @@ def automatic(path):
 def named(path, flags=0):
     """What the preloaded library adds to the driver's list at a plug."""
     return resource("image", path, flags, lockspace="__TENURE__IMAGE__")
+
+
+class LostClient(RawClient):
+    REQUESTS = [*RawClient.REQUESTS[:16], "gone", "cordon", "lost"]
+    REPLIES = [*RawClient.REPLIES[:6], "metrics", "leader", "lost"]
+    LIST_GUESTS, READ = 2, 4
+
+    def ask_about(self, action, name=""):
+        self.send("lost", 1, action, name, 0, [[], [], False, False], [["", "", 0, 0, []], b""],
+                  [], 0)
+        return self.receive()
+
+
+def definitions_at(socket):
+    """Whether each guest's definition is "changing" or "ready" on that daemon's host."""
+    with contextlib.closing(LostClient(socket)) as client:
+        leases, _ = client.ask_about(client.LIST_GUESTS)[2]
+    return {each[7][0]: [None, "changing", "ready"][each[6]] for each in leases}
 
 
 class Guard:
@@ -220,6 +239,6 @@ class Libvirtd:
 
     def hook(self, name, operation, *devices):
         program = self.host.cluster.bin_dir / "tenure-libvirt-hook"
-        definition = f"<domain><devices>{''.join(devices)}</devices></domain>"
+        definition = f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>"
         return subprocess.run([program, name, operation, "begin", "-"], input=definition, text=True,
                               capture_output=True, env=self.host.environment)

@@ -9,6 +9,7 @@
 #include "cli/json.h"
 #include "libvirt/adoption.h"
 #include "libvirt/mounts.h"
+#include "libvirt/programs.h"
 
 namespace tenure::cli {
 namespace {
@@ -61,6 +62,9 @@ int adopt_all(const std::string& socket) {
   for (size_t i = 0; i < qemus.size(); ++i) {
     const Expected<Protection> now = outcomes[i].get();
     if (!now) return report(now.error());
+    // The hook puts its definition on the disks, and the doctor says if there is no hook.
+    if (now->kind == Protection::Kind::kAdopted)
+      (void)libvirt::output_of({libvirtd.hook(), qemus[i].guest, "adopted", "begin", "-"});
     if (!print(line_for(qemus[i].guest, *now, "guest")) || !now->is_sound()) exit_code = kFailed;
   }
   for (const libvirt::Pool& pool : libvirt::mounted_pools(libvirtd)) {

@@ -5,7 +5,7 @@ find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc own_lease.cc
   patience.cc plugs.cc qcow2.cc releases.cc rewrites.cc save_file.cc saved_guests.cc shared_mounts.cc
-  superblocks.cc
+  comeback/changes.cc comeback/definitions.cc comeback/xml.cc programs.cc superblocks.cc
   uses.cc)
 target_link_libraries(guests PUBLIC config images libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
@@ -24,11 +24,11 @@ target_link_libraries(tenure-libvirt-hook PRIVATE guests platform)
 
 add_executable(tenure-libvirt-guard
   guard/departures.cc guard/gains.cc guard/helpers.cc guard/main.cc guard/permits.cc
-  guard/pools.cc guard/reverts.cc guard/saves.cc guard/writes.cc)
+  guard/changes.cc guard/pools.cc guard/reverts.cc guard/saves.cc guard/writes.cc)
 target_link_libraries(tenure-libvirt-guard PRIVATE guests platform)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/permit.cc
-  preload/pools.cc preload/volumes.cc preload/work.cc preload/writes.cc)
+  preload/changes.cc preload/pools.cc preload/volumes.cc preload/work.cc preload/writes.cc)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure

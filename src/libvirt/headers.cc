@@ -1,25 +1,21 @@
 #include "libvirt/headers.h"
 
 #include <fcntl.h>
-#include <poll.h>
-#include <spawn.h>
 #include <sys/fsuid.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <cerrno>
 #include <cstring>
 
 #include "base/in_quotes.h"
-#include "base/time.h"
-#include "platform/processes.h"
+#include "libvirt/programs.h"
+#include "platform/file_descriptor.h"
 
 namespace tenure::libvirt {
 namespace {
 
 // The header, its extensions and the backing file's name lie in the first cluster.
 constexpr size_t kLargestCluster = 2 << 20;
-constexpr Duration kPatienceWithServers = 30s;
 
 // The error is an errno. This host's cache may be stale.
 tl::expected<std::string, int> start_of(const std::string& path) {
@@ -48,38 +44,9 @@ tl::expected<std::string, int> start_as_owner(const std::string& path) {
   return start;
 }
 
-// `errors` is a file, whose first line becomes the failure.
-Result<> run(std::vector<std::string> words, int output, int errors) {
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&files, errors, STDERR_FILENO);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  pid_t pid = 0;
-  const int error =
-      posix_spawn(&pid, words[0].c_str(), &files, nullptr, pointers_to(words).data(), environ);
-  posix_spawn_file_actions_destroy(&files);
-  if (error != 0) return failure("cannot run {}: {}", words[0], std::strerror(error));
-
-  const FileDescriptor process(open_pidfd(pid));
-  pollfd ended{.fd = process.get(), .events = POLLIN};
-  const bool in_time = TEMP_FAILURE_RETRY(poll(&ended, 1, kPatienceWithServers / 1ms)) == 1;
-  if (!in_time) kill(pid, SIGKILL);
-  int status = -1;
-  TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
-  if (!in_time) return failure("no answer in {} s", kPatienceWithServers / 1s);
-  const std::string said = start_of(fmt::format("/proc/self/fd/{}", errors)).value_or("");
-  return status == 0 ? Result<>() : failure("{}", in_quotes(said.substr(0, said.find('\n'))));
-}
-
 Result<std::string> header_at(const std::string& url, const Settings& settings) {
-  const FileDescriptor copy(memfd_create("header", MFD_CLOEXEC));
-  const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
-  return run({settings.root / "usr/bin/qemu-img", "dd", "-f", "raw", "count=1",
-              fmt::format("bs={}", kLargestCluster), "if=" + url, "of=/proc/self/fd/1"},
-             copy.get(), errors.get())
-      .and_then([&] { return header_of_file(fmt::format("/proc/self/fd/{}", copy.get())); });
+  return output_of({settings.root / "usr/bin/qemu-img", "dd", "-f", "raw", "count=1",
+                    fmt::format("bs={}", kLargestCluster), "if=" + url, "of=/proc/self/fd/1"});
 }
 
 }  // namespace

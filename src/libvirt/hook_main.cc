@@ -3,7 +3,8 @@
 // libvirt takes the leases of a guest that arrives paused only at its next resume, and by then the
 // source's offers have closed. So this waits for each incoming migration to end, and presents the
 // offers itself. It also adopts the guests that were running when the lock manager was turned on,
-// takes the leases that a hot-plug leaves out, and stops a restore that was not checked.
+// takes the leases that a hot-plug leaves out, and stops a restore that was not checked. It puts
+// each guest's definition on the disks, and takes it off when the guest is stopped.
 
 #include <syslog.h>
 #include <unistd.h>
@@ -19,11 +20,13 @@
 #include "base/time.h"
 #include "images/storage.h"
 #include "libvirt/adoption.h"
+#include "libvirt/comeback/definitions.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
+#include "libvirt/programs.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "platform/clock.h"
@@ -38,23 +41,16 @@ libvirtd runs this as /etc/libvirt/hooks/qemu.d/tenure. It takes the leases of a
 paused when its migration ends, and refuses a migration that could not bring them. When libvirtd
 starts, it adopts the guests that lack their leases. It stops a restore that has not been checked.
 It refuses to start a guest whose console's log is an image in use, or, in a PID namespace, one
-that uses io_uring. It logs how each guest ends.
+that uses io_uring. It puts each guest's definition on the disks, and logs how each guest ends.
 )";
 
 constexpr Duration kPatienceWithDisks = 10s;
 constexpr Duration kPatienceWithPlugs = 60s;
 constexpr std::string_view kLacksAPlugs = "lacks the leases of a disk that was plugged in";
 
-void report(const std::string& guest, std::string_view trouble, const std::string& why) {
-  const std::string line = fmt::format("guest {} {}: {}", in_quotes(guest), trouble, why);
-  syslog(LOG_DAEMON | LOG_ERR, "%s", line.c_str());
-}
-
-// libvirtd waits for its hooks, and for their output to close. The parent exits with 0.
-void in_the_background(const std::string& guest, std::string_view trouble,
-                       const std::function<Result<>()>& work) {
-  const Result<> done = daemon(0, 0) == 0 ? work() : Result<>(failure("cannot fork"));
-  if (!done) report(guest, trouble, done.error());
+void publish(const Libvirtd& libvirtd, const std::string& name) {
+  if (const Result<> published = publish_definition(libvirtd, name); !published)
+    report(name, kCannotComeBack, published.error());
 }
 
 Result<> follow_migration(const Libvirtd& libvirtd, const std::string& name, pid_t pid) {
@@ -154,8 +150,13 @@ int on_started(const std::string& name) {
   if (!guest || !guest->is_arriving()) {
     const Result<> vetted =
         guest ? check_vetted(libvirtd, *guest) : failure("the guest's status cannot be read");
-    if (!vetted) std::cerr << "Tenure: " << vetted.error() << '\n';
-    return vetted ? 0 : 1;
+    const Result<> noted = vetted.and_then([&] { return note_start(libvirtd, name); });
+    if (!noted) {
+      std::cerr << "Tenure: " << noted.error() << '\n';
+      return 1;
+    }
+    in_the_background(name, kCannotComeBack, [&] { return publish_definition(libvirtd, name); });
+    return 0;
   }
   const Result<> follows = check_offers_can_follow(*guest, settings).and_then([&] {
     return take_shares(*guest, settings).map_error(sentence_for);
@@ -166,6 +167,7 @@ int on_started(const std::string& name) {
   }
   in_the_background(name, "arrived paused, and cannot take its leases",
                     [&] { return follow_migration(libvirtd, name, guest->pid); });
+  publish(libvirtd, name);
   return 0;
 }
 
@@ -182,6 +184,12 @@ void on_reconnect(const std::string& name) {
     const Libvirtd libvirtd;
     return libvirtd.settings().locking ? protect(libvirtd, name) : Result<>();
   });
+  publish(Libvirtd(), name);
+}
+
+// `tenure adopt` calls for this.
+void on_adopted(const std::string& name) {
+  in_the_background(name, kCannotComeBack, [&] { return publish_definition(Libvirtd(), name); });
 }
 
 // No descriptor shows that QEMU has closed one, but the status then lacks it.
@@ -265,8 +273,10 @@ void log_end(const Libvirtd& libvirtd, const std::string& name) {
   syslog(crashed ? LOG_WARNING : LOG_INFO, "%s", line.c_str());
 }
 
-void on_stopped(const std::string& name) {
+void on_stopped(const std::string& name, const std::string& definition) {
   const Libvirtd libvirtd;
+  if (const Result<> noted = note_end(libvirtd, name, definition); !noted)
+    report(name, "may be restarted if this host dies before its lease is free", noted.error());
   log_end(libvirtd, name);
   // A later hook may deactivate the guest's volumes, and libvirtd removes its status.
   libvirtd.take_turn_to_save(name);
@@ -298,10 +308,12 @@ int main(int argc, char** argv) {
   }
   const std::string_view operation = argv[2];
   const std::string definition(std::istreambuf_iterator<char>(std::cin), {});
+  if (operation == "prepare") Changes(Libvirtd(), argv[1]).forget_all();
   if (operation == "prepare") return on_prepare(definition);
   if (operation == "started") return on_started(argv[1]);
-  if (operation == "stopped") on_stopped(argv[1]);
+  if (operation == "stopped") on_stopped(argv[1], definition);
   if (operation == "reconnect") on_reconnect(argv[1]);
+  if (operation == "adopted") on_adopted(argv[1]);
   if (operation == "plug") on_plug(argv[1]);
   return 0;
 }

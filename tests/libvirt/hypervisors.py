@@ -9,6 +9,7 @@ import uuid
 from pathlib import Path
 
 from lab import wait_until
+from libvirtd_files import definitions_at
 
 LOCK_MANAGER = 'lock_manager = "sanlock"\n'
 MAP = 'uncounted_queue = 128\n[image_disks]\n"/run/images/*" = [0]\n"/dev/*" = [0]\n'
@@ -181,6 +182,12 @@ class Hypervisor:
 
     def spawn_tenure(self, *words):
         return self._lab.spawn(self.number, *self._inside(), self._bin_dir / "tenure", *words)
+
+    def start_ha(self):
+        return self._lab.spawn(self.number, *self._inside(), self._bin_dir / "tenure-ha")
+
+    def definitions(self):
+        return definitions_at(self._lab.host(self.number)["socket"])
 
     def guest_problems(self):
         findings = json.loads(self.tenure("doctor", "--json").stdout)["findings"]

@@ -1,6 +1,7 @@
 #include "libvirt/guard/departures.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
@@ -47,6 +48,18 @@ Result<> check_may_leave(const std::string& name) {
         in_quotes(lease));
   }
   return {};
+}
+
+Result<> take_back_after_failure(const std::string& name) {
+  const Libvirtd libvirtd;
+  if (!libvirtd.settings().locking) return {};
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    const std::optional<GuestStatus> guest = libvirtd.status(name);
+    if (!guest || !Libvirtd::Qemu{name, guest->pid}.runs()) return {};
+    if (guest->is_leaving()) continue;
+    if (guest->state != "running") return {};
+    return Proxy(guest->pid).take_back(kWaitForResume).map_error(sentence_for);
+  }
 }
 
 }  // namespace tenure::libvirt

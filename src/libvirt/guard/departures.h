@@ -12,4 +12,8 @@ namespace tenure::libvirt {
 // For a guest that runs, it takes a drain check: see Proxy::prepare_to_leave.
 Result<> check_may_leave(const std::string& guest);
 
+// After a migration has failed there. QEMU may have resumed by itself, and libvirt then takes no
+// lease back. A guest that runs on an offer would not be restarted if its host died.
+Result<> take_back_after_failure(const std::string& guest);
+
 }  // namespace tenure::libvirt

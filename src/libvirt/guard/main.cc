@@ -8,6 +8,7 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/guard/caller.h"
+#include "libvirt/guard/changes.h"
 #include "libvirt/guard/departures.h"
 #include "libvirt/guard/gains.h"
 #include "libvirt/guard/helpers.h"
@@ -18,6 +19,7 @@
 #include "libvirt/guard/writes.h"
 #include "libvirt/libvirtd.h"
 #include "libvirt/outputs.h"
+#include "libvirt/programs.h"
 #include "libvirt/releases.h"
 #include "libvirt/rewrites.h"
 
@@ -26,7 +28,7 @@ namespace {
 
 constexpr std::string_view kUsage =
     R"(Usage: tenure-libvirt-guard permits PID | pool start|adopt | arrive DISKS | listen URI
-       tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|backup|pull|leave GUEST
+       tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|backup|pull|leave|stay|change GUEST
        tenure-libvirt-guard save|managedsave|revert|revert-and-start|forget|undefine GUEST
 Only libvirtd runs this.
 )";
@@ -62,6 +64,13 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "save") return guard_save(subject, text);
   if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
   if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
+  if (kind == "change") return guard_change(subject, text);
+  if (kind == "stay") {
+    run();
+    in_the_background(subject, "runs on an offer",
+                      [&] { return take_back_after_failure(subject); });
+    return Result<>();
+  }
   if (kind == "leave") return check_may_leave(subject).map(run);
   if (Result<> tested = check_release(getppid()); !tested) return tested;
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);

@@ -33,14 +33,18 @@ bool is_read_only(void* connection);
 // Gives the client the reason, unless it is empty.
 bool is_refused(const std::string& refusal);
 
-template <typename Returned = int, typename... Arguments>
-Returned call_behind(const auto& guard, const char* function, Arguments... arguments) {
-  if (!is_refused(guard.refusal())) return call<Returned>(function, arguments...);
+template <typename Returned>
+Returned failed() {
   if constexpr (std::is_pointer_v<Returned>) {
     return nullptr;
   } else {
     return -1;
   }
+}
+
+template <typename Returned = int, typename... Arguments>
+Returned call_behind(const auto& guard, const char* function, Arguments... arguments) {
+  return is_refused(guard.refusal()) ? failed<Returned>() : call<Returned>(function, arguments...);
 }
 
 }  // namespace tenure::libvirt

@@ -73,7 +73,7 @@ Guard::Guard(const char* kind, const char* subject, const std::string& text) {
 
 Guard::~Guard() {
   if (pid_ != 0) {
-    send_text(channel_, "");
+    send_text(channel_, outcome_);
     TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
   }
   if (channel_ >= 0) close(channel_);

@@ -23,11 +23,14 @@ class Guard {
 
   // Empty if the call may go ahead.
   const std::string& refusal() const { return refusal_; }
+  // Only a guard of the kind "change" may be told.
+  void note_failure() { outcome_ = "failed"; }
 
  private:
   int channel_ = -1;
   pid_t pid_ = 0;
   std::string refusal_;
+  std::string outcome_;
 };
 
 }  // namespace tenure::libvirt

@@ -5,14 +5,12 @@
 #include <span>
 #include <string_view>
 
-#include "libvirt/preload/calls.h"
+#include "libvirt/preload/changes.h"
 
 namespace tenure::libvirt {
 namespace {
 
 // From libvirt's public headers.
-constexpr unsigned kAffectLive = 1;
-constexpr unsigned kAffectConfig = 2;
 constexpr unsigned kCopyReuses = 2;
 constexpr unsigned kRebaseIsRaw = 4;
 constexpr unsigned kRebaseCopies = 8;
@@ -39,18 +37,24 @@ Returned guarded(const char* kind, const char* text, const char* function, void*
   return call_behind<Returned>(guard, function, domain, arguments...);
 }
 
+// The same, for a call that may change the guest's disks. `change` is the kind for changing().
+template <typename Returned = int, typename... Arguments>
+Returned guarded_change(const char* change, const char* kind, const char* text,
+                        const char* function, void* domain, Arguments... arguments) {
+  return changing(domain, change, text,
+                  [=] { return guarded<Returned>(kind, text, function, domain, arguments...); });
+}
+
 int with_snapshot(const char* kind, const char* function, void* snapshot, unsigned flags) {
   void* const domain = call<void*>("virDomainSnapshotGetDomain", snapshot);
   if (domain == nullptr || is_read_only(call<void*>("virDomainGetConnect", domain)))
     return call(function, snapshot, flags);
   const Text xml(call<char*>("virDomainSnapshotGetXMLDesc", snapshot, 0U), std::free);
   if (!xml) return -1;
-  const Guard guard(kind, call<const char*>("virDomainGetName", domain), xml.get());
-  return call_behind(guard, function, snapshot, flags);
-}
-
-const char* if_live(const char* xml, unsigned flags) {
-  return (flags & (kAffectLive | kAffectConfig)) == kAffectConfig ? nullptr : xml;
+  return changing(domain, "disks", "", [&] {
+    const Guard guard(kind, call<const char*>("virDomainGetName", domain), xml.get());
+    return call_behind(guard, function, snapshot, flags);
+  });
 }
 
 const char* kind_of_copy(unsigned flags) { return (flags & kCopyReuses) != 0 ? "reuse" : "copy"; }
@@ -60,6 +64,17 @@ bool may_leave(void* domain, unsigned flags) {
   return (flags & kMigrateOffline) != 0 ||
          is_read_only(call<void*>("virDomainGetConnect", domain)) ||
          !is_refused(Guard("leave", call<const char*>("virDomainGetName", domain), "").refusal());
+}
+
+// Each call of libvirt's clears its last error, so none may follow the one that fails.
+int perform(const char* function, unsigned flags, void* domain, auto... arguments) {
+  if (is_read_only(call<void*>("virDomainGetConnect", domain)))
+    return call(function, domain, arguments...);
+  if ((flags & kMigratePeerToPeer) != 0 && !may_leave(domain, flags)) return -1;
+  const char* const name = call<const char*>("virDomainGetName", domain);
+  const int outcome = call(function, domain, arguments...);
+  if (outcome < 0) const Guard guard("stay", name, "");
+  return outcome;
 }
 
 // At its destination.
@@ -88,15 +103,15 @@ using namespace tenure::libvirt;
 extern "C" {
 
 int virDomainAttachDevice(void* domain, const char* xml) {
-  return guarded("plug", xml, __func__, domain, xml);
+  return guarded_change("plug", "plug", xml, __func__, domain, xml);
 }
 
 int virDomainAttachDeviceFlags(void* domain, const char* xml, unsigned flags) {
-  return guarded("plug", if_live(xml, flags), __func__, domain, xml, flags);
+  return guarded_change("plug", "plug", if_live(xml, flags), __func__, domain, xml, flags);
 }
 
 int virDomainUpdateDeviceFlags(void* domain, const char* xml, unsigned flags) {
-  return guarded("plug", if_live(xml, flags), __func__, domain, xml, flags);
+  return guarded_change("plug", "plug", if_live(xml, flags), __func__, domain, xml, flags);
 }
 
 int virDomainBlockCopy(void* domain, const char* disk, const char* xml, void* parameters, int count,
@@ -105,13 +120,13 @@ int virDomainBlockCopy(void* domain, const char* disk, const char* xml, void* pa
 }
 
 int virDomainBlockPull(void* domain, const char* disk, unsigned long speed, unsigned flags) {
-  return guarded("pull", disk, __func__, domain, disk, speed, flags);
+  return guarded_change("disks", "pull", disk, __func__, domain, disk, speed, flags);
 }
 
 int virDomainBlockRebase(void* domain, const char* disk, const char* path, unsigned long speed,
                          unsigned flags) {
   if (path == nullptr || (flags & kRebaseCopies) == 0)
-    return guarded("pull", disk, __func__, domain, disk, path, speed, flags);
+    return guarded_change("disks", "pull", disk, __func__, domain, disk, path, speed, flags);
   const std::string xml = as_disk(path, (flags & kRebaseIsRaw) != 0);
   return guarded(kind_of_copy(flags), xml.c_str(), __func__, domain, disk, path, speed, flags);
 }
@@ -119,7 +134,7 @@ int virDomainBlockRebase(void* domain, const char* disk, const char* path, unsig
 void* virDomainSnapshotCreateXML(void* domain, const char* xml, unsigned flags) {
   const char* const if_made = (flags & kSnapshotRedefines) == 0 ? xml : nullptr;
   const char* const kind = (flags & kSnapshotReuses) != 0 ? "snapshot" : "overlay";
-  return guarded<void*>(kind, if_made, __func__, domain, xml, flags);
+  return guarded_change<void*>("disks", kind, if_made, __func__, domain, xml, flags);
 }
 
 int virDomainRevertToSnapshot(void* snapshot, unsigned flags) {
@@ -173,8 +188,8 @@ char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, ch
 int virDomainMigratePerform3Params(void* domain, const char* peer, void* parameters, int count,
                                    const char* cookie, int size, char** reply, int* reply_size,
                                    unsigned flags) {
-  if ((flags & kMigratePeerToPeer) != 0 && !may_leave(domain, flags)) return -1;
-  return call(__func__, domain, peer, parameters, count, cookie, size, reply, reply_size, flags);
+  return perform(__func__, flags, domain, peer, parameters, count, cookie, size, reply, reply_size,
+                 flags);
 }
 
 // Clients that pass no parameters call these in their place.
@@ -187,9 +202,8 @@ char* virDomainMigrateBegin3(void* domain, const char* xml, char** reply, int* r
 int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, int size,
                              char** reply, int* reply_size, const char* peer, const char* uri,
                              unsigned long flags, const char* name, unsigned long speed) {
-  if ((flags & kMigratePeerToPeer) != 0 && !may_leave(domain, flags)) return -1;
-  return call(__func__, domain, xml, cookie, size, reply, reply_size, peer, uri, flags, name,
-              speed);
+  return perform(__func__, flags, domain, xml, cookie, size, reply, reply_size, peer, uri, flags,
+                 name, speed);
 }
 
 // This is private too: the first call at a migration's destination that names the disks to copy.

@@ -1,0 +1,182 @@
+#include "libvirt/comeback/definitions.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/in_quotes.h"
+#include "libvirt/arrays.h"
+#include "libvirt/comeback/xml.h"
+#include "libvirt/guest_leases.h"
+#include "libvirt/own_lease.h"
+#include "libvirt/patience.h"
+#include "libvirt/programs.h"
+#include "platform/clock.h"
+#include "tenure/client.h"
+
+namespace tenure::libvirt {
+namespace {
+
+constexpr Duration kQuickestTry = 20ms;
+constexpr Duration kSlowestTry = 500ms;
+constexpr Duration kRetryLibvirtdAfter = 5s;
+constexpr Duration kPatienceAtTheEnd = 5s;
+
+// Where it writes, and where it reads. The start itself refuses an image whose array is unknown.
+std::vector<uint32_t> arrays_needed_by(const GuestStatus& guest, const Settings& settings) {
+  std::set<uint32_t> all;
+  for (const LeaseRequest& lease :
+       leases_of(guest, settings).value_or(std::vector<LeaseRequest>())) {
+    if (lease.image_disks) all.insert(lease.image_disks->begin(), lease.image_disks->end());
+  }
+  return {all.begin(), all.end()};
+}
+
+// Unset if the guest is not to be restarted.
+Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const Settings& settings,
+                                                std::string xml) {
+  Result<std::optional<GuestFacts>> facts = facts_in(xml);
+  if (!facts) return failure("{}", facts.error());
+  if (!*facts) return std::nullopt;
+  // Another host may have an old copy at that path.
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    if (!disk.path.empty() && settings.storage_of(disk.path).local)
+      return failure("no other host can reach {}", in_quotes(disk.path));
+  }
+  (*facts)->image_disks = arrays_needed_by(guest, settings);
+  return Definition{std::move(**facts), std::move(xml)};
+}
+
+class Publisher {
+ public:
+  Publisher(const Libvirtd& libvirtd, const std::string& name)
+      : libvirtd_(libvirtd), name_(name), changes_(libvirtd, name) {}
+
+  // It counts as a change itself, so that any earlier publisher gives up.
+  Result<> run() {
+    if (Result<> begun = changes_.begin(false); !begun) return begun;
+    last_change_ = changes_.count();
+    changes_.end();
+    for (Duration rest = kQuickestTry;; rest = std::min(rest * 5 / 4, kSlowestTry)) {
+      const std::optional<Result<>> outcome = attempt();
+      changes_.let_in();
+      if (outcome) return *outcome;
+      std::this_thread::sleep_for(rest);
+    }
+  }
+
+ private:
+  // These two return nothing if it is too early.
+  std::optional<Result<>> attempt() {
+    changes_.hold_back();
+    const std::optional<GuestStatus> guest = libvirtd_.status(name_);
+    if (!guest || is_superseded(*guest)) return Result<>();
+    if (changes_.is_any_unended()) {
+      return failure(
+          "a change of its disks was interrupted, so libvirt may not know which images it uses. "
+          "Check them, and migrate or restart it");
+    }
+    if (!is_settled(*guest)) return std::nullopt;
+    // A call that waited for us would keep a thread of libvirtd's, and virsh needs one.
+    changes_.let_in();
+    const Expected<bool> held = holds_own_lease(*guest);
+    if (!held) return std::nullopt;
+    if (!*held) return failure("it lacks its own lease. See tenure doctor");
+    Result<std::string> xml =
+        output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system", "dumpxml",
+                   "--migratable", "--security-info", "--domain", guest->uuid});
+    if (xml) return publish(*guest, std::move(*xml));
+    if (++failures_ == 3) return failure("{}", xml.error());
+    std::this_thread::sleep_for(kRetryLibvirtdAfter);
+    return std::nullopt;
+  }
+
+  // A request that has timed out may still take effect. So no change may begin before one is
+  // answered.
+  std::optional<Result<>> publish(const GuestStatus& guest, std::string xml) {
+    const auto definition = definition_of(guest, libvirtd_.settings(), std::move(xml));
+    const std::optional<Definition> wanted = definition.value_or(std::nullopt);
+    Expected<Client> client = Client::connect();
+    if (!client) return std::nullopt;
+    changes_.hold_back();
+    if (is_superseded(guest)) return Result<>();
+    if (Result<> noted = changes_.note_running(); !noted) return noted;
+    const std::string lease = guest_lease(guest);
+    const Expected<> done = wanted ? client->define(lease, 0, *wanted) : client->undefine(lease, 0);
+    if (done) return definition.map([](const auto&) {});
+    if (done.error().code == ErrorCode::kRefused) return failure("{}", done.error().message);
+    return std::nullopt;
+  }
+
+  bool is_superseded(const GuestStatus& guest) const {
+    return changes_.count() != last_change_ || !Libvirtd::Qemu{name_, guest.pid}.runs();
+  }
+
+  bool is_settled(const GuestStatus& guest) const {
+    const DiskActivity disks = read_disk_activity(libvirtd_.status_file(name_));
+    const auto is_there = [&](const std::string& target) { return disks.aliases.contains(target); };
+    return !guest.is_starting() && !guest.is_arriving() && !guest.is_leaving() &&
+           !guest.is_being_saved() && !guest.is_in_limbo && !disks.has_unsettled_job &&
+           std::ranges::none_of(changes_.unplugs(), is_there);
+  }
+
+  Expected<bool> holds_own_lease(const GuestStatus& guest) const {
+    const Proxy proxy(guest.pid);
+    return proxy.list().map([&](const std::vector<Holding>& holdings) {
+      return std::ranges::count(holdings, guest_lease(guest), &Holding::name) != 0;
+    });
+  }
+
+  const Libvirtd& libvirtd_;
+  const std::string& name_;
+  Changes changes_;
+  uint64_t last_change_ = 0;
+  int failures_ = 0;
+};
+
+// A lease that this host does not hold has no definition here.
+Result<> unless_unheld(const Expected<>& outcome) {
+  if (outcome || outcome.error().code == ErrorCode::kOutdated) return {};
+  return failure("{}", outcome.error().message);
+}
+
+}  // namespace
+
+Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) {
+  return libvirtd.settings().locking ? Publisher(libvirtd, guest).run() : Result<>();
+}
+
+Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
+                          const std::string& name) {
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  if (!guest || !changes.is_running()) return {};
+  await_daemon(Proxy(guest->pid));
+  return unless_unheld(Client::connect().and_then(
+      [&](Client client) { return client.mark_changing(guest_lease(*guest), 0); }));
+}
+
+// A guest that is being rescued has its old definition. A call that began too early to mark that
+// will run as soon as the start has ended.
+Result<> note_start(const Libvirtd& libvirtd, const std::string& guest) {
+  Changes changes(libvirtd, guest);
+  return changes.note_running().and_then([&] {
+    return changes.is_any_unended() ? mark_as_changing(libvirtd, changes, guest) : Result<>();
+  });
+}
+
+// A start that has failed leaves the definition alone, so that another host can try.
+Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
+                  const std::string& definition) {
+  Changes changes(libvirtd, guest);
+  const bool ran = changes.is_running();
+  changes.forget_all();
+  const std::string reason = libvirtd.reason_for_end(guest);
+  if (!ran || reason == "failed" || reason == "crashed") return {};
+  const std::string lease = guest_lease(read_definition(definition, libvirtd.pools()));
+  const Canceller impatience(
+      [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
+  return unless_unheld(Client::connect().and_then(
+      [&](Client client) { return client.undefine(lease, 0, &impatience); }));
+}
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,31 @@
+#pragma once
+
+// A running guest's definition lies on the disks with its own lease, so that another host can start
+// it if this one dies: see tenure/lost.h.
+//
+// A stale one would boot an old image. So it is marked as changing before any call that may change
+// the guest's disks, and is published again only once libvirt has finished with them.
+
+#include <string>
+
+#include "libvirt/comeback/changes.h"
+
+namespace tenure::libvirt {
+
+inline constexpr std::string_view kCannotComeBack = "will not be restarted if this host dies";
+
+// It waits for the guest to settle, which can take as long as a block job, and for the daemons.
+// It does nothing if another change begins meanwhile, whose end will publish.
+Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest);
+
+// Call it within a change. It returns once the mark is durable, or the disks have no definition.
+Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
+                          const std::string& guest);
+
+// For libvirt's hooks. The second returns once a guest that was stopped on purpose cannot come
+// back, or after a few seconds if the disks do not answer.
+Result<> note_start(const Libvirtd& libvirtd, const std::string& guest);
+Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
+                  const std::string& definition);
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,71 @@
+#include "libvirt/comeback/xml.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <pugixml.hpp>
+
+#include "base/in_quotes.h"
+#include "libvirt/comeback/metadata.h"
+
+namespace tenure::libvirt {
+
+// libvirt gives every size in KiB.
+Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
+  pugi::xml_document document;
+  if (!document.load_string(definition.c_str(), pugi::parse_default | pugi::parse_ws_pcdata_single))
+    return failure("libvirt's definition of it is not XML");
+  const pugi::xml_node domain = document.child("domain");
+  GuestFacts facts{.name = domain.child_value("name"),
+                   .kind = "libvirt",
+                   .memory_bytes = domain.child("memory").text().as_ullong() * 1024};
+  const std::string ours = fmt::format("metadata/*[namespace-uri() = '{}']", kHaNamespace);
+  const pugi::xml_node options = domain.select_node(ours.c_str()).node();
+
+  const std::string_view restart = options.attribute("restart").as_string("yes");
+  if (restart == "no") return std::nullopt;
+  if (restart != "yes")
+    return failure("restart is {} in its metadata, and must be yes or no", in_quotes(restart));
+  const std::string_view priority = options.attribute("priority").as_string("0");
+  const auto [end, error] = std::from_chars(priority.begin(), priority.end(), facts.priority);
+  if (error != std::errc() || end != priority.end())
+    return failure("priority is {} in its metadata, and must be a whole number",
+                   in_quotes(priority));
+  return facts;
+}
+
+// A copy and an active commit wait for their pivot, which is a call.
+DiskActivity read_disk_activity(const std::filesystem::path& status_file) {
+  pugi::xml_document status;
+  if (!status.load_file(status_file.c_str())) return {.has_unsettled_job = true};
+  DiskActivity activity;
+  for (const pugi::xpath_node& disk : status.select_nodes("domstatus/domain/devices/disk")) {
+    activity.aliases.emplace(disk.node().child("target").attribute("dev").value(),
+                             disk.node().child("alias").attribute("name").value());
+  }
+  activity.has_unsettled_job =
+      !status
+           .select_nodes(
+               "domstatus/blockjobs/blockjob[not("
+               "(@type = 'copy' or @type = 'active-commit' or @type = 'backup') and "
+               "(@state = 'running' or @state = 'ready'))]")
+           .empty();
+  return activity;
+}
+
+bool has_no_storage(const std::string& device) {
+  constexpr auto kKinds = std::to_array<std::string_view>(
+      {"channel", "console", "controller", "graphics", "input", "interface", "redirdev", "rng",
+       "serial", "vsock", "watchdog"});
+  pugi::xml_document document;
+  return document.load_string(device.c_str()) &&
+         std::ranges::count(kKinds, document.document_element().name()) != 0;
+}
+
+std::string target_of_disk(const std::string& device) {
+  pugi::xml_document document;
+  document.load_string(device.c_str());
+  return document.child("disk").child("target").attribute("dev").value();
+}
+
+}  // namespace tenure::libvirt

@@ -1,0 +1,29 @@
+#pragma once
+
+// What definitions.h needs to know of libvirt's XML.
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "tenure/lost.h"
+
+namespace tenure::libvirt {
+
+// Its name, priority and memory. Unset if its metadata says that it is not to be restarted.
+Result<std::optional<GuestFacts>> facts_in(const std::string& definition);
+
+struct DiskActivity {
+  std::map<std::string, std::string> aliases;  // Of every disk, by its target.
+  bool has_unsettled_job = false;  // A block job may change a disk's images with no further call.
+};
+DiskActivity read_disk_activity(const std::filesystem::path& status_file);
+
+// Whether that is the XML of a device that is known to have no storage.
+bool has_no_storage(const std::string& device);
+// Empty if it is no disk.
+std::string target_of_disk(const std::string& device);
+
+}  // namespace tenure::libvirt

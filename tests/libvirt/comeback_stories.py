@@ -1,0 +1,258 @@
+"""A dead host's guests come back through tenure-ha, and never from a stale definition."""
+
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hypervisors import disk, file_disk, guest, lease, own_lease
+from lab import wait_until
+from steps import (REFUSED, make_overlay, migration, start, take_snapshot, turns,
+                   with_automatic_leases, with_leases)
+
+SCSI = "<controller type='scsi' model='virtio-scsi'/>"
+
+
+def metadata(attributes):
+    return f"<metadata><t:ha xmlns:t='urn:tenure:ha:1' {attributes}/></metadata>"
+
+
+def await_definition(host, wanted, name="vm"):
+    wait_until(lambda: host.definitions().get(name) == wanted, f"{name} to be {wanted}")
+
+
+def lost(host):
+    lines = host.tenure("lost", "--json").stdout.splitlines()
+    return {each["name"]: each for each in map(json.loads, lines)}
+
+
+def kill(site, host):
+    """Returns what is lost once the host has its verdict. The others then run tenure-ha, and
+    this waits until they have started a guest of the lowest priority."""
+    host.virsh("create", xml=guest("last", extra=metadata("priority='-100'")))
+    await_definition(host, "ready", "last")
+    site.lab.do("kill_host", hosts=[host.number])
+    others = [other for other in site.hosts if other is not host]
+    wait_until(lambda: own_lease("last") in lost(others[0]), "the verdict")
+    found = lost(others[0])
+    for other in others:
+        other.start_ha()
+    wait_until(lambda: hosts_running("last", others), "the last guest to come back")
+    return found
+
+
+def hosts_running(name, hosts):
+    return [host for host in hosts if name in host.virsh("list", "--name").split()]
+
+
+def await_comeback(site):
+    wait_until(lambda: hosts_running("vm", site.hosts[1:]), "the guest to come back")
+    [rescuer] = hosts_running("vm", site.hosts[1:])
+    await_definition(rescuer, "ready")
+    return rescuer
+
+
+def test_a_dead_hosts_guest_comes_back_on_exactly_one_other(either_site):
+    site = either_site
+    alpha = site.hosts[0]
+    start(site, alpha, site.vm.replace("<devices>", metadata("priority='7'") + "<devices>"))
+    await_definition(alpha, "ready")
+    facts = kill(site, alpha)[own_lease("vm")]["guest"]
+    assert facts == {"name": "vm", "kind": "libvirt", "priority": 7, "memory_bytes": 32 << 20,
+                     "image_disks": [0]}
+    rescuer = await_comeback(site)
+    site.boot.await_writes(rescuer)
+    assert turns(site.boot) == ["alpha", rescuer.name]
+    assert hosts_running("vm", site.hosts[1:]) == [rescuer]
+
+
+@with_automatic_leases
+@pytest.mark.parametrize("change", ["snapshot", "pivot"])
+def test_it_comes_back_on_the_image_that_it_wrote_last(defined_site, change):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    if change == "snapshot":
+        make_overlay(site.data, site.boot)
+        take_snapshot(alpha, site.data.path)
+    else:
+        alpha.virsh("blockcopy", "vm", "vda", site.data.path, "--raw", "--reuse-external",
+                    "--transient-job", "--pivot")
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    site.data.await_writes(await_comeback(site))
+    assert turns(site.boot) == ["alpha"]
+
+
+@with_automatic_leases
+def test_a_copy_that_has_not_pivoted_changes_nothing(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha, guest("vm", disk(site.boot), SCSI))
+    alpha.virsh("blockcopy", "vm", "vda", site.data.path, "--raw", "--reuse-external",
+                "--transient-job", "--wait")
+    alpha.virsh("attach-device", "vm", xml=disk(site.other, "sda"))
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    rescuer = await_comeback(site)
+    site.boot.await_writes(rescuer)
+    assert turns(site.data) == ["alpha"]
+    assert site.other.path in rescuer.virsh("domblklist", "vm")
+
+
+@with_automatic_leases
+def test_one_that_died_in_the_middle_of_a_snapshot_does_not(defined_site):
+    """QEMU writes the overlay, and libvirt waits for the old image's array to drain."""
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    make_overlay(site.data, site.boot)
+    qemu = alpha.qemu_pid("vm")
+    with ThreadPoolExecutor() as pool:
+        os.kill(qemu, signal.SIGSTOP)
+        pool.submit(take_snapshot, alpha, site.data.path)
+        await_definition(alpha, "changing")
+        assert site.data.writers() == []
+        line = site.lab.do("stall", disks=[0], for_=15)
+        site.lab.wait_for("fault", line=line)
+        os.kill(qemu, signal.SIGCONT)
+        site.data.await_writes(alpha)
+        assert kill(site, alpha)[own_lease("vm")]["definition"] == "changing"
+    assert turns(site.boot) == ["alpha"] and not hosts_running("vm", site.hosts[1:])
+
+
+@with_automatic_leases
+def test_nor_does_one_whose_libvirtd_died_in_it(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    make_overlay(site.data, site.boot)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(take_snapshot, alpha, site.data.path)
+        site.data.await_writes(alpha)
+        alpha.crash_libvirtd()
+    assert kill(site, alpha)[own_lease("vm")]["definition"] == "changing"
+
+
+@with_automatic_leases
+def test_an_unplug_is_a_change_until_the_guest_has_let_the_disk_go(defined_site):
+    """This guest never answers a request to unplug a PCI device."""
+    site = defined_site
+    alpha = site.hosts[0]
+    on_scsi, on_pci = disk(site.data, "sda"), disk(site.other, "vdb")
+    start(site, alpha, guest("vm", disk(site.boot), on_pci, SCSI))
+    for command in "attach-device", "detach-device", "attach-device":
+        alpha.virsh(command, "vm", xml=on_scsi)
+        await_definition(alpha, "ready")
+    alpha.refusal("detach-device", "vm", xml=disk(site.other, "vdz"))
+    await_definition(alpha, "ready")
+    alpha.virsh("detach-device-alias", "vm", "virtio-disk1")
+    assert kill(site, alpha)[own_lease("vm")]["definition"] == "changing"
+
+
+@with_automatic_leases
+def test_a_pull_is_one_until_it_has_ended(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    make_overlay(site.data, site.boot)
+    alpha.virsh("create", xml=guest("vm", file_disk(site.data.path, kind="qcow2")))
+    await_definition(alpha, "ready")
+    alpha.virsh("blockpull", "vm", "vda", "--bytes", "1")
+    time.sleep(2)
+    assert alpha.definitions()["vm"] == "changing"
+    alpha.virsh("blockjob", "vm", "vda", "--bandwidth", "1000")
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    assert site.boot.path not in await_comeback(site).virsh("dumpxml", "vm")
+
+
+@with_automatic_leases
+def test_no_change_is_made_that_cannot_be_marked(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    alpha.virsh("blockcopy", "vm", "vda", site.data.path, "--raw", "--reuse-external",
+                "--transient-job", "--wait")
+    await_definition(alpha, "ready")
+    line = site.lab.do("cut", hosts=[0], disks=[0, 1, 2], for_=8)
+    site.lab.wait_for("fault", line=line)
+    with ThreadPoolExecutor() as pool:
+        pivot = pool.submit(alpha.virsh, "blockjob", "vm", "vda", "--pivot")
+        time.sleep(3)
+        site.boot.await_writes(alpha)
+        pivot.result()
+
+
+@with_leases
+def test_guests_that_were_stopped_saved_or_moved_are_not_lost(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    for name in "destroyed", "saved", "paused", "excused":
+        alpha.virsh("create", xml=guest(name))
+        await_definition(alpha, "ready", name)
+    alpha.virsh("destroy", "destroyed")
+    alpha.virsh("managedsave", "saved")
+    alpha.virsh("suspend", "paused")
+    alpha.virsh("metadata", "excused", "urn:tenure:ha:1", "--key", "tenure", "--set",
+                "<ha restart='no'/>")
+    alpha.virsh(*migration(beta))
+    beta.virsh("shutdown", "vm")
+    wait_until(lambda: beta.state("vm") == "shut off", "the guest to power off")
+    found = kill(site, alpha)
+    assert found.pop(own_lease("excused"))["definition"] == "none"
+    assert list(found) == [own_lease("last")]
+    assert [name for host in site.hosts[1:]
+            for name in host.virsh("list", "--name").split()] == ["last"]
+
+
+@with_leases
+def test_a_guest_that_has_arrived_comes_back_too(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, beta)
+    beta.virsh(*migration(alpha))
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    site.boot.await_writes(await_comeback(site))
+
+
+@with_leases
+def test_so_does_one_whose_migration_failed(defined_site):
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    start(site, alpha)
+    gamma.virsh("create", xml=guest("blocker", lease("taken")))
+    greedy = guest("vm", disk(site.boot), lease("vm"), lease("taken"))
+    assert REFUSED in alpha.refusal(*migration(beta, "--live", "--p2p"), xml=greedy)
+    kill(site, alpha)
+    site.boot.await_writes(await_comeback(site))
+
+
+@with_leases
+def test_and_one_that_was_adopted(unlocked_site):
+    site = unlocked_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    alpha.turn_on_lock_manager()
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    site.boot.await_writes(await_comeback(site))
+
+
+@with_leases
+def test_one_that_writes_a_local_file_has_no_definition(defined_site):
+    """Another host may have an old copy at that path."""
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha, guest("vm", disk(site.boot), lease("vm"), SCSI))
+    await_definition(alpha, "ready")
+    alpha.file("/var/lib/data").write_bytes(bytes(1 << 20))
+    alpha.file("/var/lib/data").chmod(0o666)
+    alpha.virsh("attach-device", "vm", xml=file_disk("/var/lib/data", "sda"))
+    await_definition(alpha, None)

@@ -1,0 +1,110 @@
+"""A guest's definition on the disks follows its changes. virsh is a stand-in here."""
+
+import contextlib
+import time
+
+import pytest
+from libvirtd_files import Guard, LostClient, definitions_at, guest_lease
+from small_cluster import WRONG_RELEASE_SHOWS, eventually
+from test_libvirt_guests import libvirtd  # noqa: F401
+from test_libvirt_library import library_path  # noqa: F401
+from test_restart import crash_and_resume
+
+# flake8: noqa: F811
+
+DRIVE = "<disk device='cdrom'><target dev='sda'/><readonly/></disk>"
+
+
+class Guest:
+    def __init__(self, libvirtd):
+        self.libvirtd, self.host = libvirtd, libvirtd.host
+        self._xml = libvirtd.root / "vm.xml"
+        virsh = libvirtd.root / "usr/bin/virsh"
+        virsh.parent.mkdir(parents=True)
+        virsh.write_text(f"#!/bin/sh\ncat {self._xml}\n")
+        virsh.chmod(0o755)
+        self.becomes("first")
+        self.qemu = libvirtd.start("vm", DRIVE)
+        assert libvirtd.hook("vm", "started").returncode == 0
+        self.await_published("first")
+
+    def becomes(self, title, options=""):
+        self._xml.write_text(f"<domain><name>vm</name><title>{title}</title><metadata>"
+                             f"<ha xmlns='urn:tenure:ha:1' {options}/></metadata></domain>")
+
+    def change(self, call):
+        guard = Guard(self.host, "change", "vm", xml=call)
+        assert guard.refusal is None
+        return guard
+
+    def state(self):
+        return definitions_at(self.host.socket).get("vm")
+
+    def await_published(self, title):
+        def published():
+            with contextlib.closing(LostClient(self.host.socket)) as client:
+                return f"<title>{title}<" in str(client.ask_about(client.READ, guest_lease("vm")))
+        eventually(published)
+
+    def expect_to_stay_changing(self):
+        time.sleep(WRONG_RELEASE_SHOWS)
+        assert self.state() == "changing"
+
+
+@pytest.fixture
+def vm(libvirtd):
+    return Guest(libvirtd)
+
+
+def test_it_is_changing_from_before_the_first_call_until_after_the_last(vm):
+    one = vm.change("disks ")
+    assert vm.state() == "changing"
+    other = vm.change(f"plug {DRIVE}")
+    one.end()
+    crash_and_resume(vm.host)
+    vm.expect_to_stay_changing()
+    vm.becomes("second")
+    other.end()
+    vm.await_published("second")
+
+
+def test_a_call_that_libvirtd_never_finished_keeps_it_so(vm):
+    vm.change("disks ").end("")
+    assert vm.libvirtd.hook("vm", "reconnect").returncode == 0
+    vm.change("settings ").end()
+    vm.expect_to_stay_changing()
+
+
+def test_so_does_an_unplug_until_the_disk_has_gone(vm):
+    vm.change(f"unplug {DRIVE}").end("failed\0")
+    vm.await_published("first")
+    vm.change(f"unplug {DRIVE}").end()
+    vm.expect_to_stay_changing()
+    vm.becomes("second")
+    vm.qemu.devices.clear()
+    vm.qemu.save()
+    vm.await_published("second")
+
+
+def test_a_device_with_no_storage_needs_no_mark(vm):
+    call = vm.change("plug <interface/>")
+    assert vm.state() == "ready"
+    vm.becomes("second")
+    call.end()
+    vm.await_published("second")
+
+
+@pytest.mark.parametrize("options", ["restart='no'", "restart='never'", "priority='high'"])
+def test_metadata_that_forbids_a_restart_or_is_malformed_leaves_no_definition(vm, options):
+    vm.becomes("second", options)
+    vm.change("settings ").end()
+    eventually(lambda: vm.state() is None)
+
+
+@pytest.mark.parametrize("reason, left", [("destroyed", None), ("saved", None), ("failed", "ready")])
+def test_only_an_end_on_purpose_takes_it_off_before_the_lease_ends(vm, reason, left):
+    log = vm.libvirtd.root / "var/log/libvirt/qemu/vm.log"
+    log.parent.mkdir(parents=True)
+    log.write_text(f"2027-01-08 12:00:00.000+0000: shutting down, reason={reason}\n")
+    assert vm.libvirtd.hook("vm", "stopped").returncode == 0
+    assert vm.state() == left
