@@ -12,6 +12,8 @@ from san.rig import FILES, IMAGE, ISCSI, LINKS, LUN_SECTORS, NVME, San, Transpor
 DRAIN = 20
 HELD = 8
 NO_DRAIN = "has arrived with no drain"
+# dm-multipath tries again for as long as a path passes its check, and only the log shows it.
+HAS_FAILED = "test -e /run/failed || dmesg | grep 'error, dev sd.*WRITE'"
 A_VOLUME = f"dmsetup create vg-vm --uuid LVM-vm --table '0 {LUN_SECTORS} linear {IMAGE} 0'"
 
 
@@ -101,7 +103,7 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
 
     with guest.migrating():
         set_failing(san, nfs, True)
-        wait_for("a failed write", lambda: guest.source.attempt("test -e /run/failed").status == 0)
+        wait_for("a failed write", lambda: guest.source.attempt(HAS_FAILED).status == 0)
         set_failing(san, nfs, False)
         guest.switch()
     pauses["a failed write"] = guest.last_pause()
