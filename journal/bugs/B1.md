@@ -1,10 +1,9 @@
 # B1. Hosts that boot together can get a host reset that needs a very narrow array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/open_bugs/slow_joins_test.cc`
+- **Test:** `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc`
 - **Found by:** the stories
-- **Known issue:** A host that has lost one array can be reset while many hosts boot, if a second array has under a quarter of the 16 KiB/s that each host needs. Mend either array first.
 
 ## How it showed
 
@@ -12,5 +11,9 @@ In the simulator, 199 hosts boot while an array serves 0.7 MiB/s. Its queue pass
 
 ## Cause
 
-The joiners push the queue from 13 s to over 21 s, so their pacing is the place to fix it. It is a regression: two renewals must now fit in an expiry of 34 s, and not 38. The same story passes with renewals 10 s apart and the longer expiry.
-It passed when pulses first came every second, and began to fail after later changes to verdicts and drain checks, which were not bisected.
+A blind joiner reads a slow disk without pacing if no running host needs it. It took a host for stopped after half a fence time of silence. The holder's renewals were 11 s apart and took 11 s, so it seemed stopped just because it needed that disk.
+The joiners then asked for 23 s of reads at once.
+
+## Fix
+
+A host counts unless its whole span had passed when the joiner last read the rings. A longer span would only have moved the limit.

@@ -1,37 +1,23 @@
 # O3. One read of the table can reset its host on a fair array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py`
-- **Known issue:** An array that serves hosts by turns, and has only 2 IOPS and 16 KiB/s for each, can get a host reset as load begins. Give such arrays three times that.
+- **Test:** `FairArrays.ResetNobodyAsLoadBeginsOnALargeTable` in `tools/sim/stories/fair_arrays_test.cc`
 
 ## How it showed
 
-800 simulated hosts on fair arrays with the least capacity that the manual allows, no fault, and 400 new names a second.
-`f5355df` reset one or two hosts on each of three seeds. At `1df6dfe`, seeds 1 and 2 reset none, and seed 3 one. `starved-quick` under the fair queue resets three.
+800 simulated hosts on fair arrays with the least capacity that the manual allows. As load began, `starved-quick` reset three of them, and twelve once the expiry became 34 s.
 
 ## Cause
 
-A host that has seen no slowness reads the whole table, 1,107 sectors, in one request. The array serves it at once, and then serves that host nothing until
-the others have had as much. That takes 35 s, and a renewal has 28 s to spare. With three times the capacity, seeds 1 to 4 reset nobody.
+A host that has seen no slowness sends its largest request. The array serves it at once, and then serves that host nothing until the others have had as much.
+The quick answer brings on a second request, so the next pulse waits out both. With windows of 576 sectors that took 35 s.
 
-## Attempts
+## Fix
 
-No window is now over 576 sectors, however quick the disk has been, since an array can fill at any moment. That left one reset in 12 seeds, on seed 11.
-Its host was answered 576 sectors at once, and sent the other 531 just before its pulse. The pulse waited out both, 28 s. So two windows must fit in a renewal's spare time.
-What is left is to lower `kMostWindow` to 384, which makes 24 s.
-
-## A regression, since the default expiry became 34 s
-
-`starved-quick` under the fair queue, simulated, with one run each:
-
-| Largest window | Hosts reset, of 800 | What else |
-| --- | --- | --- |
-| 576, with renewals 10 s apart and an expiry of 38 s | 0, and 3 at an earlier commit | |
-| 576, as it is | **12** | |
-| 512 | 2 | |
-| 384 | 0 | Three stories fail, so it was not kept: `HungDisk.IsNotSentWholeTablesAsSoonAsItIsBack`, `LargeTableOnASlowDisk.IsComparedInTimeWhileAnotherDiskIsAway` and `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim`. They were not traced. |
+Large requests have a window of at most 384 sectors. Two take 24 s. The pulse after that waits 8 s more, behind the pings and copies that the silence caused, so 416 still failed.
+Earlier runs of `starved-quick` reset 12 hosts with 576, 2 with 512 and none with 384. A longer span would not help a host that has seen no slowness.
 
 ## Cost
 
-At 800 hosts a table takes two round trips and not one, so a lone acquire takes three and not two. Larger tables take one more for every 576 IDs.
+A large read takes a round trip for every 384 sectors: three for the table at 800 hosts, where it took two.

@@ -109,7 +109,7 @@ Json page(const Page& page) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
                comparison, sees, word, seen_on, watches, lately_used, lacks, level, deepest_queue,
-               skips] = pulse;
+               skips, had_the_last] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -120,6 +120,7 @@ Json pulse(const Pulse& pulse) {
           {"deepest_queue", deepest_queue},
           {"saved", saved},
           {"lags", lags},
+          {"had_the_last", places_in(had_the_last)},
           {"vouches", vouches},
           {"vouches_fully", fully},
           {"disowned", places_in(disowned)},

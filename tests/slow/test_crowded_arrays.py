@@ -19,7 +19,6 @@ def test_a_pulse_does_not_wait_behind_its_hosts_own_work(bin_dir, tmp_path, host
     assert not simulate(bin_dir, tmp_path, *workload)["resets"]
 
 
-@open_bug("O3: a fair array makes a pulse wait out two windows of the table")
 def test_a_first_read_of_the_table_resets_nobody_on_fair_arrays(bin_dir, tmp_path):
     for seed in range(1, 13):
         events = [least_capacity(800, ALL, 52), *new_names(range(800), 400, 10, 50, "load", seed)]

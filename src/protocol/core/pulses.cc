@@ -72,6 +72,7 @@ void Pulses::send(Pulse pulse) {
   if (newest_) {
     for (size_t place = 0; place < disks_.size(); ++place)
       pulse.lags[place] = lag_of_first_slot(place, pulse.stamp.version);
+    if (pulse.stamp.version == newest_->stamp.version + 1) pulse.had_the_last = holders();
     pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
     pulse.lacks = disks_.all() & (~disks_.taking_writes() | disks_.disowned());
   }

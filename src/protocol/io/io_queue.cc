@@ -11,10 +11,12 @@ using Cost = IoQueue::Cost;
 
 // A sliver of a large request would cost the disk as much as this.
 constexpr Cost kLeastWindow = 32;
-// An array that serves hosts by turns may answer a request at once, and then serve that host
-// nothing until the others have had as much. A pulse must be able to wait that out.
 constexpr Cost kMostWindow = 576;
-static_assert(IoQueue::time_at_a_share(kMostWindow) == 18s);
+// An array that serves hosts by turns may answer a large request at once, and then serve that host
+// nothing until the others have had as much. The quick answer brings on a second such request. A
+// pulse must wait out both, and leave the next time to get past what has queued up meanwhile.
+constexpr Cost kMostWindowForLargeRequests = 384;
+static_assert(IoQueue::time_at_a_share(2 * kMostWindowForLargeRequests) == 24s);
 // At a tenth of that delay, it is ten times as large.
 constexpr Cost kWindowAtASecond = 128;
 constexpr Cost kUrgentWindowAtASecond = 512;
@@ -133,7 +135,9 @@ uint32_t IoQueue::room(Lane lane, uint32_t sectors) const {
   if (backlog(lane) > 0us) return 0;
   const auto left = [](Cost most, Cost used) { return most - std::min(used, most); };
   const Cost shared = is_urgent(lane) ? urgent_in_flight() : in_flight();
-  const Cost free = std::max(left(kLeastWindow, state(lane).in_flight), left(window(lane), shared));
+  const Cost most =
+      std::min(window(lane), sectors > kLeastWindow ? kMostWindowForLargeRequests : kMostWindow);
+  const Cost free = std::max(left(kLeastWindow, state(lane).in_flight), left(most, shared));
   return free >= std::min(cost_of(sectors), kLeastWindow) ? std::min(sectors, free) : 0;
 }
 

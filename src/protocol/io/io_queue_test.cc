@@ -8,7 +8,7 @@ namespace tenure {
 namespace {
 
 constexpr uint32_t kTable = 1000;
-constexpr uint32_t kWidest = 576;
+constexpr uint32_t kWidest = 384;
 
 struct IoQueueTest : testing::Test {
   // How much of a table the lane may send at this moment.

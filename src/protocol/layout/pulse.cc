@@ -38,7 +38,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
   out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
-  out.put(pulse.deepest_queue).put_disks(pulse.skips);
+  out.put(pulse.deepest_queue).put_disks(pulse.skips).put_disks(pulse.had_the_last);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -63,7 +63,8 @@ Pulse decode_pulse(SectorView sector) {
           .lacks = fields.get_disks(),
           .level = fields.get<uint8_t>(),
           .deepest_queue = fields.get<uint32_t>(),
-          .skips = fields.get_disks()};
+          .skips = fields.get_disks(),
+          .had_the_last = fields.get_disks()};
 }
 
 }  // namespace tenure

@@ -55,6 +55,7 @@ struct Pulse {
   uint8_t level = 0;           // The kFeatureLevel of its daemon.
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
   DiskSet skips;               // The disks that its host's ballots may not wait for: see Laggards.
+  DiskSet had_the_last;        // The disks that acknowledged the pulse before it, in any slot.
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

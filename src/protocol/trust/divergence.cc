@@ -84,9 +84,9 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
   if (none_runs()) disks_[place].note_uncontested();
 }
 
-std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
+std::optional<Stamp> Divergence::claim(HostId id, size_t place, Slot slot) const {
   const Pulse& pulse = roster_.pulse(id);
-  const uint8_t lag = pulse.lags[place];
+  const uint8_t lag = slot == Slot::kAny && pulse.had_the_last[place] ? 1 : pulse.lags[place];
   if (lag == 0 || lag > pulse.stamp.count() || pulse.disowned[place] ||
       roster_.retired(id, pulse.stamp.epoch)) {
     return std::nullopt;
@@ -97,10 +97,12 @@ std::optional<Stamp> Divergence::claim(HostId id, size_t place) const {
 void Divergence::look_at(const Reading& reading, HostId id) {
   if (!scheduler_.defends("snapshots-are-noticed")) return;
   const SectorNo sector = disks_.layout().pulse(id, 0);
-  for (size_t place = 0; place < disks_.size(); ++place) {
-    if (!reading.intact(sector)[place]) continue;
-    const std::optional<Stamp> claimed = claim(id, place);
-    if (!claimed || stamp_of(reading.copy(place, sector)) >= *claimed) {
+  const SectorNo second = disks_.layout().pulse(id, 1);
+  const DiskSet with_both = reading.contains(second) ? reading.intact(second) : DiskSet();
+  for (const size_t place : places_in(reading.intact(sector))) {
+    const auto claimed = claim(id, place, with_both[place] ? Slot::kAny : Slot::kFirst);
+    if (!claimed || stamp_of(reading.copy(place, sector)) >= *claimed ||
+        (with_both[place] && stamp_of(reading.copy(place, second)) >= *claimed)) {
       // Only the first witness is examined, and the rest must not count once they agree.
       std::map<HostId, Stamp>& witnesses = witnesses_[place];
       const auto found = witnesses.find(id);
@@ -166,7 +168,7 @@ Task<> Divergence::take_sides() {
     const auto contradicts = [&](const auto& witness) {
       const auto& [id, first] = witness;
       const SectorNo sector = layout.pulse(id, 0);
-      return claim(id, place) >= first && reading.intact(sector)[place] &&
+      return claim(id, place, Slot::kFirst) >= first && reading.intact(sector)[place] &&
              !reading.at_least(sector, first)[place];
     };
     if (!are_most_hosts(std::ranges::count_if(witnesses_[place], contradicts))) continue;

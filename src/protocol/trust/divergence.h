@@ -41,8 +41,10 @@ class Divergence {
   bool has_split_from_peers() const;
 
  private:
+  enum class Slot { kFirst, kAny };
+
   // The pulse that the ID says the disk has acknowledged, if any.
-  std::optional<Stamp> claim(HostId id, size_t place) const;
+  std::optional<Stamp> claim(HostId id, size_t place, Slot slot = Slot::kAny) const;
   Task<> keep_examining(size_t place);
   Task<> await_company(size_t place, HostId own_id);
   void share_if_agreed(size_t place);

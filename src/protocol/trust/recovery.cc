@@ -21,6 +21,7 @@ constexpr Duration kShortestRest = 100ms;
 constexpr Duration kLongestRest = 4s;
 constexpr uint64_t kListenWhileLoadingOneIn = 3;
 constexpr size_t kFirstAuditors = 3;
+constexpr size_t kMostSecondSlots = 32;
 constexpr int kRenewalsForAVoucher = 8;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
@@ -225,7 +226,14 @@ Task<> Recovery::look_at_pulses() {
   tasks_.spawn([](Roster& roster, Range pulses) -> Task<> {
     co_await roster.read(pulses, {From::kOne, Lane::kHint});
   }(roster_, {disks_.layout().pulse(1, 0), roster_.size()}));
-  co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kAll, audit_lane()});
+  Ranges pulses(pulses_in_use(roster_, disks_.layout()));
+  // Pulses take turns in two slots, so both show a snapshot twice as soon. A few hosts will do.
+  if (scheduler_.defends("joiners-compare-both-slots")) {
+    const std::vector<HostId>& live = roster_.live_ids();
+    for (const HostId id : std::span(live).first(std::min(live.size(), kMostSecondSlots)))
+      pulses.add({disks_.layout().pulse(id, 1)});
+  }
+  co_await roster_.read(pulses, {From::kAll, audit_lane()});
   co_await roster_.divergence().settle();
 }
 

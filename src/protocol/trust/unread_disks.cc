@@ -8,7 +8,7 @@ namespace tenure {
 namespace {
 
 constexpr int kLooksPerRenewal = 8;
-// Less than the largest window. It is even, so that an ID's doors are read together.
+// It is even, so that an ID's doors are read together.
 constexpr uint32_t kSectorsPerBlock = 512;
 
 // Whatever a disk had lost when it was trusted blind, it had lost by then.
@@ -50,10 +50,16 @@ DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
 }
 
 // A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
-// trips. That is needless if every running host can renew without those disks.
-DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted) {
+// trips. That is needless if every running host can renew without those disks. One that needs them
+// renews seldom, so a host counts unless its whole span had passed when the rings were read.
+DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted,
+                         Time rings_read) {
   const DiskSet slow = wanted & ~disks.keeping_up();
-  const DiskSet others = disks.answering() & ~slow & ~roster.use_of_disks().not_by_all;
+  DiskSet others = disks.answering() & ~slow;
+  for (const HostId id : roster.live_ids()) {
+    const std::optional<Pulse::Reach>& reach = roster.pulse(id).reach;
+    if (reach && roster.silence(id, rings_read) < roster.span(id).fence) others &= reach->in_use;
+  }
   return disks.is_majority(others) ? slow : DiskSet();
 }
 
@@ -65,10 +71,10 @@ struct Pass {
 };
 
 // Stops at the end, or before a block that none of `wanted` gives.
-Task<> read_on(Disks& disks, Roster& roster, Pass& pass, DiskSet wanted) {
+Task<> read_on(Disks& disks, Roster& roster, Pass& pass, DiskSet wanted, Time rings_read) {
   while (pass.rest.count > 0) {
     ReadOptions options = ReadOptions::patiently();
-    options.unpaced = needed_by_nobody(disks, roster, wanted);
+    options.unpaced = needed_by_nobody(disks, roster, wanted, rings_read);
     Range rest = pass.rest;
     const Reading block = co_await roster.read(rest.take(kSectorsPerBlock), options);
     if ((pass.answered & block.answered() & wanted).none()) break;
@@ -117,7 +123,7 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
     if ((unread & disks.answering()).none()) continue;
     if (pass.rest.count == 0 || (pass.answered & unread & disks.answering()).none())
       pass = {scheduler.now(), disks.all(), layout.survey()};
-    co_await read_on(disks, roster, pass, unread);
+    co_await read_on(disks, roster, pass, unread, last.rings);
     if (pass.rest.count > 0) continue;
     last.survey = pass.began;
     last.surveyed = pass.answered;

@@ -1,7 +1,6 @@
 // A blind joiner reads the whole survey from a slow disk. With a large table that must not take
 // long, miss anything, or crowd out a host that needs that disk.
 
-#include "sim/stories/slow_joins.h"
 #include "protocol/layout/pulse.h"
 #include "sim/stories/stage.h"
 
@@ -94,12 +93,29 @@ TEST(SlowJoins, MissNoEpochOrGenerationThatOnlyTheSlowDiskShows) {
   }
 }
 
+// The holder needs disk A, which is that narrow, while 199 hosts boot.
+void expect_room_for_the_holder(Stage& cluster, double mib_s) {
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.hide(kHolder, {kB});
+  for (HostNumber host = kRival; host < 200; ++host) cluster.kill_host(host);
+  cluster.wait(2min);
+  cluster.slow({kA}, {.mib_s = mib_s}, kForGood);
+
+  EXPECT_TRUE(cluster.start_all());
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+}
+
 TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
   Stage cluster({.hosts = 200});
   expect_room_for_the_holder(cluster, 0.9);
 }
 
-// With the default timers this is B1.
+// B1.
+TEST(SlowJoins, LeaveRoomOnANarrowerDisk) {
+  Stage cluster({.hosts = 200});
+  expect_room_for_the_holder(cluster, 0.7);
+}
+
 TEST(SlowJoins, LeaveRoomOnANarrowerDiskIfTheExpiryIsLonger) {
   Stage cluster({.hosts = 200, .timers = kRareRenewals});
   expect_room_for_the_holder(cluster, 0.7);

@@ -107,12 +107,17 @@ void Array::set_rates() {
 }
 
 void Array::top_up_crowd() {
-  const auto leave = [this] {
-    --crowd_;
-    top_up_crowd();
-  };
-  for (; crowd_ < speed_of(Traffic::kAll).crowd; ++crowd_) {
-    queue_.add({.host = paths_.size(), .bytes = kSectorBytes, .on_turn = leave}, context_.now());
+  for (const Speed& speed = speed_of(Traffic::kAll); crowd_ < speed.crowd; ++crowd_) {
+    if (idle_tenants_.empty()) idle_tenants_.push_back(crowd_);
+    const uint64_t tenant = idle_tenants_.back();
+    idle_tenants_.pop_back();
+    const auto leave = [this, tenant] {
+      --crowd_;
+      idle_tenants_.push_back(tenant);
+      top_up_crowd();
+    };
+    const uint64_t host = paths_.size() + (speed.crowd_of_hosts ? tenant : 0);
+    queue_.add({.host = host, .bytes = kSectorBytes, .on_turn = leave}, context_.now());
   }
 }
 

@@ -38,6 +38,8 @@ struct Speed {
   bool charges_images = false;
   // How long each write to an image is held back while the rest are served, as by a throttle.
   Duration holds_images{};
+  // Whether each of the crowd's requests is another tenant's, with a turn of its own.
+  bool crowd_of_hosts = false;
 };
 
 // What becomes of the traffic between a host and an array.
@@ -188,6 +190,7 @@ class Array {
   disk::Queue queue_;
   Alarm queue_alarm_{context_.timeline, [this] { run_queue(); }};
   uint32_t crowd_ = 0;
+  std::vector<uint64_t> idle_tenants_;
   bool up_ = true;
   uint32_t session_ = 0;
   ByKind<uint32_t> stalls_;
