@@ -5,16 +5,20 @@
  * freely among those that its rule allows. A pulse may also count on other disks, where the judge
  * sees it. The judge may find any slots bad in any read, as when only its own path garbles them.
  * The disk may lose the whole ring once, and the host may go on counting what it acknowledged.
+ * From some pulse on, the host's span may be GROWTH longer.
  *
- * small: SLOTS=2 TICKS=8 FENCE=3 COVER=1
- * small: SLOTS=3 TICKS=5 FENCE=2 COVER=1
- * large: SLOTS=2 TICKS=11 FENCE=3 COVER=2
+ * small: SLOTS=2 TICKS=8 FENCE=3 COVER=1 GROWTH=0
+ * small: SLOTS=3 TICKS=5 FENCE=2 COVER=1 GROWTH=0
+ * small: SLOTS=2 TICKS=7 FENCE=2 COVER=1 GROWTH=1
+ * large: SLOTS=2 TICKS=11 FENCE=3 COVER=2 GROWTH=0
+ * large: SLOTS=2 TICKS=9 FENCE=2 COVER=2 GROWTH=1
  *
  * without cover_is_another_slot breaks reset_before_verdict
  * without late_pulse_goes_twice breaks reset_before_verdict
  * without wait_out_the_cover breaks reset_before_verdict
  * without settle_for_the_cover breaks reset_before_verdict
  * without one_bad_slot_at_most breaks reset_before_verdict
+ * without longer_span_goes_twice breaks reset_before_verdict FENCE=2 GROWTH=1
  *
  * reach retired_past_a_hidden_pulse
  * reach sent_one_twice
@@ -22,7 +26,7 @@
 #include "common.inc"
 
 mtype = { cover_is_another_slot, late_pulse_goes_twice, wait_out_the_cover, settle_for_the_cover,
-          one_bad_slot_at_most };
+          one_bad_slot_at_most, longer_span_goes_twice };
 mtype = { reset_before_verdict };
 mtype = { retired_past_a_hidden_pulse, sent_one_twice };
 
@@ -37,12 +41,15 @@ byte newest = 1;
 byte counted = 1;
 byte acknowledged[SLOTS];
 byte has_newest;
-#define live (now < counted + FENCE)
+byte grown_at;
+#define span(pulse) (FENCE + (grown_at > 0 && pulse >= grown_at -> GROWTH : 0))
+#define deadline(pulse) (pulse + span(pulse) * with(longer_span_goes_twice))
+#define live (now < counted + span(counted))
 
 /* The judge. It has seen the claim, and `bound` is when it first saw its highest pulse. */
 byte seen = 1;
 byte bound = 1;
-#define settled(extra) (lost_at == 0 || now >= lost_at + FENCE + (extra))
+#define settled(extra) (lost_at == 0 || now >= lost_at + FENCE + GROWTH + (extra))
 
 hidden byte i, covering, found, bad;
 
@@ -52,12 +59,15 @@ proctype host() {
   do
   :: d_step { now < TICKS -> now++ }
   :: d_step { live && counted == newest && now > newest -> newest = now; has_newest = 0 }
+  :: d_step { live && counted == newest && now > newest && GROWTH > 0 && grown_at == 0 ->
+       newest = now; has_newest = 0; grown_at = now }
   :: d_step { live && counted < newest -> counted = newest; see(newest) }
   :: d_step { live && counted < newest && has_newest != 0 ->
        covering = 0;
        for (i : 0 .. SLOTS - 1) {
          when(acknowledged[i] > 0 &&
-              (acknowledged[i] + COVER >= newest || !with(late_pulse_goes_twice)), covering++)
+              (deadline(acknowledged[i]) + COVER >= deadline(newest) ||
+               !with(late_pulse_goes_twice)), covering++)
        }
        when(covering >= 1 + with(cover_is_another_slot),
             reach(sent_one_twice, has_newest == 3 && newest > counted + COVER); counted = newest) }
@@ -85,9 +95,9 @@ proctype read(byte bad_slots) {
        }
        see(found);
        if
-       :: bad == 0 && now >= bound + FENCE && settled(0) -> check(reset_before_verdict, !live)
+       :: bad == 0 && now >= bound + span(seen) && settled(0) -> check(reset_before_verdict, !live)
        :: (bad == 1 || bad > 1 && !with(one_bad_slot_at_most)) &&
-          now >= bound + FENCE + COVER * with(wait_out_the_cover) &&
+          now >= bound + span(seen) + COVER * with(wait_out_the_cover) &&
           settled(COVER * with(settle_for_the_cover)) ->
             check(reset_before_verdict, !live); reach(retired_past_a_hidden_pulse, counted > seen)
        :: else
