@@ -67,7 +67,8 @@ class QuorumRead {
     if (options_.enough && options_.enough(reading_)) return true;
     if (asks_all()) {
       // A disk that has long been silent is asked, but not waited for.
-      const DiskSet awaited = disks_.answering() & ~reading_.answered();
+      const DiskSet awaited =
+          (disks_.answering() & ~reading_.answered()) | (options_.unpaced & pending_);
       return disks_.is_everything(reading_.answered()) || (has_enough() && awaited.none());
     }
     return has_enough() && (options_.from == From::kOne || options_.takes_any_copy ||

@@ -27,7 +27,7 @@ struct ReadOptions {
   From from;
   Lane lane;
   DiskSet preferred;
-  // These disks are asked for all of it at once, however small their windows are.
+  // These disks are asked for all of it at once, however small their windows are, and awaited.
   DiskSet unpaced;
   // Once a majority has answered, kAll and kEvery do not wait for these.
   DiskSet passed_over;
