@@ -65,7 +65,7 @@ def test_a_host_waits_for_it_and_joins_with_the_new_settings(cluster, hosts):
     assert early.device_state.read_text() == "inactive\n"
 
     run.send_signal(signal.SIGCONT)
-    assert "40 host IDs, renewals every 1 s, fence time 24 s" in run.stdout.read()
+    assert "40 host IDs, renewals every 1 s, fence time 22 s" in run.stdout.read()
     assert run.wait() == 0
     eventually(lambda: early.event("joined"))
     assert generation(early) > before

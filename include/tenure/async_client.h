@@ -150,6 +150,8 @@ class AsyncClient {
   Expected<> repair_vacated_disk(uint32_t disk, OnDone done);
   // Says that its array will never write again, so that no grant waits for it to drain.
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);
+  Expected<> fence(std::string host, OnDone done);
+  Expected<> set_timers(std::chrono::milliseconds ride_out, OnDone done);
 
  private:
   friend class SharedConnection;

@@ -125,6 +125,12 @@ class Client {
   Expected<> repair_disk(uint32_t disk);
   Expected<> repair_vacated_disk(uint32_t disk);
   Expected<> declare_disk_gone(uint32_t disk);
+  // Orders another host, by name or ID, to reset itself. It returns once that is sure to have
+  // happened, or with kBusy if the host does not obey.
+  Expected<> fence(const std::string& host);
+  // Has every host ride out that long without a majority of the disks. It returns once each live
+  // host does, or names those that do not.
+  Expected<> set_timers(std::chrono::milliseconds ride_out);
 
  private:
   friend class SharedConnection;

@@ -153,6 +153,8 @@ struct Status {
     double renewed_ago_s = 0;
     std::vector<uint32_t> lacks;  // The disks that it could not write to at that renewal.
     bool cordoned = false;
+    double expiry_s = 0;  // Its own, from that renewal. Both are 0 if they are not known.
+    double fence_s = 0;
   };
   struct Lease {
     std::string name;
@@ -177,9 +179,11 @@ struct Status {
   };
   struct Timing {
     double renew_s = 0;
-    double expiry_s = 0;
+    double expiry_s = 0;  // These two are this host's own, once it has joined.
     double fence_s = 0;
     double drain_s = 0;
+    double ride_out_s = 0;         // The longest loss of most disks that does not reset this host.
+    double wanted_ride_out_s = 0;  // What the operator asked for, or 0 with a fixed fence time.
   };
 
   std::string host_name;

@@ -1,10 +1,9 @@
 # P21. With a long `drain`, a stall soon after two errors resets a host early
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/rationed_slots_test.cc`
+- **Test:** `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc`
 - **Found by:** a check of the promises
-- **Known issue:** With a `drain` over 2 s, a host whose renewals meet errors twice within that time makes no renewal for 10 s (`fast` 5.3 s). Status shows it as silent, or the cluster as `unavailable`, and a stall that begins meanwhile is ridden out for up to that much less. The `patient` timers leave more room.
 
 ## How it showed
 
@@ -15,6 +14,11 @@ On real processes with `--drain 30`, every array failed twice for 1 s, and stall
 It is what is left of [T98](T98.md). A slot whose write failed is lost for a whole drain check, so a host that has lost two pauses between pulses, to make the rest outlast 30 s of errors.
 It cannot know that the errors are over without risking a slot.
 
-## Options
+## Fix
 
-Four spare slots must span 30 s, so no pause under 7.5 s will do. A ring with a slot for each second of errors would need no pause.
+Four spare slots must span 30 s, so no pause under 7.5 s will do. Instead a host lengthens its span by the pause, as soon as most of its disks have lost a slot.
+
+## Cost
+
+With a `drain` over 2 s, waits for unseen hosts are 10 s longer, and so is the failover of a host that dies within a drain of such errors. It still shows as silent during the pause.
+A fence time that `--fence` has fixed cannot grow, so there the pause still comes out of the margin.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-460 fixed, 43 open, 13 no fix possible.
+464 fixed, 39 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -384,7 +384,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
-| [B1](B1.md) | 4 | open | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/open_bugs/slow_joins_test.cc` |
+| [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
@@ -434,7 +434,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [O0](O0.md) | 4 | fixed | The soak resets 770 hosts, as a replaced disk is still empty when another dies | `Repair.OutlastsAStallOfTheOtherDisksAsItPostsItsMarks`, `Repair.FillsADistantDiskSeveralWritesAtATime` in `tools/sim/stories/repairs_test.cc`; `test_each_check_can_fail` in `tests/test_soak.py` |
 | [O1](O1.md) | 4 | fixed | NBD probes starve the host's own pulse | `NbdDiskTest.AnAbortCostsASlowServerFewProbes` in `src/platform/disks/nbd_disk_test.cc` |
 | [O2](O2.md) | 4 | fixed | A pulse waits behind its host's own work | `test_a_pulse_does_not_wait_behind_its_hosts_own_work` in `tests/slow/test_crowded_arrays.py` |
-| [O3](O3.md) | 4 | open | One read of the table can reset its host on a fair array | `test_a_first_read_of_the_table_resets_nobody_on_fair_arrays` in `tests/slow/test_crowded_arrays.py` |
+| [O3](O3.md) | 4 | fixed | One read of the table can reset its host on a fair array | `FairArrays.ResetNobodyAsLoadBeginsOnALargeTable` in `tools/sim/stories/fair_arrays_test.cc` |
 | [O4](O4.md) | 4 | fixed | A dead host's leases do not move when every peer races on full arrays | `test_leases_move_in_a_minute_when_every_peer_races_on_full_arrays` in `tests/slow/test_crowded_arrays.py` |
 | [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py` |
 | [O6](O6.md) | 4 | fixed | A large read starts again after each error, so hosts are slow to join | `test_a_second_of_errors_each_minute_does_not_double_a_join` in `tests/test_late_joins.py`; `test_hosts_join_though_errors_break_into_their_long_reads` in `tests/slow/test_crowded_arrays.py` |
@@ -452,10 +452,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P6](P6.md) | 4 | fixed | A restart of every daemon starts a failover's clock again | `RestartedLookouts.KeepTheirClocksOnADeadHost` in `tools/sim/stories/restarted_lookouts_test.cc` |
 | [P8](P8.md) | 4 | fixed | Waiters on a hot lease starve when hosts reach different majorities | `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities` in `tools/sim/stories/hot_lease_test.cc` |
 | [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc` |
-| [P21](P21.md) | 4 | open | With a long `drain`, a stall soon after two errors resets a host early | `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/open_bugs/rationed_slots_test.cc` |
+| [P21](P21.md) | 4 | fixed | With a long `drain`, a stall soon after two errors resets a host early | `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc` |
 | [P22](P22.md) | 4 | open | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [P24](P24.md) | 4 | open | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately` in `tools/sim/open_bugs/slow_snapshots_test.cc` |
+| [P24](P24.md) | 4 | fixed | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately`, `YoungSnapshots.AreNoticedAfterTwoRenewalsOfTheOnlyPeer` in `tools/sim/stories/young_snapshots_test.cc` |
 | [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/stories/second_paths_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |

@@ -3,6 +3,7 @@
 #include "base/printable.h"
 #include "cli/ask_daemon.h"
 #include "cli/can_stop.h"
+#include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "config/option.h"
 
@@ -97,6 +98,61 @@ void add_disk(CLI::App& app, Invocation& invocation) {
   add_gone(disk, invocation);
 }
 
+void add_set_timers(CLI::App& timers, Invocation& invocation) {
+  CLI::App& command =
+      *timers.add_subcommand("set", "Change every host's timers, with guests running");
+  const auto profile = std::make_shared<std::string>();
+  const auto ride_out = std::make_shared<std::optional<std::string>>();
+  auto* named = command.add_option("PROFILE", *profile, "default, fast, patient or quick");
+  command.add_option("--ride-out", *ride_out, kRideOutHelp)
+      ->option_text("SECONDS")
+      ->excludes(named);
+  command.footer(
+      "It returns once every live host has adopted them. Longer timers need every disk.\n"
+      "Under quick, every host is reset if two arrays pause together for about 2 s.\n\n"
+      "Example:\n  tenure timers set patient\n\n"
+      "Exit status: 0 done, 2 bad timers or not permitted, 69 a disk is missing or some hosts\n"
+      "have not adopted them, 75 another command has set other timers.");
+  with_chore(command, invocation, [=](const std::string& socket) -> Expected<std::string> {
+    const Result<Timers> chosen = *ride_out
+                                      ? Timers::riding_out(parse_seconds("--ride-out", **ride_out))
+                                      : Timers::profile(*profile);
+    if (!chosen) return tl::unexpected(Error{ErrorCode::kRefused, chosen.error()});
+    const auto outage = std::chrono::ceil<std::chrono::milliseconds>(chosen->ride_out());
+    return Client::connect(socket)
+        .and_then([&](Client&& client) { return client.set_timers(outage); })
+        .map([&] {
+          return fmt::format(
+              "Every live host has adopted timers that ride out {} s.{}", to_seconds(outage),
+              outage < 2s ? " All are reset if two arrays pause together for about 2 s." : "");
+        });
+  });
+}
+
+void add_timers(CLI::App& app, Invocation& invocation) {
+  CLI::App& timers = *app.add_subcommand("timers", "Choose what hosts ride out");
+  timers.require_subcommand(1);
+  add_set_timers(timers, invocation);
+}
+
+void add_fence(CLI::App& app, Invocation& invocation) {
+  CLI::App& command =
+      *app.add_subcommand("fence", "Order another host to reset itself, so that its leases move");
+  const auto host = std::make_shared<std::string>();
+  command.add_option("HOST", *host, "Its name or ID")->required();
+  command.footer(
+      "The host is reset uncleanly, with all its guests. It returns once that is certain.\n"
+      "A host that does not obey keeps its leases.\n\n"
+      "Example:\n  tenure fence hv-17\n\n"
+      "Exit status: 0 it has been reset, 2 no such host or not permitted, 69 the disks are in\n"
+      "trouble, 75 it did not obey.");
+  with_chore(command, invocation, [host](const std::string& socket) {
+    return Client::connect(socket)
+        .and_then([&](Client&& client) { return client.fence(*host); })
+        .map([&] { return fmt::format("Host {} has been reset.", printable(*host)); });
+  });
+}
+
 void add_leave(CLI::App& app, Invocation& invocation) {
   CLI::App& command = *app.add_subcommand("leave", "Give up this host's ID and stop its daemon");
   command.footer(
@@ -136,6 +192,8 @@ void add_restart(CLI::App& app, Invocation& invocation) {
 
 void add_chores(CLI::App& app, Invocation& invocation) {
   add_disk(app, invocation);
+  add_timers(app, invocation);
+  add_fence(app, invocation);
   add_leave(app, invocation);
   add_restart(app, invocation);
 }

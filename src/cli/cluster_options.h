@@ -62,18 +62,24 @@ inline std::string describe_wills(const Layout& layout) {
                      layout.will_sectors / kSectorsEachGuest);
 }
 
-// --timers, or --renew and --fence; and --drain, which goes with either.
+inline constexpr const char* kProfileNames = "{default,fast,patient,quick}";
+inline constexpr const char* kRideOutHelp =
+    "How long every host must survive without a majority of the disks";
+
+// A profile, --ride-out or --fence; and --renew and --drain, which go with any.
 class TimerOptions {
  public:
   void add_to(CLI::App& command) {
-    auto* profile = command.add_option("--timers", profile_, "A profile of timers")
-                        ->option_text("{default,fast,patient}");
-    auto* renew = command
-                      .add_option("--renew", renew_,
-                                  "The time between renewals, with --fence in place of a profile")
+    auto* profile =
+        command.add_option("--timers", profile_, "A profile of timers")->option_text(kProfileNames);
+    auto* ride_out =
+        command.add_option("--ride-out", ride_out_, kRideOutHelp)->option_text("SECONDS");
+    auto* renew = command.add_option("--renew", renew_, "The time between renewals, if not 1")
                       ->option_text("SECONDS");
     auto* fence =
-        command.add_option("--fence", fence_, "The time from a host's last renewal to its reset")
+        command
+            .add_option("--fence", fence_,
+                        "With --renew: one time for all, from the last renewal to the reset")
             ->option_text("SECONDS");
     // A longer check outlasts a write that an array holds back: the SAN story held_write passes
     // with 30 s. It is not the default, because every failover takes that much longer. Raise it for
@@ -82,13 +88,13 @@ class TimerOptions {
         command.add_option("--drain", drain_, "The least time of a drain check, from 2 to 60")
             ->option_text("SECONDS");
     // CLI11 would take an empty word for an option that was not given.
-    for (CLI::Option* option : {profile, renew, fence, drain})
+    for (CLI::Option* option : {profile, ride_out, renew, fence, drain})
       option->check([](const std::string& word) { return word.empty() ? "it is empty" : ""; });
-    renew->needs(fence)->excludes(profile);
-    fence->needs(renew);
+    ride_out->excludes(profile);
+    fence->needs(renew)->excludes(profile)->excludes(ride_out);
   }
 
-  bool given() const { return profile_ || renew_; }
+  bool given() const { return profile_ || ride_out_ || renew_; }
 
   std::optional<Duration> drain() const {
     return drain_ ? std::optional(parse_seconds("--drain", *drain_)) : std::nullopt;
@@ -96,12 +102,18 @@ class TimerOptions {
 
   // With the default drain.
   Result<Timers> timers() const {
-    if (!renew_) return Timers::profile(profile_.value_or("default"));
-    return Timers::custom(parse_seconds("--renew", *renew_), parse_seconds("--fence", *fence_));
+    const Duration renew = renew_ ? parse_seconds("--renew", *renew_) : 1s;
+    if (fence_) return Timers::custom(renew, parse_seconds("--fence", *fence_));
+    if (ride_out_) return Timers::riding_out(parse_seconds("--ride-out", *ride_out_), renew);
+    if (renew_ && !profile_) return failure("--renew requires --fence, --ride-out or --timers");
+    return Timers::profile(profile_.value_or("default")).and_then([&](const Timers& profile) {
+      return Timers::riding_out(profile.ride_out(), renew);
+    });
   }
 
  private:
   std::optional<std::string> profile_;
+  std::optional<std::string> ride_out_;
   std::optional<std::string> renew_;
   std::optional<std::string> fence_;
   std::optional<std::string> drain_;

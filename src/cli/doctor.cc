@@ -8,6 +8,7 @@
 #include "cli/doctor/health_checks.h"
 #include "cli/doctor/lease_checks.h"
 #include "cli/doctor/member_checks.h"
+#include "cli/doctor/timer_checks.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 #include "inspect/observer.h"
@@ -29,6 +30,7 @@ void check_cluster(const Config& config, doctor::Findings& findings) {
       doctor::Check(findings, "settings")
           .warn("not applied: " + setting, "Do that, or undo the edit");
     doctor::check_membership(*status, status->host_name, config.host_id, findings);
+    doctor::check_timers(*status, findings);
     return doctor::check_image_disks(*status, config.image_disks, findings);
   }
   ReadOnlyDisks disks;

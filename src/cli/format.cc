@@ -63,6 +63,8 @@ int format(const Arguments& arguments) {
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 
+  if (const Result<> suit = timers->check_disks(arguments.disks.size()); !suit)
+    return report({ErrorCode::kRefused, suit.error()});
   EventLoop loop("tenure", LogLevel::kWarning);
   const Result<DiskList> disks =
       DiskList::open(loop, arguments.disks,

@@ -167,6 +167,15 @@ Expected<> AsyncClient::set_cordon(std::string host, bool cordoned, OnDone done)
   return impl_->call(wire::Cordon{0, std::move(host), cordoned}, std::move(done));
 }
 
+Expected<> AsyncClient::fence(std::string host, OnDone done) {
+  return impl_->call(wire::Fence{0, std::move(host)}, std::move(done));
+}
+
+Expected<> AsyncClient::set_timers(std::chrono::milliseconds ride_out, OnDone done) {
+  const auto count = static_cast<uint32_t>(std::clamp<int64_t>(ride_out.count(), 0, UINT32_MAX));
+  return impl_->call(wire::SetTimers{0, count}, std::move(done));
+}
+
 Expected<> AsyncClient::declare_disk_gone(uint32_t disk, OnDone done) {
   return impl_->call(wire::DeclareDiskGone{0, disk}, std::move(done));
 }

@@ -115,6 +115,19 @@ Expected<> Client::set_cordon(const std::string& host, bool cordoned) {
   });
 }
 
+Expected<> Client::fence(const std::string& host) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->fence(host, done); }, kWaitForever);
+  });
+}
+
+Expected<> Client::set_timers(std::chrono::milliseconds ride_out) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->set_timers(ride_out, done); },
+                            kWaitForever);
+  });
+}
+
 Expected<> Client::declare_disk_gone(uint32_t disk) {
   return connection_->use(nullptr, [&](Turn& turn) {
     return turn.await<void>([&](auto done) { return turn->declare_disk_gone(disk, done); },

@@ -155,10 +155,9 @@ Result<> Host::set_cordon(std::string host, bool cordoned, std::function<void(Ch
   });
 }
 
-Result<> Host::tend_disk(DiskChore chore, size_t disk, Wanted wanted,
-                         std::function<void(Chore<>)> done) {
+Result<> Host::run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done) {
   return open_report().map([&] {
-    (node_.*chore)(disk, std::move(wanted), [this, done = std::move(done)](Chore<> result) {
+    errand(node_, std::move(wanted), [this, done = std::move(done)](Chore<> result) {
       --open_reports_;
       done(std::move(result));
     });

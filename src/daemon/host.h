@@ -137,9 +137,8 @@ class Host {
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
   Result<> set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
   // Such as Node::repair_disk.
-  using DiskChore = void (Node::*)(size_t, Wanted, std::function<void(Chore<>)>);
-  Result<> tend_disk(DiskChore chore, size_t disk, Wanted wanted,
-                     std::function<void(Chore<>)> done);
+  using Errand = std::function<void(Node&, Wanted, std::function<void(Chore<>)>)>;
+  Result<> run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done);
 
  private:
   NodeEvents node_events();

@@ -13,10 +13,11 @@ namespace tenure {
 inline std::optional<Note> reset_note(const Vitals& vitals, bool feeder_lost, Time now) {
   constexpr Duration kLate = 2s;
   if (feeder_lost) return Note{Cause::kFeederGone};
+  if (vitals.obeys_an_order) return Note{Cause::kOrder};
   if (!vitals.renewed || !vitals.cluster) return std::nullopt;
-  if (now >= *vitals.renewed + vitals.cluster->timers.expiry) return std::nullopt;
+  if (now >= *vitals.renewed + vitals.timers.expiry) return std::nullopt;
   if (vitals.found_dead) return Note{Cause::kVerdict};
-  if (now < *vitals.renewed + vitals.cluster->timers.slow_renew() + kLate) return Note();
+  if (now < *vitals.renewed + vitals.timers.slow_renew() + kLate) return Note();
   Note note{Cause::kDisks};
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
     const Vitals::Disk& disk = vitals.disks[place];

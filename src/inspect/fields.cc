@@ -30,6 +30,7 @@ Json header(SectorView sector, SectorNo address) {
           {"renew", to_seconds(timers.renew)},
           {"expiry", to_seconds(timers.expiry)},
           {"fence", to_seconds(timers.fence)},
+          {"by_intent", timers.by_intent},
           {"drain", to_seconds(timers.drain)},
           {"watchdog_most", timers.watchdog_most.count()},
           {"watchdog_least", timers.watchdog_least.count()},
@@ -49,9 +50,19 @@ Json notice(const Notice& notice) {
           {"stranded", stranded.salt}};
 }
 
+Json setting(const TimerSetting& setting) {
+  const auto& [number, ride_out, wanted, awaited, allowed] = setting;
+  if (number == 0) return nullptr;
+  return {{"number", number},
+          {"ride_out", to_seconds(ride_out)},
+          {"wanted", to_seconds(wanted)},
+          {"awaited", to_seconds(awaited)},
+          {"allowed", to_seconds(allowed)}};
+}
+
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, spare] = marks;
+               checker, spare, timers, order] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -67,6 +78,9 @@ Json marks(const Marks& marks) {
           {"compared", comparisons},
           {"takeover_until", takeover_until},
           {"summons", summons},
+          {"timers", setting(timers)},
+          {"ordered_to_reset", order.id},
+          {"order_lapses", order.lapses},
           {"skipped", skipped},
           {"checked_at", checker.date},
           {"checked", places_in(checker.disks)},
@@ -75,8 +89,8 @@ Json marks(const Marks& marks) {
 
 Json record(const Record& record) {
   const auto& [stamp, renewal, left, inherited, misses_a_disk, replacements, area_sectors, changes,
-               floor, highest, renewed, vouched, stripe_ages, page_ages, filter, host_name] =
-      record;
+               floor, highest, renewed, fence, vouched, stripe_ages, page_ages, filter, host_name,
+               timers] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
   return {{"host_name", host_name},
@@ -93,6 +107,8 @@ Json record(const Record& record) {
           {"floor", floor},
           {"highest", highest},
           {"renewed", renewed},
+          {"fence", to_seconds(fence)},
+          {"timers", setting(timers)},
           {"vouched", vouched},
           {"filter_bits", filter_bits},
           {"pages", Layout::kRows - std::ranges::count(page_ages, 0)}};
@@ -109,7 +125,7 @@ Json page(const Page& page) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
                comparison, sees, word, seen_on, watches, lately_used, lacks, level, deepest_queue,
-               skips, had_the_last] = pulse;
+               skips, had_the_last, span, timers, needs, has_its_span] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -119,6 +135,11 @@ Json pulse(const Pulse& pulse) {
           {"level", level},
           {"deepest_queue", deepest_queue},
           {"saved", saved},
+          {"expiry", to_seconds(span.expiry)},
+          {"fence", to_seconds(span.fence)},
+          {"timers", setting(timers)},
+          {"needs", to_seconds(needs)},
+          {"has_its_span", has_its_span},
           {"lags", lags},
           {"had_the_last", places_in(had_the_last)},
           {"vouches", vouches},

@@ -148,6 +148,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     found.problem = "no disk that answers has a Tenure header";
   } else if (auto hosts = list_hosts(*group)) {
     found.hosts = std::move(*hosts);
+    for (HostStatus& host : found.hosts) host.span = group->pulse(host.id).span;
     const std::vector<HostId> ids = ids_to_read(*group, found.hosts, leases);
     co_await group->read_areas(ids);
     co_await note_cordons(*group, found.hosts);
@@ -184,7 +185,9 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
           return one.cluster.origin == group->cluster.origin && is_closed(one);
         }))
       found = {.problem = std::string(kClosedForMaintenance)};
-    found.timers = group->cluster.timers;
+    found.timers = group->marks().setting.applied_to(group->cluster.timers);
+    found.ride_out = found.timers->ride_out();
+    if (found.timers->by_intent) found.wanted_ride_out = found.ride_out;
     found.host_ids = group->cluster.layout.host_ids;
   }
   Status status = to_client(std::move(found));

@@ -55,7 +55,7 @@ void HealthLog::log_disks(const Vitals& vitals) {
 }
 
 void HealthLog::log_overdue(const Vitals& vitals) {
-  const Timers& timers = vitals.cluster->timers;
+  const Timers& timers = vitals.timers;
   const Time now = scheduler_.now();
   const Duration age = now - *vitals.renewed;
   if (age < timers.slow_renew() + kLate || age >= timers.expiry || now < warned_ + kWarnEvery)
@@ -72,7 +72,7 @@ Duration HealthLog::renewed(const Renewal& renewal, const Vitals& vitals) {
   const Time due = std::max(renewal.due, std::exchange(acknowledged_, renewal.acknowledged));
   const Duration late = renewal.acknowledged - due;
   if (late < kLate) return late;
-  const Timers& timers = vitals.cluster->timers;
+  const Timers& timers = vitals.timers;
   scheduler_.log(LogLevel::kWarning,
                  "renewal {} was {:.1f} s late, with {:.1f} s to spare: it waited {:.1f} s to be "
                  "sent, and {:.1f} s for disks {}",

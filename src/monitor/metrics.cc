@@ -40,7 +40,7 @@ void add_renewals(const Figures& figures, Exposition& out) {
   const Duration age = figures.now - *figures.vitals.renewed;
   out.gauge("renewal_age_seconds", "Since the last renewal that a majority has was sent.").add(age);
   out.gauge("time_to_expiry_seconds", "Until holders are killed, if no renewal gets through.")
-      .add(std::max(figures.vitals.cluster->timers.expiry - age, 0us));
+      .add(std::max(figures.vitals.timers.expiry - age, 0us));
 }
 
 // Every host exports these, so a mass death must not multiply them by the fleet.
@@ -64,9 +64,11 @@ void add_cluster(const Figures& figures, Exposition& out) {
   if (!cluster) return;
   out.gauge("cluster_info", "The cluster's ID.")
       .add(1, {{"cluster_id", inspect::cluster_name(cluster->origin)}});
-  out.gauge("renew_interval_seconds", "The time between renewals.").add(cluster->timers.renew);
-  out.gauge("expiry_time_seconds", "From a renewal to the expiry.").add(cluster->timers.expiry);
-  out.gauge("fence_time_seconds", "From a renewal to the reset.").add(cluster->timers.fence);
+  out.gauge("renew_interval_seconds", "The time between renewals.")
+      .add(figures.vitals.timers.renew);
+  out.gauge("expiry_time_seconds", "From a renewal to the expiry.")
+      .add(figures.vitals.timers.expiry);
+  out.gauge("fence_time_seconds", "From a renewal to the reset.").add(figures.vitals.timers.fence);
   out.gauge("host_ids", "How many host IDs the cluster has.").add(cluster->layout.host_ids);
   out.gauge("hosts", "Host IDs by the state of their last holder, as this host last saw them.");
   using State = HostStatus::State;

@@ -138,6 +138,7 @@ struct HostStatus {
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
   DiskSet lacks;       // As in its last pulse.
   bool cordoned = false;
+  Span span;  // The same.
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.
@@ -175,7 +176,10 @@ struct LeaseStatus {
 
 struct ClusterStatus {
   std::optional<HostId> own_id;  // Unset until joined.
-  std::optional<Timers> timers;  // Unset until a majority of disks has answered once.
+  // With this host's own span, once it has joined. Unset until a majority of disks has answered.
+  std::optional<Timers> timers;
+  Duration ride_out{};         // What this host rides out with those,
+  Duration wanted_ride_out{};  // and what the operator asked for, or 0.
   HostId host_ids = 0;
   size_t own_entries = 0;  // How much of its room for leases this host is using.
   std::vector<DiskStatus> disks;

@@ -4,6 +4,8 @@
 #include "protocol/admin/cordons.h"
 #include "protocol/admin/gone.h"
 #include "protocol/admin/repair.h"
+#include "protocol/admin/reset_orders.h"
+#include "protocol/admin/retimer.h"
 #include "protocol/core/departure.h"
 #include "protocol/core/joiner.h"
 #include "protocol/io/disk_status.h"
@@ -81,13 +83,14 @@ class Node::Impl {
   Vitals vitals() const {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
+    vitals.timers = own_timers();
     for (size_t place = 0; place < disks_.size(); ++place) {
       vitals.disks.push_back({disk_status(place), disks_[place].delay(),
                               !disks_[place].has_stray_writes(), disks_[place].traffic(),
                               disks_[place].label().copy});
     }
     if (!member_) return vitals;
-    vitals.renewed = member_->expiry() - disks_.timers().expiry;
+    vitals.renewed = member_->date();
     for (size_t place = 0; place < disks_.size(); ++place) {
       const Pulses::Progress::Disk& noted = member_->pulses().progress().disks[place];
       const bool is_retired = noted.copy < roster_->board().marks().copies[place];
@@ -95,6 +98,7 @@ class Node::Impl {
       vitals.disks[place].pulse_copy = noted.copy;
     }
     vitals.found_dead = member_->has_verdict();
+    vitals.obeys_an_order = member_->obeys_an_order();
     vitals.id = member_->id();
     vitals.epoch = member_->epoch();
     vitals.entries = member_->ledger().size();
@@ -118,8 +122,20 @@ class Node::Impl {
   void set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
     errands_.spawn(change_cordon(std::move(host), cordoned, std::move(done)));
   }
+  void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
+    errands_.spawn(as_a_member([=, this] { return retimer_->set(ride_out); }, std::move(wanted),
+                               std::move(done)));
+  }
+  void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done) {
+    const auto order = [this, host = std::move(host)] {
+      return order_reset(disks_, *roster_, member_->id(), host);
+    };
+    errands_.spawn(as_a_member(order, std::move(wanted), std::move(done)));
+  }
 
  private:
+  Timers own_timers() const { return member_ ? member_->timers() : disks_.timers(); }
+
   // It reads no disk, so holders are adopted, and stopped at the expiry, even if none answers.
   void succeed() {
     const std::optional<Membership::Identity> identity = Membership::identity_in(notebook_);
@@ -159,6 +175,9 @@ class Node::Impl {
     recovery_->set_own_id(member_->id());
     detector_.emplace(disks_, *roster_, member_->id());
     laggards_.emplace(disks_, *roster_);
+    retimer_.emplace(disks_, *roster_, *member_);
+    Tasks listening;
+    listening.spawn(obey_reset_orders(disks_, *roster_, *member_));
     if (!resuming) events_.joined(member_->id());
 
     co_await member_->keep_renewing([&](const Renewal& renewal) {
@@ -169,7 +188,8 @@ class Node::Impl {
     // It holds nothing, and may yet disarm in time.
     if (leaving_) co_return;
     const std::string why =
-        member_->has_verdict()
+        member_->obeys_an_order() ? "an operator ordered it"
+        : member_->has_verdict()
             ? "another host found it dead, so some disk has hidden its renewals"
             : blame_for_expiry(disks_).value_or("this host was too slow to renew it");
     scheduler_.log(LogLevel::kError, "the host ID has expired, so the host will be reset: {}", why);
@@ -228,7 +248,7 @@ class Node::Impl {
     co_await member_->await_first_write();
     co_await await_turn_to_reload(disks_, *roster_, member_->id());
     const Timers& timers = disks_.timers();
-    const Time overdue = member_->expiry() - timers.expiry + timers.slow_renew() + kOverdueRenewal;
+    const Time overdue = member_->date() + timers.slow_renew() + kOverdueRenewal;
     const Time limit = scheduler_.now() + std::min(kPausePatience, timers.expiry / 8);
     if (scheduler_.now() < overdue && co_await member_->pause(limit)) {
       const wills::LostLeases* lost = leases_.lost();
@@ -317,7 +337,10 @@ class Node::Impl {
     if (member_) status.own_entries = member_->ledger().size();
     for (HostStatus& host : status.hosts) host.cordoned = cordons_ && cordons_->has(host.name);
     leases_.complete(status.leases);
-    if (disks_.identified()) status.timers = disks_.timers();
+    if (disks_.identified()) status.timers = own_timers();
+    status.ride_out =
+        own_timers().ride_out(member_ ? member_->span_choice().equipment() : Equipment());
+    if (disks_.timers().by_intent) status.wanted_ride_out = disks_.timers().ride_out();
     status.host_ids = disks_.layout().host_ids;
     for (size_t place = 0; place < disks_.size(); ++place)
       status.disks.push_back(disk_status(place));
@@ -382,6 +405,13 @@ class Node::Impl {
     done(std::move(result));
   }
 
+  Task<> as_a_member(Change chore, Wanted wanted, std::function<void(Chore<>)> done) {
+    co_await scheduler_.yield();
+    if (!retimer_ || ended_)
+      co_return done(setback(Setback::kUnavailable, obstacle().value_or("this host has no ID")));
+    done(co_await while_wanted(scheduler_, wanted, chore()));
+  }
+
   Task<> give_up_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
     const Change declare = [&] { return declare_gone(disks_, *roster_, disk, wanted); };
     done(co_await change_disk(disk, declare, "the command"));
@@ -422,6 +452,7 @@ class Node::Impl {
   std::unique_ptr<Membership> member_;
   std::optional<FailureDetector> detector_;
   std::optional<Laggards> laggards_;
+  std::optional<Retimer> retimer_;
 
   Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
   std::optional<Cordons> cordons_;
@@ -530,6 +561,14 @@ void Node::declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chor
 
 void Node::set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
   impl_->set_cordon(std::move(host), cordoned, std::move(done));
+}
+
+void Node::set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->set_timers(ride_out, std::move(wanted), std::move(done));
+}
+
+void Node::fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->fence(std::move(host), std::move(wanted), std::move(done));
 }
 
 void Node::repair_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {

@@ -144,6 +144,11 @@ class Node {
   void repair_vacated_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // Waives the drain of an array that no host reaches, until its disk is repaired.
   void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
+  // Has every host ride that out. It succeeds once each live one does. Once posted, the change goes
+  // on, even if it is no longer wanted.
+  void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);
+  // Orders the host with that name or ID to reset itself. It succeeds at that host's verdict.
+  void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done);
 
   // A cordoned host refuses each lease that it does not have already. `done` runs once that host
   // has had time to hear.

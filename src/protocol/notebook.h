@@ -26,6 +26,7 @@ class Notebook {
     kMember = 'm',     // The cluster and the host ID. Without it, nothing is held.
     kProgress = 'p',   // Renewals, versions, and the writes in flight.
     kPulses = 'u',     // The slots of the ring that are in use.
+    kSpans = 'a',      // Those of its last two pulses, and what they go by.
     kSightings = 't',  // When this host saw its peers' pulses.
     kEntries = 'e',    // By sector of the area.
     kHandover = 'o',   // By lease: the open offer, and the offer taken.

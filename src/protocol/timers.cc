@@ -7,28 +7,90 @@ namespace {
 
 constexpr Duration kLeastRenew = 500ms;
 constexpr Duration kMostFence = 1h;
+constexpr Duration kLeastRideOut = 1500ms;
+constexpr Duration kMostRideOut = 30min;
+// After a shorter cut, no transport has to log in again.
+constexpr Duration kShortestCut = 5s;
+// This keeps a failover under the default timers within a minute.
+constexpr Duration kMostForEquipment = 21s;
+// Enough for a chip that counts a least timeout of 3 s twice.
+constexpr Duration kFenceForAnyChip = 24s;
+// A chip is allowed to run 1% slow. The feeder's last feed has a quarter of a second to spare.
+constexpr Duration kChipsError = 100ms;
 
 // The feeder's last feed leaves room for two timeouts.
 constexpr Duration expiry_for(Duration fence, std::chrono::seconds least) {
   return fence - 2 * least;
 }
 
+Timers derive(Duration renew, Duration fence, std::chrono::seconds least) {
+  const auto third = std::chrono::floor<std::chrono::seconds>((fence - renew) / 3);
+  return {renew, expiry_for(fence, least), fence, std::clamp(third, least, kMostWatchdogTimeout),
+          least};
+}
+
 }  // namespace
 
 Result<Timers> Timers::profile(std::string_view name) {
-  if (name == "default") return Timers{1s, 34s, 36s, 11s, 1s};
-  if (name == "fast") return Timers{1s, 20s, 24s, 7s, 2s};
-  if (name == "patient") return Timers{1s, 79s, 81s, 21s, 1s};
-  return failure("unknown timer profile \"{}\": use default, fast or patient", name);
+  if (name == "default") return riding_out(30s);
+  if (name == "fast") return riding_out(16s);
+  if (name == "patient") return riding_out(70s);
+  if (name == "quick") return riding_out(kLeastRideOut);
+  return failure("unknown timer profile \"{}\": use quick, default, fast or patient", name);
+}
+
+Result<Timers> Timers::riding_out(Duration outage, Duration renew) {
+  if (outage < kLeastRideOut || outage > kMostRideOut)
+    return failure("the outage to ride out must be from 1.5 s to half an hour");
+  Timers timers = derive(renew, in_tenths(outage) + renew + kTimeToRecover + 2s, 1s);
+  timers.by_intent = true;
+  return timers.check().map([&] { return timers; });
 }
 
 Result<Timers> Timers::custom(Duration renew, Duration fence) {
-  Timers timers{.renew = renew, .fence = fence};
-  timers.watchdog_least = fence < 30s ? 2s : timers.alternates() ? 1s : 3s;
-  timers.expiry = expiry_for(fence, timers.watchdog_least);
-  timers.watchdog_most = std::clamp(std::chrono::floor<std::chrono::seconds>((fence - renew) / 3),
-                                    timers.watchdog_least, std::chrono::seconds(21));
+  const Timers timers = derive(renew, fence, fence < 30s ? 2s : renew <= 1s ? 1s : 3s);
   return timers.check().map([&] { return timers; });
+}
+
+Timers Timers::with(Span span) const {
+  Timers timers = *this;
+  timers.expiry = span.expiry;
+  timers.fence = span.fence;
+  return timers;
+}
+
+// A chip resets its host two of its shortest timeouts before the deadline, and is fed only while
+// three fit.
+Span Timers::span_for(Equipment equipment) const {
+  if (!by_intent) return span();
+  const auto rounded_up = [](Duration time) {
+    return std::chrono::ceil<std::chrono::seconds>(time);
+  };
+  const Duration reset = equipment.shortest_reset;
+  const Duration lag = ride_out() < kShortestCut ? 0s : equipment.reconnection_lag;
+  const Duration chip = rounded_up(2 * (reset - watchdog_least) - kChipsError);
+  const Duration extra = std::min(lag + std::max(chip, 0us), kMostForEquipment);
+  return {expiry + std::min(lag, extra),
+          std::max<Duration>(fence + extra, rounded_up(renew + 3 * reset))};
+}
+
+Span Timers::claim_span() const {
+  if (!by_intent || fence >= kFenceForAnyChip) return span();
+  return {expiry_for(kFenceForAnyChip, watchdog_least), kFenceForAnyChip};
+}
+
+Duration Timers::ride_out(Equipment equipment) const {
+  const Duration lives =
+      std::min<Duration>(expiry, fence - in_tenths(2 * equipment.shortest_reset - kChipsError));
+  const Duration stall = std::max(lives - renew - kTimeToRecover, 0us);
+  return std::max(stall - equipment.reconnection_lag, std::min(stall, kShortestCut));
+}
+
+Result<> Timers::check_disks(size_t count) const {
+  if (!by_intent || ride_out() >= kShortestCut || count >= 3) return {};
+  return failure(
+      "timers that ride out less than 5 s, such as quick, need three or more disks on independent "
+      "arrays");
 }
 
 Result<> Timers::check() const {

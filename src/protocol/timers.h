@@ -11,6 +11,14 @@ namespace tenure {
 // The least that a drain check lasts, unless the cluster is formatted for longer.
 inline constexpr Duration kDrain = 2s;
 inline constexpr Duration kMostDrain = 1min;
+inline constexpr std::chrono::seconds kMostWatchdogTimeout = 21s;
+
+// After an outage, the disks have this long to serve their backlog and two renewals.
+inline constexpr Duration kTimeToRecover = 3s;
+
+// How the disks store the times that can change.
+using Tenths = std::chrono::duration<uint16_t, std::deci>;
+constexpr Tenths in_tenths(Duration time) { return std::chrono::ceil<Tenths>(time); }
 
 // What to add to a wait so that it is long enough by every clock. Clocks may differ by 0.1%, and
 // this allows 0.25%.
@@ -28,8 +36,14 @@ struct Span {
   bool operator==(const Span&) const = default;
 };
 
-// Chosen once, at format time. `expiry` and `fence` count from when the last renewal that a
-// majority acknowledged was first sent.
+// What makes one host need a longer span than another, to ride out the same.
+struct Equipment {
+  Duration shortest_reset = 1s;  // Of its watchdog, after a feed.
+  Duration reconnection_lag{};   // Of its slowest transport: see Disk.
+};
+
+// `expiry` and `fence` count from when the last renewal that a majority acknowledged was first
+// sent.
 struct Timers {
   Duration renew;
   Duration expiry;  // Holders are stopped.
@@ -37,15 +51,26 @@ struct Timers {
   std::chrono::seconds watchdog_most;
   std::chrono::seconds watchdog_least;
   Duration drain = kDrain;  // The least that a drain check lasts.
+  // The operator chose what to ride out and not a fence time, so a host may take a longer span.
+  bool by_intent = false;
 
-  // "default", "fast" or "patient".
+  // "default", "fast", "patient" or "quick".
   static Result<Timers> profile(std::string_view name);
-  // Derives the rest as the profiles do.
+  static Result<Timers> riding_out(Duration outage, Duration renew = 1s);
+  // The same fence time for every host, whatever each then rides out.
   static Result<Timers> custom(Duration renew, Duration fence);
 
   Result<> check() const;
+  Result<> check_disks(size_t count) const;
 
   Span span() const { return {expiry, fence}; }
+  Timers with(Span span) const;
+  // With which a host so equipped rides out as much as any other.
+  Span span_for(Equipment equipment) const;
+  // A host's span from when it arms its watchdog, which is before it knows its equipment.
+  Span claim_span() const;
+  // The longest loss of a majority of the disks that does not reset such a host.
+  Duration ride_out(Equipment equipment = {}) const;
 
   // Whether a host's pulses take turns in two slots. Rarer ones all go to the first, and each is
   // then copied to another.

@@ -11,15 +11,32 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST(Timers, EachProfileIsWhatItsIntervalAndFenceTimeGive) {
-  for (const char* name : {"default", "fast", "patient"}) {
-    const Timers timers = Timers::profile(name).value();
-    EXPECT_EQ(Timers::custom(timers.renew, timers.fence).value(), timers) << name;
+TEST(Timers, EachProfileIsAsTheManualSays) {
+  EXPECT_EQ(Timers::profile("default").value(), (Timers{1s, 34s, 36s, 11s, 1s, kDrain, true}));
+  EXPECT_EQ(Timers::profile("fast").value(), (Timers{1s, 20s, 22s, 7s, 1s, kDrain, true}));
+  EXPECT_EQ(Timers::profile("patient").value(), (Timers{1s, 74s, 76s, 21s, 1s, kDrain, true}));
+  EXPECT_EQ(Timers::profile("quick").value(), (Timers{1s, 5500ms, 7500ms, 2s, 1s, kDrain, true}));
+}
+
+// The chips have the allowances of 1 s steps, a least timeout of 2 s, and iTCO.
+TEST(Timers, EveryHostRidesOutTheSameAndFailsOverWithinAMinute) {
+  const Timers timers = Timers::profile("default").value();
+  using Row = std::pair<Equipment, Duration>;
+  for (const auto& [equipment, fence] : {Row{{1010ms}, 36s}, Row{{2020ms}, 38s}, Row{{6666ms}, 48s},
+                                         Row{{1010ms, 8s}, 44s}, Row{{6666ms, 8s}, 56s}}) {
+    const Timers own = timers.with(timers.span_for(equipment));
+    EXPECT_EQ(own.fence, fence);
+    EXPECT_EQ(own.ride_out(equipment), 30s);
   }
+  const Equipment worse{11s, 8s};
+  EXPECT_EQ(timers.span_for(worse).fence, 57s);
+  EXPECT_LT(timers.with(timers.span_for(worse)).ride_out(worse), 24s);
+  EXPECT_EQ(Timers::custom(10s, 44s)->span_for(worse).fence, 44s);
 }
 
 TEST(Timers, ARefusalSaysWhatWouldDo) {
   EXPECT_THAT(Timers::profile("slow").error(), HasSubstr("default, fast or patient"));
+  EXPECT_THAT(Timers::riding_out(1s).error(), HasSubstr("from 1.5 s"));
   EXPECT_THAT(Timers::custom(499ms, 44s).error(), HasSubstr("from 0.5 s"));
   EXPECT_THAT(Timers::custom(10s, 61min).error(), HasSubstr("at most an hour"));
   EXPECT_THAT(Timers::custom(1s, 9s).error(), HasSubstr("at least 9.5 s"));

@@ -40,10 +40,12 @@ struct Vitals {
   };
 
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.
+  Timers timers{};                 // With that. They have this host's own span.
   std::vector<Disk> disks;
   // The date of the last renewal that a majority acknowledged. Unset until the host has joined.
   std::optional<Time> renewed;
-  bool found_dead = false;  // It has read another host's verdict on itself.
+  bool found_dead = false;      // It has read another host's verdict on itself.
+  bool obeys_an_order = false;  // To be reset.
   HostId id = 0;
   Epoch epoch = 0;
   size_t entries = 0;                       // How much of its room for leases this host is using.

@@ -18,8 +18,15 @@ class Watchdog {
   // It fails while an earlier incarnation is still armed.
   virtual void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) = 0;
 
-  // Moves the deadline later. If this comes too late, the host is reset all the same.
-  virtual void extend(Time deadline) = 0;
+  // The least time from a feed to the reset that the device offers. Known once this has armed.
+  virtual Duration shortest_reset() const = 0;
+
+  // Moves the deadline later, to the timers' fence time after a renewal. If this comes too late,
+  // the host is reset all the same.
+  virtual void extend(Time deadline, const Timers& timers) = 0;
+
+  // Has the host reset soon, and refuses every later extension. It gives the new deadline.
+  virtual void hasten(std::function<void(Result<Time>)> done) = 0;
 
   // Ends the incarnation. The caller has no holders and no writes in flight.
   virtual void disarm(std::function<void()> done) = 0;

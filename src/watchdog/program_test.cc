@@ -57,7 +57,7 @@ class WatchdogProgram : public LoopTest {
   }
   void renew_for(Duration duration) {
     for (const Time end = host_now() + duration; host_now() < end; run_for(kTimers.renew)) {
-      daemon_->extend(deadline_ = host_now() + kTimers.fence);
+      daemon_->extend(deadline_ = host_now() + kTimers.fence, kTimers);
     }
   }
   void expect_reset_by_the_deadline() {
@@ -100,7 +100,7 @@ TEST_F(WatchdogProgram, ALostDaemonIsResetWhateverItsSuccessorDoes) {
   std::ignore = disarm(*daemon_);
   eventually([&] {
     run_for(500ms);
-    daemon_->extend(host_now() + kTimers.fence);
+    daemon_->extend(host_now() + kTimers.fence, kTimers);
     return reset_at_.has_value();
   });
   expect_reset_by_the_deadline();

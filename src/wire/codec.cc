@@ -29,14 +29,15 @@ auto fields(OneOf<Status::Disk> auto& v) {
   return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors);
 }
 auto fields(OneOf<Status::Host> auto& v) {
-  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned);
+  return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned, v.expiry_s,
+                  v.fence_s);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
                   v.last_holder, v.undrained, v.image_disks, v.image, v.guest);
 }
 auto fields(OneOf<Status::Timing> auto& v) {
-  return std::tie(v.renew_s, v.expiry_s, v.fence_s, v.drain_s);
+  return std::tie(v.renew_s, v.expiry_s, v.fence_s, v.drain_s, v.ride_out_s, v.wanted_ride_out_s);
 }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
@@ -70,6 +71,8 @@ auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded
 auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases, v.images, v.only_images); }
 auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
+auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
+auto fields(OneOf<SetTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
@@ -133,7 +136,9 @@ constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
 constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
-constexpr size_t kOptionalFields<Status::Host> = 1;
+constexpr size_t kOptionalFields<Status::Host> = 3;
+template <>
+constexpr size_t kOptionalFields<Status::Timing> = 2;
 template <>
 constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>

@@ -135,6 +135,14 @@ struct RepairDisk {
   uint32_t disk = 0;
   bool vacated = false;
 };
+struct Fence {
+  Id id = 0;
+  std::string host;
+};
+struct SetTimers {
+  Id id = 0;
+  uint32_t ride_out_ms = 0;
+};
 struct DeclareDiskGone {
   Id id = 0;
   uint32_t disk = 0;
@@ -267,7 +275,7 @@ struct Goodbye {
 // A message's place in its list is its type on the wire, so add only at the end.
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
                              Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
-                             DeclareDiskGone, Cordon, AboutLost>;
+                             DeclareDiskGone, Cordon, AboutLost, SetTimers, Fence>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply, LostReply>;
 

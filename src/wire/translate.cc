@@ -34,7 +34,8 @@ SilentHosts silent_hosts(const ClusterStatus& cluster) {
   SilentHosts silent;
   if (!cluster.timers) return silent;
   for (const HostStatus& host : cluster.hosts) {
-    std::optional<Silence> silence = silence_after(host.silence, *cluster.timers);
+    const Timers its = host.span != Span() ? cluster.timers->with(host.span) : *cluster.timers;
+    std::optional<Silence> silence = silence_after(host.silence, its);
     if (!silence || host.state == kLeft || host.state == kDead) continue;
     // No host runs that could give the verdict.
     if (host.state == kUnknown) silence->moves_in = {};
@@ -161,8 +162,9 @@ Status::Lease to_client(LeaseStatus lease) {
 Status to_client(ClusterStatus cluster) {
   Status status{.host_id = cluster.own_id, .host_ids = cluster.host_ids};
   if (const auto& timers = cluster.timers) {
-    status.timers = {to_seconds(timers->renew), to_seconds(timers->expiry),
-                     to_seconds(timers->fence), to_seconds(timers->drain)};
+    status.timers = {to_seconds(timers->renew),    to_seconds(timers->expiry),
+                     to_seconds(timers->fence),    to_seconds(timers->drain),
+                     to_seconds(cluster.ride_out), to_seconds(cluster.wanted_ride_out)};
   }
   for (DiskStatus& disk : cluster.disks) {
     status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
@@ -170,7 +172,8 @@ Status to_client(ClusterStatus cluster) {
   const SilentHosts silent = silent_hosts(cluster);
   for (HostStatus& host : cluster.hosts) {
     status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state),
-                            to_seconds(host.silence), places_in(host.lacks), host.cordoned});
+                            to_seconds(host.silence), places_in(host.lacks), host.cordoned,
+                            to_seconds(host.span.expiry), to_seconds(host.span.fence)});
   }
   for (LeaseStatus& lease : cluster.leases)
     note_silences(status.leases.emplace_back(to_client(std::move(lease))), silent);

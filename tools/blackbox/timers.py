@@ -31,8 +31,8 @@ class Timers:
 
 PROFILES = {
     "default": Timers(renew=1, expiry=34, fence=36, stall=30, hang=10, away=30, slow=2, pace=1),
-    "fast": Timers(renew=1, expiry=20, fence=24, stall=16, hang=6, away=15, slow=20 / 19, pace=5),
-    "patient": Timers(renew=1, expiry=79, fence=81, stall=70, hang=20, away=70, slow=84 / 19,
+    "fast": Timers(renew=1, expiry=20, fence=22, stall=16, hang=6, away=15, slow=20 / 19, pace=5),
+    "patient": Timers(renew=1, expiry=74, fence=76, stall=70, hang=20, away=70, slow=84 / 19,
                       pace=1),
 }
 # No document has a row for these, so the ride-outs keep the margins of `fast`.

@@ -168,7 +168,7 @@ void add_cluster_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--hosts", options.hosts)->capture_default_str();
   command.add_option("--disks", options.disks)->capture_default_str();
   command.add_option("--seed", options.seed)->capture_default_str();
-  command.add_option("--timers", options.timers, "default, fast or patient");
+  command.add_option("--timers", options.timers, "default, fast, patient or quick");
   command.add_option("--renew", options.renew, "With --fence, instead of a profile");
   command.add_option("--fence", options.fence, "With --renew, instead of a profile");
   command.add_option("--latency-ms", options.disk.latency_ms, "Of each disk (0.5)");

@@ -98,8 +98,9 @@ std::string some_of(const std::vector<std::string>& names, size_t all) {
   return fmt::format("{}{}", fmt::join(names, ", "), all > names.size() ? more : "");
 }
 
-double expires_in(const Status& status, double renewed_ago_s) {
-  return status.timers ? std::max(status.timers->expiry_s - renewed_ago_s, 0.0) : 0;
+double expires_in(const Status& status, double renewed_ago_s, double expiry_s) {
+  if (expiry_s == 0 && status.timers) expiry_s = status.timers->expiry_s;
+  return std::max(expiry_s - renewed_ago_s, 0.0);
 }
 
 std::map<uint32_t, size_t> leases_by_host(const Status& status) {

@@ -31,7 +31,8 @@ bool is_late(const Status& status, const Status::Host& host);
 std::string some_of(const std::vector<std::string>& names, size_t all);
 
 // The time left after a renewal that long ago. It is 0 once there is none.
-double expires_in(const Status& status, double renewed_ago_s);
+// Without `expiry_s`, it goes by this host's.
+double expires_in(const Status& status, double renewed_ago_s, double expiry_s = 0);
 
 // How many leases each host ID holds, offers, shares or claims, of those in the status.
 std::map<uint32_t, size_t> leases_by_host(const Status& status);

@@ -38,8 +38,10 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"cordoned", host.cordoned},
           {"late", is_late(status, host)},
           {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
-          {"expires_in", live ? seconds(expires_in(status, host.renewed_ago_s)) : Json()},
+          {"expires_in",
+           live ? seconds(expires_in(status, host.renewed_ago_s, host.expiry_s)) : Json()},
           {"silent_for", is_late(status, host) ? seconds(host.renewed_ago_s) : Json()},
+          {"fence", has_id(host) && host.fence_s > 0 ? Json(host.fence_s) : Json()},
           {"estimated", host.id != status.host_id},
           {"lacks_disks", has_id(host) ? Json(host.lacks) : Json::array()}};
 }
@@ -128,7 +130,10 @@ Json status_as_json(const Status& status, const Health& health) {
     json["timers"] = {{"renew", timers->renew_s},
                       {"expiry", timers->expiry_s},
                       {"fence", timers->fence_s},
-                      {"drain", timers->drain_s}};
+                      {"drain", timers->drain_s},
+                      {"rides_out", timers->ride_out_s},
+                      {"should_ride_out",
+                       timers->wanted_ride_out_s > 0 ? Json(timers->wanted_ride_out_s) : Json()}};
   }
   json["disks"] = each(status.disks, disk_as_json);
   json["hosts"] = each(status.hosts, [&](const auto& host) { return host_as_json(status, host); });

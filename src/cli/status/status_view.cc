@@ -74,8 +74,11 @@ std::string summary(const Status& status, const Health& health, const StatusStyl
   for (const std::string& setting : status.unapplied)
     text += fmt::format("Not applied: {}\n", printable(setting));
   if (const auto& timers = status.timers) {
-    text += fmt::format("Timers:    renew {} s, expiry {} s, fence {} s, drain {} s\n",
-                        timers->renew_s, timers->expiry_s, timers->fence_s, timers->drain_s);
+    const auto tenths = [](double seconds) { return std::round(seconds * 10) / 10; };
+    text += fmt::format(
+        "Timers:    renew {} s, expiry {} s, fence {} s, drain {} s{}\n", timers->renew_s,
+        tenths(timers->expiry_s), tenths(timers->fence_s), timers->drain_s,
+        timers->ride_out_s > 0 ? fmt::format("; rides out {} s", tenths(timers->ride_out_s)) : "");
   }
   if (!status.problem.empty() || style.named_hosts) return text;
   text += fmt::format("Hosts:     {}, of {} IDs\n", host_counts(status), status.host_ids);
@@ -161,7 +164,7 @@ std::string host_row(const Status& status, const Status::Host& host, const std::
   const auto span = [&](double seconds) {
     return exact ? fmt::format("{:.1f} s", seconds) : roughly(seconds);
   };
-  const double left = expires_in(status, host.renewed_ago_s);
+  const double left = expires_in(status, host.renewed_ago_s, host.expiry_s);
   const bool live = host.state == "live";
   const std::string renewed = status.ages_are_known ? span(host.renewed_ago_s) + " ago" : "?";
   const std::string expires = !has_id(host) ? "-" : !live ? "?" : left > 0 ? span(left) : "passed";

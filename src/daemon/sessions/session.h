@@ -118,10 +118,12 @@ class Session {
   void handle(wire::AskStatus& request);
   void handle(wire::AskMetrics& request);
   void handle(wire::Leave& request);
+  void handle(wire::Fence& request);
+  void handle(wire::SetTimers& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Cordon& request);
   void handle(wire::DeclareDiskGone& request);
-  void tend_disk(wire::Id id, Host::DiskChore chore, size_t disk);
+  void run_errand(wire::Id id, const Host::Errand& errand);
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);
   void handle(wire::Watch& request);

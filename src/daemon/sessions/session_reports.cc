@@ -48,16 +48,30 @@ void Session::handle(wire::Cordon& request) {
   }));
 }
 
+static Host::Errand errand(auto method, auto argument) {
+  return [=](Node& node, auto... rest) { (node.*method)(argument, std::move(rest)...); };
+}
+
+void Session::handle(wire::Fence& request) {
+  if (const Result<> named = check_host_name(request.host); !named)
+    return refuse_if_failed(request.id, named);
+  run_errand(request.id, errand(&Node::fence, request.host));
+}
+
+void Session::handle(wire::SetTimers& request) {
+  run_errand(request.id, errand(&Node::set_timers, std::chrono::milliseconds(request.ride_out_ms)));
+}
+
 void Session::handle(wire::RepairDisk& request) {
-  tend_disk(request.id, request.vacated ? &Node::repair_vacated_disk : &Node::repair_disk,
-            request.disk);
+  run_errand(request.id, errand(request.vacated ? &Node::repair_vacated_disk : &Node::repair_disk,
+                                request.disk));
 }
 
 void Session::handle(wire::DeclareDiskGone& request) {
-  tend_disk(request.id, &Node::declare_disk_gone, request.disk);
+  run_errand(request.id, errand(&Node::declare_disk_gone, request.disk));
 }
 
-void Session::tend_disk(wire::Id id, Host::DiskChore chore, size_t disk) {
+void Session::run_errand(wire::Id id, const Host::Errand& errand) {
   if (refuse_if_expired(id)) return;
   if (const Result<> allowed = check_privileged(); !allowed) return refuse_if_failed(id, allowed);
   const auto fail = [this, id](Error error) {
@@ -74,7 +88,7 @@ void Session::tend_disk(wire::Id id, Host::DiskChore chore, size_t disk) {
     result ? connection_.send(wire::Done{id}) : fail(to_error(result.error()));
   });
   const auto wanted = [this, alive = lifetime_.watch()] { return !alive.expired() && !ended_; };
-  if (const Result<> begun = host_.tend_disk(chore, disk, wanted, done); !begun)
+  if (const Result<> begun = host_.run_errand(errand, wanted, done); !begun)
     fail({ErrorCode::kRefused, begun.error()});
 }
 

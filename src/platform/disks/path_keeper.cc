@@ -14,9 +14,9 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kVisitEvery = 10s;
 // multipathd can fail a mended path once more, on a check that began during the cut.
 constexpr Duration kUntilMultipathdAgrees = 15s;
-// iscsid's attempts to connect are up to 8 s apart, of which the timers allow any disk 3 s. Its
-// settings are the images' too, and it reads them only at a login.
-constexpr Duration kIscsiLag = 5s;
+// iscsid's attempts to connect are up to 8 s apart. Its settings are the images' too, and it reads
+// them only at a login.
+constexpr Duration kIscsiLag = 8s;
 
 }  // namespace
 

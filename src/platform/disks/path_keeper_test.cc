@@ -81,7 +81,7 @@ TEST_F(PathKeeperTest, AllowsForIscsisBackOff) {
   sys_.link("block/sdc/device", "session7/target/lun");
   sys_.link("block/dm-0/slaves/sdc", "block/sdc");
   wait_for_a_whole_look();
-  EXPECT_EQ(keeper_.lag(), 5s);
+  EXPECT_EQ(keeper_.lag(), 8s);
 }
 
 }  // namespace

@@ -113,7 +113,7 @@ Result<> check_options(size_t disks, const FormatOptions& options) {
   if (auto counted = check_disk_count(disks); !counted) return counted;
   if (auto counted = check_host_count(options.hosts); !counted) return counted;
   if (auto ranged = check_queue_bound_range(options.queue_bound); !ranged) return ranged;
-  return options.timers.check();
+  return options.timers.check().and_then([&] { return options.timers.check_disks(disks); });
 }
 
 }  // namespace

@@ -172,6 +172,7 @@ class Maintenance {
     if (!timers) return tl::make_unexpected(timers.error());
     timers->drain = options_.drain.value_or(next.timers.drain);
     if (Result<> checked = timers->check(); !checked) return checked;
+    if (Result<> suit = timers->check_disks(next.disks); !suit) return suit;
     next.timers = *timers;
     result_.upgraded = bench_.has_old_format();
     if (Result<> bounded = plan_queue_bound(); !bounded) return bounded;
@@ -221,6 +222,26 @@ class Maintenance {
     return longest;
   }
 
+  // That any host may have.
+  Duration longest_fence() const {
+    Duration fence = longest([](const Timers& timers) { return timers.claim_span().fence; });
+    for (const Remains& disk : remains_) {
+      if (scheduler_.defends("maintenance-outlasts-the-longest-span"))
+        fence = std::max<Duration>(fence, disk.marks.setting.awaited);
+    }
+    return fence;
+  }
+
+  // The timers that were set while hosts ran become the header's, unless others are given.
+  void keep_timers() {
+    TimerSetting setting;
+    for (const Remains& disk : remains_) {
+      if (disk.label.cluster.revision + 1 == result_.cluster.revision)
+        setting = std::max(setting, disk.marks.setting);
+    }
+    if (!options_.timers) result_.cluster.timers = setting.applied_to(result_.cluster.timers);
+  }
+
   // This spares a running cluster from being closed, even for a moment.
   Task<Chore<>> look_for_hosts() {
     if (Chore<> read = co_await read_disks(); !read) co_return read;
@@ -266,7 +287,7 @@ class Maintenance {
     const Chore<> done = co_await relabel_each([this](Label& label) { label = closed(label); });
     if (done) {
       options_.on_step(fmt::format("closed to hosts, and waiting the fence time of {} s",
-                                   to_seconds(longest(&Timers::fence))));
+                                   to_seconds(longest_fence())));
     }
     co_return done;
   }
@@ -275,7 +296,7 @@ class Maintenance {
   Task<Chore<>> await_resets() {
     if (Chore<> read = co_await read_disks(); !read) co_return read;
     const std::vector<Remains> before = remains_;
-    const Duration fence = longest(&Timers::fence);
+    const Duration fence = longest_fence();
     const Chore<> quiet = co_await watch(before, fence + drift_allowance(fence));
     co_return quiet ? check_heard(before) : quiet;
   }
@@ -307,6 +328,7 @@ class Maintenance {
 
   // The floor is on every disk before any record is overwritten.
   Task<Chore<>> seal() {
+    keep_timers();
     result_.cluster.floor = floor_of(remains_);
     result_.cluster.dated = plausible(scheduler_.wall_time());
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();

@@ -49,6 +49,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
+      remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
     }
@@ -60,6 +61,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     host.may_live = !record.left && !notice.has_verdict_on(record.stamp.incarnation());
     host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
+    remains.marks.setting = std::max(remains.marks.setting, record.setting);
   }
   return remains;
 }

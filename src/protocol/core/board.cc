@@ -71,6 +71,7 @@ void Board::absorb_marks(const Reading& reading) {
   }
   learn(found);
   marks_seen_on_ |= reading.answered();
+  marks_read_ = disks_.scheduler().now();
   for (size_t place = 0; place < disks_.size(); ++place) {
     // Their authors repeat these, and nothing is lost with them.
     if (std::optional<Marks>& copy = copies[place]) {
@@ -86,6 +87,7 @@ void Board::absorb_marks(const Reading& reading) {
 void Board::learn(const Marks& marks) {
   const Marks before = marks_;
   marks_.merge(marks);
+  if (marks_.setting != before.setting) disks_.adopt(marks_.setting);
   for (size_t place = 0; place < disks_.size(); ++place) {
     uint32_t& newest = marks_.copies[place];
     if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);

@@ -43,6 +43,7 @@ class Board {
   // Whether too few disks were last seen to have such a notice.
   bool owes_a_loss() const;
   const Marks& marks() const { return marks_; }
+  Time marks_read() const { return marks_read_; }
   void post(const Marks& marks);
   // The highest generation that the notices tell of.
   Generation highest() const { return highest_; }
@@ -76,6 +77,7 @@ class Board {
   std::vector<Time> retired_at_;
   Marks marks_;
   DiskSet marks_seen_on_;
+  Time marks_read_ = kLongAgo;
   bool joined_ = false;
   bool armed_ = false;
   Generation highest_ = 0;

@@ -239,7 +239,8 @@ Task<> Joiner::post_while_armed() {
 
 Task<Result<>> Joiner::arm(Time start) {
   arming_ = std::make_shared<Answer<Result<>>>(scheduler_);
-  watchdog_.arm(start + disks_.claim_span().fence, disks_.timers(),
+  watchdog_.arm(start + disks_.claim_span().fence,
+                disks_.cluster().timers.with(disks_.claim_span()),
                 [answer = arming_](Result<> r) { answer->set(std::move(r)); });
   Result<> armed = co_await arming_->get();
   arming_.reset();

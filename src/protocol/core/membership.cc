@@ -10,6 +10,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kSignOffPatience = 2s;
+constexpr Duration kObeyPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
 // Each is a request, which the claims of that version would wait for.
@@ -33,6 +34,11 @@ Filter filter_to_inherit(const Roster& roster, HostId id) {
   filter.rule_out(EntryState::kOffered);
   if (!strays.empty() || roster.incarnation(id).is_blind()) filter.note_claimant();
   return filter;
+}
+
+// A record's fence time is rounded up, so a later one's deadline can be that much earlier.
+Generation vouched_by(const Record& record) {
+  return record.deadline() - Duration(Tenths(1)).count();
 }
 
 Duration read_back_lead(const Disks& disks) {
@@ -122,7 +128,7 @@ void Membership::set_watching(const std::string& lease, bool watching) {
 }
 
 void Membership::vouch() {
-  if (record_.vouched + kVouchedLag.count() < record_.renewed) mirror_.touch();
+  if (vouches_ && record_.vouched + kVouchedLag.count() < vouched_by(record_)) mirror_.touch();
 }
 
 Task<> Membership::vouch_for_renewal() {
@@ -143,21 +149,27 @@ void Membership::send_pulse() {
   disowned_ &= disks_.disowned();
   note_own_queues(disks_);
   const Testimony::Word word = testimony_.give(renewed_);
-  pulses_.send({.stamp = Stamp::of(incarnation(), record_.renewal),
-                .clock = roster_.clock().at(renewed_),
-                .interval = renewed_ - date_,
-                .age = renewed_ - armed_,
-                .saved = saved(),
-                .disowned = disowned_,
-                .heard = heard_disks(disks_),
-                .comparison = recovery_.last_comparison(),
-                .sees = word.sees,
-                .seen_on = word.disks,
-                .watches = parts_watched(disks_, roster_),
-                .lately_used = disks_lately_used(disks_),
-                .level = kFeatureLevel,
-                .deepest_queue = disks_.deepest_queue(),
-                .skips = disks_skipped(disks_)});
+  pulses_.send(
+      {.stamp = Stamp::of(incarnation(), record_.renewal),
+       .clock = roster_.clock().at(renewed_),
+       .interval = renewed_ - date_,
+       .age = renewed_ - armed_,
+       .saved = saved(),
+       .disowned = disowned_,
+       .heard = heard_disks(disks_),
+       .comparison = recovery_.last_comparison(),
+       .sees = word.sees,
+       .seen_on = word.disks,
+       .watches = parts_watched(disks_, roster_),
+       .lately_used = disks_lately_used(disks_),
+       .level = kFeatureLevel,
+       .deepest_queue = disks_.deepest_queue(),
+       .skips = disks_skipped(disks_),
+       .span = scheduler_.defends("pulse-states-the-last-span") ? span_.stated() : span_.newest,
+       .setting = disks_.setting(),
+       .needs = hastened_ ? Tenths() : in_tenths(span_choice_.needed()),
+       .has_its_span = span_.stated() == span_choice_.wanted()},
+      span_.newest.fence);
 }
 
 void Membership::limit_drains(DiskSet checked) {
@@ -175,6 +187,7 @@ Task<bool> Membership::establish() {
   limit_drains(note_drains());
   mirror_.start_after(record_.stamp.version);
   roster_.drain_for(id_, disks_.all());
+  span_.begin_pulse({}, renewed_ - date_);  // It earns no more than the claim did.
   send_pulse();
   co_return co_await mirror_.await_majority(mirror_.touch(), expiry()) &&
       co_await pulses_.await_majority() && live();
@@ -182,7 +195,9 @@ Task<bool> Membership::establish() {
 
 // Peers ignore one pulse that a majority of their disks lacks, though this host may have counted it
 // on snapshots. A second shows them that, so it goes while the shared disks can still be reached.
+// It also takes two to state a span that has been cut short.
 bool Membership::must_renew_at_once() const {
+  if (hastened_ && renewals_since_hastened_ < 2) return true;
   return disks_.is_majority(disks_.deserted()) && renewals_while_deserted_ < 2;
 }
 
@@ -191,14 +206,21 @@ Task<bool> Membership::live_until(Time time) {
   co_return !has_verdict();
 }
 
-// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
-Duration Membership::renewal_interval() const {
-  const Timers& timers = disks_.timers();
-  const Duration interval = pulses_.needs_a_slow_disk() ? timers.slow_renew() : timers.renew;
-  Duration lag{};
-  for (size_t place = 0; place < disks_.size(); ++place)
-    lag = std::max(lag, disks_[place].disk().reconnection_lag());
-  return std::max({interval - lag, interval / 2, std::min<Duration>(interval, 1s)});
+void Membership::begin_renewal() {
+  ++record_.renewal;
+  renewed_ = scheduler_.now();
+  renewals_while_deserted_ =
+      disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
+  renewals_since_hastened_ += hastened_ ? 1 : 0;
+
+  span_choice_.look_at_the_disks();
+  const Span wanted = hastened_ ? Span() : span_choice_.wanted();
+  const Span allowed =
+      disks_.at_least_a_claims(roster_.is_enrolled() ? disks_.setting().allowed : Tenths());
+  const bool is_allowed = wanted.fence <= allowed.fence || !scheduler_.defends("spans-are-bounded");
+  const Span capped{std::min(wanted.expiry, allowed.expiry), allowed.fence};
+  span_.begin_pulse(is_allowed ? wanted : capped,
+                    scheduler_.defends("spans-shrink-slowly") ? renewed_ - date_ : 24h);
 }
 
 // A loss that takes an older record takes a pulse too. So a record is read back soon after it has
@@ -224,7 +246,8 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
   // The first interval is cut short at random, to spread out hosts that booted together.
-  Time due = resumed() ? resumed_ : date_ + scheduler_.random_up_to(renewal_interval());
+  Time due =
+      resumed() ? resumed_ : date_ + scheduler_.random_up_to(span_choice_.renewal_interval());
   while (co_await live_until(due - read_back_lead(disks_))) {
     read_back();
     if (!co_await live_until(due)) break;
@@ -233,12 +256,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     if (must_renew_at_once() && !renewing_)
       co_await disks_.changed().until(has_spread, scheduler_.now() + Link::kLongestLag);
     // A retry keeps its number and its date, even in another daemon.
-    if (!std::exchange(renewing_, true)) {
-      ++record_.renewal;
-      renewed_ = scheduler_.now();
-      renewals_while_deserted_ =
-          disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
-    }
+    if (!std::exchange(renewing_, true)) begin_renewal();
     const Time sent = renewed_;
     roster_.drain_for(id_, disks_.all() & ~note_drains() & ~roster_.drained(id_));
     send_pulse();
@@ -252,13 +270,34 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     if (!co_await pulses_.await_majority() || !live()) break;
     date_ = sent;
     renewing_ = false;
-    watchdog_.extend(date_ + timers.fence);
+    span_.counted = span_.newest;
+    if (!hastened_) watchdog_.extend(date_ + span_.counted.fence, this->timers());
     if (sent + timers.renew > peers_noted_ + timers.refresh()) note_peers();
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
-    due = date_ + renewal_interval();
+    due = hastened_ ? expiry() : date_ + span_choice_.renewal_interval();
   }
+}
+
+Task<> Membership::hasten_reset() {
+  if (hastened_) co_return;
+  // A presenter would take this host's offers to stand until the old deadline.
+  vouches_ = !scheduler_.defends("ordered-host-stops-vouching");
+  if (!co_await mirror_.await_majority(mirror_.touch(), scheduler_.now() + kObeyPatience)) {
+    vouches_ = true;
+    co_return;
+  }
+  const auto answer = std::make_shared<Answer<Result<Time>>>(scheduler_);
+  watchdog_.hasten([answer](Result<Time> deadline) { answer->set(std::move(deadline)); });
+  const Result<Time> deadline = co_await answer->get();
+  if (!deadline || *deadline <= scheduler_.now()) co_return;
+  scheduler_.log(LogLevel::kError, "an operator has ordered this host to be reset");
+  hastened_ = true;
+  span_.cut_short(*deadline - date_, renewed_ - date_);
+  commit_progress();
+  mirror_.touch();
+  roster_.changed().notify();
 }
 
 Task<> Membership::sign_off() {
@@ -277,7 +316,9 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
     ledger_.drop_bequests();
   }
   if (const Extent& saved = mirror_.saved(); saved.data)
-    record_.vouched = std::max(record_.vouched, decode_record(sector_at(*saved.data, 0)).renewed);
+    record_.vouched =
+        std::max(record_.vouched, vouched_by(decode_record(sector_at(*saved.data, 0))));
+  if (!vouches_) record_.vouched = 0;
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
   record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
@@ -285,6 +326,8 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.replacements = roster_.board().marks().replacements();
   record_.highest = roster_.clock().next();
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
+  record_.fence = in_tenths(span_.newest.fence);
+  record_.setting = disks_.setting();
   const bool is_quick = disks_.is_majority(disks_.answering() & ~disks_.slow());
   return publisher_.publish(ledger_, record_, is_quick ? Layout::kRows : kMostPagesOnSlowDisks);
 }

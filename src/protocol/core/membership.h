@@ -2,11 +2,13 @@
 
 #include <functional>
 
+#include "protocol/core/own_span.h"
 #include "protocol/core/publisher.h"
 #include "protocol/core/pulses.h"
 #include "protocol/core/roster.h"
 #include "protocol/io/mirror.h"
 #include "protocol/notebook.h"
+#include "protocol/policy/span_choice.h"
 #include "protocol/trust/recovery.h"
 #include "protocol/trust/testimony.h"
 #include "protocol/vitals.h"
@@ -26,9 +28,15 @@ class Membership {
   HostId id() const { return id_; }
   Epoch epoch() const { return record_.stamp.epoch; }
   Incarnation incarnation() const { return record_.stamp.incarnation(); }
-  Time expiry() const { return date_ + disks_.timers().expiry; }
+  // When the last renewal that a majority acknowledged was first sent.
+  Time date() const { return date_; }
+  Time expiry() const { return date_ + span_.counted.expiry; }
+  // The cluster's, with the span of that renewal.
+  Timers timers() const { return disks_.timers().with(span_.counted); }
+  const SpanChoice& span_choice() const { return span_choice_; }
   // A verdict on a running host means that some disk has lied. Its leases may have moved already.
   bool has_verdict() const { return roster_.board()[id_].has_verdict_on(incarnation()); }
+  bool obeys_an_order() const { return hastened_; }
   bool live() const { return scheduler_.now() < expiry() && !has_verdict(); }
   Holder as_holder(Generation generation, bool shared = false) const {
     return {id_, epoch(), record_.host_name, generation, shared};
@@ -53,6 +61,10 @@ class Membership {
   Task<bool> establish();
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
+
+  // Obeys a ResetOrder: brings the watchdog's deadline forward, and then tells the peers. It does
+  // nothing if the disks or the watchdog do not allow it.
+  Task<> hasten_reset();
 
   // Says that this host has left, if the disks allow it soon.
   Task<> sign_off();
@@ -97,7 +109,7 @@ class Membership {
   void limit_drains(DiskSet checked);
   DiskSet note_drains();
   void send_pulse();
-  Duration renewal_interval() const;
+  void begin_renewal();
   void read_back();
   Task<> vouch_for_renewal();
   Generation saved() const;
@@ -115,12 +127,16 @@ class Membership {
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
   Publisher publisher_{disks_.cluster().id, disks_.layout(), id_};
-  Time armed_;             // The date of renewal 0.
-  Time date_;              // When the last renewal that a majority acknowledged was first sent.
-  Time renewed_;           // When the newest renewal was, acknowledged or not.
+  Time armed_;  // The date of renewal 0.
+  Time date_;
+  OwnSpan span_{disks_.claim_span(), disks_.claim_span()};
+  Time renewed_;           // The date of the newest renewal, acknowledged or not.
   bool renewing_ = false;  // The newest is not acknowledged yet.
   DiskSet disowned_;       // As the pulses tell it.
   uint64_t renewals_while_deserted_ = 0;
+  bool vouches_ = true;
+  bool hastened_ = false;
+  uint64_t renewals_since_hastened_ = 0;
   // When the chores that need not follow every pulse were last done.
   Time record_read_back_ = kLongAgo;
   std::array<Mirror::Version, kMaxDisks> versions_read_back_{};
@@ -133,6 +149,7 @@ class Membership {
   Generation saved_before_ = 0;  // What saved() was in the last daemon.
   Mirror mirror_;
   Pulses pulses_;
+  SpanChoice span_choice_{disks_, pulses_, watchdog_.shortest_reset()};
 };
 
 }  // namespace tenure

@@ -75,6 +75,8 @@ void Membership::note_progress() {
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note());
+  notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
+                 hastened_, roster_.is_enrolled());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -87,6 +89,13 @@ void Membership::resume(Notebook& notebook) {
       armed_, date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
       drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
+  Duration shortest_reset{};
+  bool enrolled = false;
+  notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
+                                           enrolled);
+  if (enrolled) roster_.note_enrolled();
+  vouches_ = !hastened_;
+  span_choice_.set_shortest_reset(shortest_reset);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
   roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);

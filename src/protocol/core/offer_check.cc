@@ -83,7 +83,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
   if (bid.may_be_taken || roster_.hidden().highest() > std::max(bid.presents, bid.offer_date))
     co_return Outcome{Kind::kUndrained};
   // So may one of which a disk lost all trace. That was a fence time before it was trusted blind.
-  if (offered + disks_.timers().fence < disks_.blind_since())
+  if (offered + disks_.claim_span().fence < disks_.blind_since())
     bid.drained &= disks_.drained_since(disks_.blind_since());
   co_return std::nullopt;
 }
@@ -132,7 +132,7 @@ Task<std::optional<Outcome>> OfferCheck::presented_share(Bid& bid, HostId id) {
 std::optional<Outcome> OfferCheck::doubt_about(const Bid& bid, HostId giver) const {
   const Record& record = roster_.record(giver);
   const Generation now = std::max(roster_.clock().next(), bid.must_exceed);
-  if (now < record.vouched + disks_.timers().fence.count()) return std::nullopt;
+  if (now < record.vouched) return std::nullopt;
   scheduler_.reached("ballots: a giver may be dead");
   return Outcome{Kind::kContended, {giver, record.stamp.epoch, record.host_name}, record.stamp};
 }

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestRetry = 800ms;
 constexpr Duration kLeastSilence = 500ms;
-// A host rides out errors for the expiry, less a renewal interval and this.
-constexpr Duration kTimeToRecover = 3s;
 // Pulses need two slots to take turns in. Of the other four, two may go at any pace.
 constexpr size_t kLostBeforeRationing = 2;
 constexpr int kRationedPauses = Layout::kPulseSlots - 2 - kLostBeforeRationing + 1;
@@ -68,7 +66,7 @@ void Pulses::resume(const Progress& progress) {
   }
 }
 
-void Pulses::send(Pulse pulse) {
+void Pulses::send(Pulse pulse, Duration earned_fence) {
   if (newest_) {
     for (size_t place = 0; place < disks_.size(); ++place)
       pulse.lags[place] = lag_of_first_slot(place, pulse.stamp.version);
@@ -77,6 +75,7 @@ void Pulses::send(Pulse pulse) {
     pulse.lacks = disks_.all() & (~disks_.taking_writes() | disks_.disowned());
   }
   newest_ = pulse;
+  earned_fence_ = earned_fence;
   newest_sent_ = scheduler_.now();
   for (Ring& ring : rings_) ring.sending_newest.reset();
   disks_.changed().notify();
@@ -112,7 +111,13 @@ Pulses::Slots Pulses::with_newest(size_t place) const {
 
 // An earlier session's pulse will do, as a judge allows for its loss: see verdicts.cc.
 Pulses::Slots Pulses::covering(size_t place) const {
-  return progress_.disks[place].since(newest_->age - disks_.timers().cover());
+  const Progress::Disk& noted = progress_.disks[place];
+  const Duration least_age = newest_->age - disks_.cluster().timers.cover();
+  return noted.since(least_age) & slots_where([&](size_t slot) {
+           const Duration growth = earned_fence_ - noted.slots[slot].fence;
+           return noted.slots[slot].age >= least_age + growth ||
+                  !scheduler_.defends("longer-span-goes-to-two-slots");
+         });
 }
 
 // The slots that wait for a drain check.
@@ -221,14 +226,23 @@ bool Pulses::rations_slots(size_t place) const {
 }
 
 // Rationed slots go so far apart that two outlast the longest errors that a host must ride out.
-// And a slow disk gets few pulses, for as long as the others do without it.
+Duration Pulses::rationed_pause() const {
+  const Timers& timers = disks_.timers();
+  return timers.drain > kDrain ? timers.ride_out() / kRationedPauses : 0s;
+}
+
+bool Pulses::may_soon_ration() const {
+  if (rationed_pause() == 0s) return false;
+  const DiskSet whole = disks_.where([this](size_t d) { return lost(d).none(); });
+  return !disks_.is_majority(disks_.taking_writes() & whole);
+}
+
+// A slow disk gets few pulses, for as long as the others do without it.
 Time Pulses::held_back_until(size_t place) const {
   const Timers& timers = disks_.timers();
   const Ring& ring = rings_[place];
-  if (rations_slots(place)) {
-    const Duration pause = (timers.expiry - timers.renew - kTimeToRecover) / kRationedPauses;
-    return std::min(ring.lost_a_slot + pause, source_.expiry() - kTimeToRecover);
-  }
+  if (rations_slots(place))
+    return std::min(ring.lost_a_slot + rationed_pause(), source_.expiry() - kTimeToRecover);
   if (!slow()[place] || !timers.alternates() || needs_a_slow_disk()) return kLongAgo;
   const Time rested = ring.last_sent + timers.slow_renew();
   return is_saved() ? rested : std::min(rested, newest_sent_ + kSlowAnswer);
@@ -270,6 +284,7 @@ Task<> Pulses::write(size_t place, Write write) {
   if (slot > 1) scheduler_.reached("pulses: used a spare slot");
   // It may vouch only for the connection that it is first sent on.
   Pulse pulse = *newest_;
+  const Duration earned_fence = earned_fence_;
   pulse.vouches = link.vouched_for();
   pulse.vouches_fully = link.vouched_for_fully();
   pulse.word = word_;
@@ -292,7 +307,7 @@ Task<> Pulses::write(size_t place, Write write) {
     ring.sessions[slot] = session;
     ring.word = pulse.word;
     if (noted.copy != link.label().copy) noted = {.copy = link.label().copy};
-    noted.slots[slot] = {pulse.stamp.version, pulse.age};
+    noted.slots[slot] = {pulse.stamp.version, pulse.age, earned_fence};
     noted.unended = ~ended(place);
     source_.on_progress();
   }

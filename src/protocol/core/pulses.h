@@ -15,8 +15,9 @@ namespace tenure {
 // no drain check, and for no other request but briefly at the WriteGate.
 //
 // A pulse never overwrites the only copy of the last one. It counts on a disk once it is *covered*:
-// a second slot there has a pulse that is at most Timers::cover older. So a late one goes to two
-// slots, and no single bad slot can hide a running host from its judges.
+// a second slot there has a pulse whose date and deadline are at most Timers::cover earlier. So one
+// that is late, or much lengthens the span, goes to two slots, and no single bad slot can hide a
+// running host from its judges.
 class Pulses {
  public:
   using Slots = std::bitset<Layout::kPulseSlots>;
@@ -37,6 +38,7 @@ class Pulses {
     struct Slot {
       uint64_t number = 0;
       Duration age = Duration::min();
+      Duration fence{};  // Of the span that it earns, which may be less than it states.
 
       bool is_known() const { return age != Duration::min(); }
     };
@@ -59,7 +61,7 @@ class Pulses {
   void resume(const Progress& progress);
 
   // Makes it the newest pulse. A disk that is behind skips to it.
-  void send(Pulse pulse);
+  void send(Pulse pulse, Duration earned_fence);
   // Writes the newest pulse again with that word, which later ones repeat.
   void tell(Pulse::Word word);
   // The disks on which the newest pulse counts.
@@ -74,6 +76,10 @@ class Pulses {
   // The disks that keep taking long over a pulse. They get fewer pulses and read-backs.
   DiskSet slow() const;
   bool needs_a_slow_disk() const;
+  // With a long drain, a disk that has lost two slots gets no pulse for this long. Otherwise 0.
+  Duration rationed_pause() const;
+  // Whether one more error could hold up a renewal in that way.
+  bool may_soon_ration() const;
 
  private:
   // One disk's ring, as far as only this daemon knows it.
@@ -126,6 +132,7 @@ class Pulses {
   const HostId id_;
   Source source_;
   std::optional<Pulse> newest_;
+  Duration earned_fence_{};
   Time newest_sent_ = kLongAgo;
   Pulse::Word word_;
   std::array<Ring, kMaxDisks> rings_;

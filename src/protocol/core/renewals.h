@@ -23,17 +23,19 @@ class Renewals {
     Time previous;
     uint64_t expired;
     Duration age;
+    Span span;
   };
 
   Renewals() = default;
   explicit Renewals(const Note& note)
       : stamp_{static_cast<Epoch>(note.epoch), note.renewal},
         age_(note.age),
+        span_(note.span),
         bounds_(note.bounds),
         previous_(note.previous),
         expired_(note.expired != 0) {}
   Note note() const {
-    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_};
+    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_, span_};
   }
 
   // The epoch that the rest is about.
@@ -43,6 +45,8 @@ class Renewals {
   Time newest() const { return std::ranges::min(bounds_); }
   // The same, leaving out the newest while it is in doubt, or if it came too late.
   Time last_counted() const { return std::min(newest(), previous_); }
+  // Neither of those two lasts longer. Until a pulse has been seen, that is a claim's span.
+  Span span(Span of_a_claim) const { return span_ != Span() ? span_ : of_a_claim; }
   bool doubts_newest() const { return previous_ != kNever && !expired_; }
   bool has_expired() const { return expired_; }
   // The disks that have answered the reads which proved that.
@@ -74,6 +78,7 @@ class Renewals {
     std::shift_right(bounds_.begin(), bounds_.end(), 1);
     move_bounds(pulse.interval);
     bounds_.front() = now;
+    span_ = pulse.span;
     stamp_ = pulse.stamp;
     unwatched_since_ = kLongAgo;
   }
@@ -91,6 +96,7 @@ class Renewals {
     *this = {};
     stamp_ = pulse.stamp;
     age_ = pulse.age;
+    span_ = pulse.span;
     bounds_.fill(now);
   }
 
@@ -100,6 +106,7 @@ class Renewals {
 
   Stamp stamp_;
   Duration age_{};
+  Span span_;
   // The newest pulse's date is no later than any of these, one from each sighting.
   std::array<Time, 4> bounds_{kNever, kNever, kNever, kNever};
   Time previous_ = kNever;

@@ -63,6 +63,7 @@ Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions opti
 }
 
 Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
+  const bool had_joined = board_.has_joined();
   Reading reading = co_await read_past_new_marks(ranges, options);
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
@@ -82,14 +83,31 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   // always would anyway, and those who present a dead host's offer rely on it.
   for_each_id(reading, layout.record(1), size(), [&](HostId id) {
     if (in_use(id) || record(id).stamp.epoch == 0) return;
-    floor_ = std::max<Generation>(floor_, record(id).renewed + disks_.timers().fence.count());
+    floor_ = std::max<Generation>(floor_, record(id).deadline());
   });
   clock_.observe(floor(), now);
   const Duration age((clock_.at(now) - disks_.cluster().floor) % kLongestEpoch);
   for (size_t place = 0; place < disks_.size(); ++place)
     disks_[place].queue().set_fleet_epoch(now - age);
   if (reading.contains(layout.marks())) hear_of_takeovers();
+  const auto has_every_record = [&](Range range) {
+    return range.contains(layout.record(1)) && range.contains(layout.record(size()));
+  };
+  if (disks_.is_majority(reading.answered()) &&
+      std::ranges::any_of(reading.ranges(), has_every_record)) {
+    table_read_ = std::max(table_read_, reading.started());
+    enrolled_ |= had_joined;
+  }
   co_return reading;
+}
+
+bool Roster::knows_the_longest_span() const {
+  const auto is_newer = [this](size_t d) { return disks_[d].session_opened() > table_read_; };
+  return enrolled_ || (disks_.usable() & disks_.where(is_newer)).none();
+}
+
+void Roster::hear_of(const TimerSetting& setting) {
+  if (setting > disks_.setting()) board_.learn(Marks{.setting = setting});
 }
 
 // The takeover itself is over soon after the verdict, unless the disks are slow for good.
@@ -140,7 +158,7 @@ void Roster::hear_of_takeovers() {
   const Time now = scheduler_.now();
   const Generation ends = std::max(board_.marks().takeover_until, clock_.at(now));
   // A forged or far-off time must not slow this host for good.
-  if (ends - clock_.at(now) > static_cast<Generation>(disks_.timers().fence.count())) return;
+  if (ends - clock_.at(now) > static_cast<Generation>(disks_.longest_span().fence.count())) return;
   const Time until = now + Duration(ends - clock_.at(now));
   for (size_t place = 0; until > now && place < disks_.size(); ++place)
     disks_[place].queue().give_way(until - kTakeoverLasts - kTakeoverLead, until);
@@ -181,6 +199,7 @@ void Roster::take_record(HostId id, Record record, Time now) {
   const bool has_a_new_filter = record.filter.words != records_[id].filter.words;
   floor_ = std::max(floor_, record.floor);
   clock_.observe(record.highest, now);
+  hear_of(record.setting);
   const Record& kept = records_.set(id, std::move(record));
   if (has_a_new_filter) filters_.track(id, kept.filter);
   note_epoch(id, epoch);
@@ -197,6 +216,7 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   disks_.note_queue(kept.deepest_queue);
   host.renewals.note_pulse(kept, now);
   clock_.observe(kept.clock, now);
+  hear_of(kept.setting);
   note_epoch(id, kept.stamp.epoch);
 }
 
@@ -380,8 +400,8 @@ std::vector<HostStatus> Roster::hosts() const {
     const Record& host = record(id);
     if (host.stamp.epoch == 0) continue;
     const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
-    hosts.push_back(
-        {id, host.stamp.epoch, host.host_name, state, silence(id, now), pulse(id).lacks});
+    hosts.push_back({id, host.stamp.epoch, host.host_name, state, silence(id, now), pulse(id).lacks,
+                     false, span(id)});
   }
   return hosts;
 }

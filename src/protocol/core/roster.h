@@ -72,7 +72,7 @@ class Roster {
   const Renewals& renewals(HostId id) const { return hosts_[id].renewals; }
   Renewals& renewals(HostId id) { return hosts_[id].renewals; }
   // How long the last renewals of the ID's holder or claimant last.
-  Span span(HostId /*id*/) const { return disks_.claim_span(); }
+  Span span(HostId id) const { return renewals(id).span(disks_.claim_span()); }
   // From then on, a read that proves the ID still silent shows that its host has expired, or has
   // been reset. kNever if nobody has the ID, or that is known already.
   Time expiry_due(HostId id) const;
@@ -117,6 +117,13 @@ class Roster {
   };
   Use use_of_disks() const;
 
+  // No change of the timers waits for a host that has no record yet. So a host is *enrolled* only
+  // once it has read every record since it joined: see admin/retimer.h.
+  bool is_enrolled() const { return enrolled_; }
+  void note_enrolled() { enrolled_ = true; }
+  // Whether Disks::longest_span covers every span that was earned before its connections began.
+  bool knows_the_longest_span() const;
+
   // The ID whose bad record holds up a read, for as long as it does.
   std::weak_ptr<const HostId>& awaited_record() { return awaited_record_; }
 
@@ -149,6 +156,7 @@ class Roster {
   void absorb_doors(const Reading& reading, HostId id, Time now);
   Task<> see_takeovers_through();
   void hear_of_takeovers();
+  void hear_of(const TimerSetting& setting);
   void log_verdict(HostId id, Epoch epoch);
   void note_news(HostId id);
   void note_epoch(HostId id, Epoch epoch);
@@ -164,6 +172,8 @@ class Roster {
   FilterIndex filters_;
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
+  bool enrolled_ = false;
+  Time table_read_ = kLongAgo;
   std::map<HostId, Time> takeovers_;  // Those that this host hurries, and until when at most.
   HiddenRecords hidden_{disks_, *this};
   std::weak_ptr<const HostId> awaited_record_;

@@ -15,21 +15,27 @@ Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Ar
   std::vector<HostId> ids = rivals.showing(bid, {EntryState::kSharing, EntryState::kClaimingShare});
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  const auto keep_silent = [&](Duration length) {
-    std::erase_if(
-        ids, [&](HostId id) { return !roster.in_use(id) || roster.silence(id, now) < length; });
+  // This host may have seen only the reader's record, and no pulse.
+  const auto expiry_of = [&](HostId id) {
+    const Duration recorded = roster.record(id).fence - (timers.fence - timers.expiry);
+    return std::min(roster.span(id).expiry, recorded);
+  };
+  const auto keep_silent = [&](Duration lead = {}) {
+    std::erase_if(ids, [&](HostId id) {
+      return !roster.in_use(id) || roster.silence(id, now) < expiry_of(id) - lead;
+    });
     return !ids.empty();
   };
   // A verdict may ignore the last pulse, and count from the one before.
-  if (!keep_silent(timers.expiry - timers.refresh())) co_return std::nullopt;
+  if (!keep_silent(timers.refresh())) co_return std::nullopt;
   Ranges ranges;
   ranges.add(Range::between(layout.notice_page(ids.front()), layout.notice_page(ids.back()) + 1))
       .add(Range::between(layout.pulse(ids.front(), 0), layout.pulse(ids.back(), 0) + 1));
   co_await roster.read(std::move(ranges), From::kMajority);
-  if (!keep_silent(timers.expiry)) co_return std::nullopt;
+  if (!keep_silent()) co_return std::nullopt;
   Ranges rings;
   co_await roster.read(add_rings(rings, layout, ids), From::kMajority);
-  if (!keep_silent(timers.expiry)) co_return std::nullopt;
+  if (!keep_silent()) co_return std::nullopt;
   for (const HostId id : ids) {
     // Its filter may match by chance, or for an earlier holder of its ID.
     const std::shared_ptr<const Area> area = co_await areas.read(id, bid.key);

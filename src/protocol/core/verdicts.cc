@@ -10,6 +10,11 @@
 namespace tenure {
 namespace {
 
+// The reading itself may have told of a longer span.
+DiskSet settled(const Disks& disks, const Reading& reading) {
+  return reading.settled() & disks.settled(reading.started());
+}
+
 DiskSet lacking_newest_pulse(const Disks& disks, const Roster& roster, const Reading& reading,
                              HostId id) {
   return rings_behind(reading, disks.layout(), id, roster.pulse(id).stamp);
@@ -25,7 +30,7 @@ DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
 // another slot. So such a ring shows a silence that much later, on a connection that much older.
 DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Reading& reading,
                               HostId id) {
-  const Timers& timers = disks.timers();
+  const Timers& timers = disks.cluster().timers;
   const Time earlier = reading.started() - timers.cover() - drift_allowance(timers.cover());
   const Time since =
       disks.scheduler().defends("bad-slot-delays-a-verdict") ? earlier : reading.started();
@@ -53,7 +58,7 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     // A pulse that a majority still lacks came too late for its host. A disk that has it must be
     // in the reading too: if one of the others lost it unseen, that disk shows a later one.
     const DiskSet lacking = lacking_newest_pulse(disks, roster, reading, id) & heard;
-    if (disks.is_majority(lacking & reading.settled()) && lacking != heard) {
+    if (disks.is_majority(lacking & settled(disks, reading)) && lacking != heard) {
       disks.scheduler().reached("roster: ignored a renewal on a minority");
       return renewals.note_expiry(reading.answered());
     }
@@ -117,6 +122,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   std::vector<HostId> due;
   std::ranges::copy_if(ids, std::back_inserter(due), is_due);
   co_await hear_other_witnesses(disks, roster, reading.answered(), due);
+  if (!disks.is_everything(reading.answered()) && !roster.knows_the_longest_span())
+    co_await roster.read(disks.layout().table(), {From::kAll, Lane::kUrgent});
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     if (!may_lack_last_pulses(disks, reading)) look_for_expiry(disks, roster, reading, id);
@@ -128,7 +135,7 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 }  // namespace
 
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
-  return disks.is_majority(heard & reading.settled()) || disks.is_everything(heard);
+  return disks.is_majority(heard & settled(disks, reading)) || disks.is_everything(heard);
 }
 
 Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {

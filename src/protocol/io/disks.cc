@@ -17,6 +17,7 @@ Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_
 
 void Disks::expect(const Cluster& cluster) {
   cluster_ = cluster;
+  timers_ = cluster.timers;
   deepest_queue_ = cluster.queue_bound;
   for (Link& link : links_) link.expect(cluster_);
 }
@@ -30,6 +31,17 @@ void Disks::note_queue(uint32_t depth) {
                  "a host's queues have outgrown the bound of {}, so drain checks now outlast {} "
                  "writes",
                  cluster_.queue_bound, depth);
+}
+
+void Disks::adopt(const TimerSetting& setting) {
+  setting_ = setting;
+  timers_ = setting.applied_to(cluster_.timers);
+  for (Link& link : links_) link.keep_pace_with(timers_);
+}
+
+Span Disks::at_least_a_claims(Duration fence) const {
+  const Span claim = claim_span();
+  return fence > claim.fence ? Span{fence - 2s, fence} : claim;
 }
 
 DiskSet Disks::usable() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/io/link.h"
+#include "protocol/layout/timer_setting.h"
 
 namespace tenure {
 
@@ -24,14 +25,18 @@ class Disks {
   const Layout& layout() const { return cluster_.layout; }
   // For pace and patience only, as hosts' spans differ and change. Safety goes by the two below,
   // by Roster::span for another host, and by Membership for this one.
-  const Timers& timers() const { return cluster_.timers; }
+  const Timers& timers() const { return timers_; }
   // The span of any host that arms its watchdog before it has an ID. It never changes.
-  Span claim_span() const { return cluster_.timers.span(); }
+  Span claim_span() const { return cluster_.timers.claim_span(); }
   // No host's span is longer, so a wait for hosts that may be unseen goes by this. It can rise with
   // any read of the roster: look again after the read that ends the wait.
-  Span longest_span() const { return cluster_.timers.span(); }
+  Span longest_span() const { return at_least_a_claims(setting_.awaited); }
   // In that time each host renews, or is reset and its writes have had time to end.
   Duration time_to_settle() const { return longest_span().fence_with_drift() + timers().drain; }
+  // The span with that fence time, or a claim's if that is longer.
+  Span at_least_a_claims(Duration fence) const;
+  const TimerSetting& setting() const { return setting_; }
+  void adopt(const TimerSetting& setting);
 
   size_t size() const { return links_.size(); }
   size_t majority() const { return majority_of(size()); }
@@ -152,6 +157,8 @@ class Disks {
   Signal changed_{scheduler_};
   std::deque<Link> links_;
   Cluster cluster_;
+  TimerSetting setting_;
+  Timers timers_{};
   uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;
   DiskSet laggards_;

@@ -83,13 +83,17 @@ Link::~Link() {
 
 void Link::expect(const Cluster& cluster) {
   cluster_ = cluster;
+  keep_pace_with(cluster.timers);
   const size_t bound =
       scheduler_.defends("drain-outlasts-the-queue-bound") ? cluster.queue_bound : kLeastQueueBound;
   for (const Backlog backlog : kBacklogs)
     drain(backlog).check = DrainCheck(cluster.timers.drain, backlog, bound);
-  channel_.set_longest_stall(cluster.timers.fence);
-  queue().set_time_to_renew(cluster.timers.expiry - cluster.timers.slow_renew());
   update_session();
+}
+
+void Link::keep_pace_with(const Timers& timers) {
+  channel_.set_longest_stall(timers.fence);
+  queue().set_time_to_renew(timers.expiry - timers.slow_renew());
 }
 
 void Link::set_armed(bool armed) {

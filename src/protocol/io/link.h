@@ -23,6 +23,7 @@ class Link {
 
   // From now on the disk is used only while it is this cluster's disk for this place.
   void expect(const Cluster& cluster);
+  void keep_pace_with(const Timers& timers);
   // Checks for what a host has left behind outlast that many writes from now on.
   void outlast(size_t writes) { drain(Backlog::kAHosts).check.outlast(writes); }
   const Label& label() const { return label_; }

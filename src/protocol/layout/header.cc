@@ -41,7 +41,8 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   cluster.timers.expiry = Duration(fields.get<uint32_t>());
   cluster.timers.fence = Duration(fields.get<uint32_t>());
   cluster.timers.watchdog_most = std::chrono::seconds(fields.get<uint16_t>());
-  cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint16_t>());
+  cluster.timers.watchdog_least = std::chrono::seconds(fields.get<uint8_t>());
+  cluster.timers.by_intent = fields.get<uint8_t>() != 0;
   cluster.layout.host_ids = fields.get<HostId>();
   cluster.origin = fields.get<ClusterId>();
   cluster.revision = fields.get<uint32_t>();
@@ -87,7 +88,7 @@ Extent encode_headers(const Label& label) {
     out.put<uint32_t>(cluster.timers.expiry.count());
     out.put<uint32_t>(cluster.timers.fence.count());
     out.put<uint16_t>(cluster.timers.watchdog_most.count());
-    out.put<uint16_t>(cluster.timers.watchdog_least.count());
+    out.put<uint8_t>(cluster.timers.watchdog_least.count()).put<uint8_t>(cluster.timers.by_intent);
     out.put(cluster.layout.host_ids);
     out.put(cluster.origin).put(cluster.revision).put(cluster.floor);
     out.put(label.copy).put(label.state).put(label.keeper);

@@ -40,6 +40,8 @@ void Marks::merge(const Marks& other) {
   summons = std::max(summons, other.summons);
   if (other.checker.date > checker.date) checker = other.checker;
   level = std::max(level, other.level);
+  setting = std::max(setting, other.setting);
+  order = std::max(order, other.order);
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
@@ -64,6 +66,9 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const Generation date : marks.skipped) out.put(date);
   out.put(marks.checker.date).put_disks(marks.checker.disks);
   for (const uint64_t word : marks.spare) out.put(word);
+  encode_setting(marks.setting, out);
+  const auto& [lapses, id, host] = marks.order;
+  out.put(lapses).put(id).put(host.epoch).put(host.salt);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -84,6 +89,10 @@ Marks decode_marks(SectorView sector) {
   for (Generation& date : marks.skipped) date = fields.get<Generation>();
   marks.checker = {fields.get<Generation>(), fields.get_disks()};
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
+  marks.setting = decode_setting(fields);
+  marks.order = {fields.get<Generation>(),
+                 fields.get<HostId>(),
+                 {fields.get<Epoch>(), fields.get<uint32_t>()}};
   return marks;
 }
 

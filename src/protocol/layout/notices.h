@@ -7,6 +7,7 @@
 
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/timer_setting.h"
 
 namespace tenure {
 
@@ -44,6 +45,15 @@ struct Notice {
 
 using NoticePage = std::array<Notice, Layout::kNoticesPerPage>;
 
+// An operator's order to one incarnation, to have its host reset.
+struct ResetOrder {
+  Generation lapses = 0;  // By the generation clock.
+  HostId id = 0;
+  Incarnation host;
+
+  auto operator<=>(const ResetOrder&) const = default;
+};
+
 // A disk is stale from when a loss is counted until that count is healed, and from when it takes
 // another's place until it is admitted.
 struct Marks {
@@ -72,6 +82,8 @@ struct Marks {
   } checker;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
   std::array<uint64_t, 16> spare{};
+  TimerSetting setting;
+  ResetOrder order;
 
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];

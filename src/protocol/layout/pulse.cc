@@ -39,6 +39,9 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
   out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
   out.put(pulse.deepest_queue).put_disks(pulse.skips).put_disks(pulse.had_the_last);
+  out.put(in_tenths(pulse.span.expiry).count()).put(in_tenths(pulse.span.fence).count());
+  encode_setting(pulse.setting, out);
+  out.put(pulse.needs.count()).put<uint8_t>(pulse.has_its_span);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -64,7 +67,11 @@ Pulse decode_pulse(SectorView sector) {
           .level = fields.get<uint8_t>(),
           .deepest_queue = fields.get<uint32_t>(),
           .skips = fields.get_disks(),
-          .had_the_last = fields.get_disks()};
+          .had_the_last = fields.get_disks(),
+          .span = {decode_tenths(fields), decode_tenths(fields)},
+          .setting = decode_setting(fields),
+          .needs = decode_tenths(fields),
+          .has_its_span = fields.get<uint8_t>() != 0};
 }
 
 }  // namespace tenure

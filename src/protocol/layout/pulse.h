@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/timer_setting.h"
 
 namespace tenure {
 
@@ -56,6 +57,13 @@ struct Pulse {
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
   DiskSet skips;               // The disks that its host's ballots may not wait for: see Laggards.
   DiskSet had_the_last;        // The disks that acknowledged the pulse before it, in any slot.
+  Span span;                   // At least its own, and that of the pulse before: see OwnSpan.
+  TimerSetting setting;
+  // The longest fence time that its host may want under that, or 0 once it obeys a ResetOrder.
+  Tenths needs{};
+  bool has_its_span = false;  // Its host's span is just what it wants under that setting.
+
+  bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out);

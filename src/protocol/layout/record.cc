@@ -6,7 +6,7 @@
 namespace tenure {
 
 static_assert(4 + 1 + 2 + 4 + 4 * 8 + Record::kStripes + Layout::kRows + sizeof(Filter) + 1 +
-                  kMaxHostNameBytes <=
+                  kMaxHostNameBytes + sizeof(TimerSetting) <=
               kPayloadBytes);
 
 uint32_t Record::stripe_sectors() const {
@@ -18,7 +18,8 @@ Stamp Record::area_stamp(size_t sector) const {
 }
 
 void encode_record(const Record& record, ExtentBuilder& out) {
-  out.begin_sector(record.stamp).put(record.renewal);
+  out.begin_sector(record.stamp).put<uint16_t>(std::min<uint32_t>(record.renewal, UINT16_MAX));
+  out.put(record.fence.count());
   out.put<uint8_t>((record.left ? 1 : 0) | (record.inherited ? 2 : 0) |
                    (record.misses_a_disk ? 4 : 0) | record.replacements << 3);
   out.put(record.area_sectors)
@@ -30,11 +31,13 @@ void encode_record(const Record& record, ExtentBuilder& out) {
   out.put_bytes(record.stripe_ages).put_bytes(record.page_ages);
   for (const uint64_t word : record.filter.words) out.put(word);
   out.put_text(record.host_name);
+  encode_setting(record.setting, out);
 }
 
 Record decode_record(SectorView sector) {
   FieldReader fields(sector);
-  const auto renewal = fields.get<uint32_t>();
+  const auto renewal = fields.get<uint16_t>();
+  const Tenths fence = decode_tenths(fields);
   const auto flags = fields.get<uint8_t>();
   Record record{.stamp = stamp_of(sector),
                 .renewal = renewal,
@@ -47,6 +50,7 @@ Record decode_record(SectorView sector) {
                 .floor = fields.get<Generation>(),
                 .highest = fields.get<Generation>(),
                 .renewed = fields.get<Generation>(),
+                .fence = fence,
                 .vouched = fields.get<Generation>()};
   // Every ballot decodes most of the table, so the arrays are copied whole.
   const auto get_array = [&fields](auto& array) {
@@ -57,6 +61,7 @@ Record decode_record(SectorView sector) {
   get_array(record.filter.words);
   for (uint64_t& word : record.filter.words) word = le64toh(word);
   record.host_name = fields.get_text();
+  record.setting = decode_setting(fields);
   return record;
 }
 

@@ -7,6 +7,7 @@
 #include "protocol/layout/filter.h"
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/timer_setting.h"
 
 namespace tenure {
 
@@ -31,7 +32,7 @@ struct Record {
   bool has_pages() const { return page_ages != decltype(page_ages){}; }
 
   Stamp stamp;
-  uint32_t renewal = 0;
+  uint32_t renewal = 0;  // The disks store at most 65,535.
   bool left = false;
   // The filter also covers earlier holders of the ID, which some disk has yet to drain.
   bool inherited = false;
@@ -43,11 +44,17 @@ struct Record {
   // At least every generation that the ID has written. Each write raises it.
   Generation highest = 0;
   Generation renewed = 0;  // The generation clock at the renewal.
-  Generation vouched = 0;  // The `renewed` of an earlier version, which a majority acknowledged.
+  Tenths fence{};          // Of that renewal's span.
+  // At most the deadline() of an earlier version, which a majority acknowledged, and of any since.
+  Generation vouched = 0;
   std::array<uint8_t, kStripes> stripe_ages{};
   std::array<uint8_t, Layout::kRows> page_ages{};  // One more than each, or 0 for no page.
   Filter filter;
   std::string host_name;
+  TimerSetting setting;
+
+  // By the generation clock, no verdict on its host comes before this.
+  Generation deadline() const { return renewed + Duration(fence).count(); }
 };
 
 void encode_record(const Record& record, ExtentBuilder& out);

@@ -18,9 +18,7 @@ bool CanVote::can_vote() const {
   return !is_stuck() && disks_.is_majority(disks_.trusted() & disks_.answering());
 }
 
-bool CanVote::has_renewed_since(Time time) const {
-  return member_.expiry() > time + disks_.timers().expiry;
-}
+bool CanVote::has_renewed_since(Time time) const { return member_.date() > time; }
 
 // If its writes fail too, it could not withdraw anything.
 Task<> CanVote::follow(std::function<void()> on_sidelined) {

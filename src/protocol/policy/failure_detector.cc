@@ -84,8 +84,11 @@ size_t FailureDetector::rank() const {
   return ahead;
 }
 
+// With very short timers, every peer would otherwise seem to expire between two samples.
 Duration FailureDetector::period() const {
-  return static_cast<int64_t>(watchers_) * Duration(1s) / kSamplesPerSecond;
+  const Duration shared = static_cast<int64_t>(watchers_) * Duration(1s) / kSamplesPerSecond;
+  const Timers& timers = disks_.timers();
+  return timers.by_intent && timers.expiry < 20s ? std::min(shared, timers.expiry / 3) : shared;
 }
 
 bool FailureDetector::is_overdue(HostId id, Time time) const {
@@ -288,7 +291,7 @@ Task<> FailureDetector::keep_hearing_for_others() {
 
 // On busy disks, the news of a takeover takes many seconds to reach everybody.
 bool FailureDetector::seems_dead(HostId id, Time time) const {
-  return roster_.silence(id, time) > disks_.timers().fence / 2;
+  return roster_.silence(id, time) > roster_.span(id).fence / 2;
 }
 
 bool FailureDetector::is_late(HostId id, Time time) const {

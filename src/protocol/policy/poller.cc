@@ -221,7 +221,8 @@ void Poller::check_if_due(HostId id, const Subject& subject) {
   const Time soon = scheduler_.now() + kExpectVerdictEarlyBy;
   // A record that is newer than the last pulse seen shows that we have only missed the others.
   const bool missed = roster_.record(id).renewed > roster_.pulse(id).clock;
-  const bool silent = roster_.silence(id, soon) >= disks_.timers().fence ||
+  const bool silent = roster_.silence(id, soon) >= roster_.span(id).fence ||
+                      roster_.pulse(id).obeys_an_order() ||
                       (!missed && soon >= roster_.verdict_due(id));
   if ((roster_.in_use(id) && silent && !subject.by_turns) ||
       (subject.drains & ~roster_.drained(id)).any()) {

@@ -34,7 +34,8 @@ Task<std::optional<Silence>> Silences::of(Holder host) {
 }
 
 std::optional<Silence> Silences::as_last_seen(HostId id) const {
-  return silence_after(roster_.silence(id, scheduler_.now()), disks_.timers());
+  return silence_after(roster_.silence(id, scheduler_.now()),
+                       disks_.timers().with(roster_.span(id)));
 }
 
 // The sample that a failure detector takes clears most hosts. The rest may lack that one disk.

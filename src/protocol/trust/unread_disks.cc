@@ -12,11 +12,13 @@ constexpr int kLooksPerRenewal = 8;
 constexpr uint32_t kSectorsPerBlock = 512;
 
 // Whatever a disk had lost when it was trusted blind, it had lost by then.
-Time latest_loss(const Disks& disks) { return disks.blind_since() - disks.time_to_settle(); }
+Time latest_loss(const Disks& disks) {
+  return disks.blind_since() - disks.claim_span().fence_with_drift() - disks.timers().drain;
+}
 
 // This host's clock lags a running peer's by less than the expiry.
 DiskSet compared_by_peers(const Disks& disks, Roster& roster) {
-  const Generation since = roster.clock().at(latest_loss(disks) + disks.timers().expiry);
+  const Generation since = roster.clock().at(latest_loss(disks) + disks.longest_span().expiry);
   DiskSet compared;
   for (const HostId id : roster.live_ids()) {
     const Pulse::Comparison& comparison = roster.pulse(id).comparison;
@@ -54,7 +56,7 @@ DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
 // renews seldom, so a host counts unless its whole span had passed when the rings were read.
 DiskSet needed_by_nobody(const Disks& disks, const Roster& roster, DiskSet wanted,
                          Time rings_read) {
-  const DiskSet slow = wanted & ~disks.keeping_up();
+  const DiskSet slow = wanted & disks.answering() & ~disks.keeping_up();
   DiskSet others = disks.answering() & ~slow;
   for (const HostId id : roster.live_ids()) {
     const std::optional<Pulse::Reach>& reach = roster.pulse(id).reach;
@@ -97,7 +99,7 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
   Backoff backoff(scheduler, disks.timers().refresh() / kLooksPerRenewal, disks.timers().refresh());
   Pass pass;
   for (bool warned = false; disks.blind_since() != kLongAgo;) {
-    if (last.rings < latest_loss(disks) + disks.timers().expiry || warned) {
+    if (last.rings < latest_loss(disks) + disks.longest_span().expiry || warned) {
       Ranges ranges;
       const std::vector<HostId> ids = roster.live_ids();
       add_rings(ranges.add(layout.board()), layout, ids);

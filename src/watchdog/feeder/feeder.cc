@@ -9,6 +9,8 @@ namespace tenure {
 namespace {
 
 constexpr Seconds kMostTimeout = 60s;
+// It learns of timeouts up to this, in case the timers are lengthened later.
+constexpr Seconds kSurveyedTimeouts = 21s;
 constexpr Duration kMostFence = 1h;
 // Longer timeouts are left to mark a device that nobody has armed.
 constexpr Duration kMostReset = 100s;
@@ -21,13 +23,18 @@ Result<> check_deadline(Time deadline, Duration fence, Time now) {
   return {};
 }
 
-Result<> check_arming(const Arming& arming, Time now) {
+Result<> check_timers(const Arming& arming) {
   if (arming.least < 1s || arming.most < arming.least || arming.most > kMostTimeout) {
     return failure("the watchdog timeouts must be from 1 to {} s", kMostTimeout.count());
   }
   if (arming.fence <= 0s || arming.fence > kMostFence) {
     return failure("the fence time must be positive, and at most an hour");
   }
+  return {};
+}
+
+Result<> check_arming(const Arming& arming, Time now) {
+  if (auto valid = check_timers(arming); !valid) return valid;
   if (arming.renew < 0s || arming.renew > arming.fence) {
     return failure("the renewal interval must be within the fence time");
   }
@@ -41,18 +48,39 @@ void Feeder::arm(Client client, const Arming& arming, Time now, Done done) {
   if (auto valid = check_arming(arming, now); !valid) return done(valid);
   owner_ = client;
   arming_ = arming;
+  hastened_ = false;
+  on_hastened_ = {};
   done_ = std::move(done);
   go_to(Step::kInspect);
 }
 
 Result<> Feeder::extend(Client client, Time deadline, Time now) {
   if (owner_ != client || !promised_) return failure("this connection has not armed the watchdog");
+  if (hastened_) return failure("this host has been ordered to reset");
   // Peers may by now have taken over, so a device that is late to fire must not be fed again.
   if (now >= arming_.deadline) return failure("the last deadline has passed");
   return check_deadline(deadline, arming_.fence, now).map([&] {
     arming_.deadline = std::max(arming_.deadline, deadline);
     if (step_ == Step::kCheck) due_ = kLongAgo;
   });
+}
+
+Result<> Feeder::retime(Client client, Duration fence, Seconds most) {
+  if (owner_ != client || !promised_) return failure("this connection has not armed the watchdog");
+  Arming next = arming_;
+  next.fence = fence;
+  next.most = std::max(most, arming_.least);
+  return check_timers(next).map([&] { arming_ = next; });
+}
+
+// A long timeout may be running. So the feeder first sets the shortest, under the old deadline.
+void Feeder::hasten(Client client, Done done) {
+  if (owner_ != client || !promised_) {
+    return done(failure("this connection has not armed the watchdog"));
+  }
+  hastened_ = true;
+  on_hastened_ = std::move(done);
+  if (step_ == Step::kCheck) due_ = kLongAgo;
 }
 
 void Feeder::disarm(Client client, Done done) {
@@ -119,7 +147,7 @@ void Feeder::survey() {
     timeout_ = *timeout;
     requests_.emplace(timeout_, surveyed_);
   }
-  if (++surveyed_ <= arming_.most) return;
+  if (++surveyed_ <= std::max(arming_.most, kSurveyedTimeouts)) return;
   // Otherwise the feeding would stop between renewals, and a healthy host would be reset.
   const Duration shortest = shortest_reset();
   if (shortest <= kMostReset && arming_.renew + 3 * shortest <= arming_.fence)
@@ -140,6 +168,7 @@ void Feeder::check(Time now) {
   if (!promised_) return give_up("arming the watchdog took too long");
   trouble_ = kNoRenewal;
   go_to(Step::kCheck, kNever);
+  if (on_hastened_) std::exchange(on_hastened_, {})({});
 }
 
 void Feeder::feed() {
@@ -155,6 +184,7 @@ void Feeder::feed() {
 void Feeder::record(Time now) {
   fires_by_ = now + device_.resets_within(timeout_);
   go_to(Step::kCheck, next_check(now));
+  if (on_hastened_) confirm_haste();
   if (promised_) return;
   // Our death would ping once more.
   if (fires_by_ + device_.resets_within(timeout_) > arming_.deadline) {
@@ -162,6 +192,15 @@ void Feeder::record(Time now) {
   }
   promised_ = true;
   std::exchange(done_, {})({});
+}
+
+// The new deadline obeys the rule, and leaves the daemon time to tell its peers.
+void Feeder::confirm_haste() {
+  const bool chose_before = !requests_.empty() && chosen_ != requests_.begin()->first;
+  if (chose_before) return go_to(Step::kCheck);
+  const Time soonest = fires_by_ + 2 * device_.resets_within(timeout_) + kInterval;
+  arming_.deadline = std::min(arming_.deadline, soonest);
+  std::exchange(on_hastened_, {})({});
 }
 
 void Feeder::stop() {
@@ -178,8 +217,10 @@ std::optional<Seconds> Feeder::longest_timeout(Time now) const {
     const Time fires_by = promised_ ? std::max(fires_by_, now) : now + timeout;
     return fires_by + 2 * timeout <= arming_.deadline;
   };
-  for (const Seconds timeout : requests_ | std::views::keys | std::views::reverse) {
-    if (fits(timeout)) return timeout;
+  for (const auto& [timeout, request] : requests_ | std::views::reverse) {
+    const bool is_wanted =
+        (request <= arming_.most && !hastened_) || timeout == requests_.begin()->first;
+    if (is_wanted && fits(timeout)) return timeout;
   }
   if (requests_.empty() && fits(timeout_)) return timeout_;
   return std::nullopt;

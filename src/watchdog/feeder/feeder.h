@@ -39,6 +39,11 @@ class Feeder {
   void arm(Client client, const Arming& arming, Time now, Done done);
   // Only the client that armed may do these.
   Result<> extend(Client client, Time deadline, Time now);
+  // Replaces Arming::fence and Arming::most.
+  Result<> retime(Client client, Duration fence, Seconds most);
+  // Brings the deadline as near as the device allows, for good. deadline() has it once that is
+  // done.
+  void hasten(Client client, Done done);
   void disarm(Client client, Done done);
   // Gives those rights to another client, and changes no deadline. The owner must have ended.
   Result<> pass_on(Client successor);
@@ -51,6 +56,9 @@ class Feeder {
 
   // Set from the start of arm() to the end of disarm().
   std::optional<Client> owner() const { return owner_; }
+  Time deadline() const { return arming_.deadline; }
+  // The least time from a feed to the reset, once it has armed.
+  Duration shortest_reset() const;
   // Whether the device should have fired by now, and the deadline is about to pass.
   bool overdue(Time now) const { return promised_ && now >= arming_.deadline - kLeastTimeout; }
   // Why the last feed was not made or failed. Empty if it worked.
@@ -68,10 +76,10 @@ class Feeder {
   void check(Time now);
   void feed();
   void record(Time now);
+  void confirm_haste();
   void stop();
 
   std::optional<Seconds> longest_timeout(Time now) const;
-  Duration shortest_reset() const;
   Time next_check(Time now) const;
   void go_to(Step step, Time when = kLongAgo);
   void give_up(std::string reason);
@@ -87,6 +95,8 @@ class Feeder {
   Step step_ = Step::kInspect;
   Time due_ = kNever;
   bool promised_ = false;
+  bool hastened_ = false;
+  Done on_hastened_;
   Time fires_by_ = kNever;
   Seconds timeout_{};  // The device's current one.
   Seconds chosen_{};   // For the next feed.

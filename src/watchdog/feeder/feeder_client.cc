@@ -46,23 +46,33 @@ Result<bool> FeederClient::check_set_up() {
 
 void FeederClient::arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) {
   if (!socket_) std::ignore = reconnect();  // ask() reports a failure.
+  timers_ = timers;
   ask(
       fmt::format("arm {} {} {} {} {}", deadline.time_since_epoch().count(), timers.fence.count(),
                   timers.watchdog_least.count(), timers.watchdog_most.count(),
                   timers.renew.count()),
       [this, done = std::move(done)](const Result<int64_t>& armed) {
         armed_ |= armed.has_value();
+        shortest_reset_ = Duration(armed.value_or(0));
         done(armed.map([](int64_t) {}));
       },
       notebook_);
 }
 
-void FeederClient::extend(Time deadline) {
-  ask(fmt::format("extend {}", deadline.time_since_epoch().count()),
-      [this](const Result<int64_t>& extended) {
-        if (extended) return;
-        loop_.log(LogLevel::kError, "cannot extend the fence deadline: " + extended.error());
-      });
+void FeederClient::extend(Time deadline, const Timers& timers) {
+  const auto log_failure = [this](const Result<int64_t>& answer) {
+    if (!answer) loop_.log(LogLevel::kError, "cannot extend the fence deadline: " + answer.error());
+  };
+  if (std::exchange(timers_, timers) != timers)
+    ask(fmt::format("retime {} {}", timers.fence.count(), timers.watchdog_most.count()),
+        log_failure);
+  ask(fmt::format("extend {}", deadline.time_since_epoch().count()), log_failure);
+}
+
+void FeederClient::hasten(std::function<void(Result<Time>)> done) {
+  ask("hasten", [done = std::move(done)](const Result<int64_t>& answer) {
+    done(answer.map([](int64_t deadline) { return Time(Duration(deadline)); }));
+  });
 }
 
 void FeederClient::disarm(std::function<void()> done) {

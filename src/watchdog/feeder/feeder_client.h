@@ -32,7 +32,9 @@ class FeederClient final : public Watchdog {
   void set_notebook(int file) { notebook_ = file; }
 
   void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
-  void extend(Time deadline) override;
+  Duration shortest_reset() const override { return shortest_reset_; }
+  void extend(Time deadline, const Timers& timers) override;
+  void hasten(std::function<void(Result<Time>)> done) override;
   void disarm(std::function<void()> done) override;
 
   // Whether the feeder has gone while armed.
@@ -55,6 +57,8 @@ class FeederClient final : public Watchdog {
   std::unique_ptr<LineSocket> socket_;
   std::deque<Answered> asked_;
   int notebook_ = -1;
+  Timers timers_{};  // As the feeder last heard them.
+  Duration shortest_reset_{};
   bool armed_ = false;
   bool stand_in_ = false;
   Lifetime lifetime_;

@@ -70,7 +70,13 @@ void FeederServer::answer(Client client, const Command& command) {
     incarnation_ = {socket.fd(), socket.take_file()};
   }
   run_steps();
-  socket.send(format_answer(result));
+  std::unique_lock lock(mutex_);
+  std::optional<Duration> time;
+  if (command.verb == "arm") time = feeder_.shortest_reset();
+  if (command.verb == "hasten") time = feeder_.deadline().time_since_epoch();
+  lock.unlock();
+  socket.send(result && time ? format_answer(Result<int64_t>(time->count()))
+                             : format_answer(result));
 }
 
 Result<> FeederServer::pass_on(Client successor) {
@@ -90,6 +96,13 @@ Result<> FeederServer::serve(Client client, const Command& command) {
   if (command.is("extend", 1)) {
     const std::lock_guard lock(mutex_);
     return feeder_.extend(client, Time(Duration(numbers[0])), host_now());
+  }
+  if (command.is("retime", 2)) {
+    const std::lock_guard lock(mutex_);
+    return feeder_.retime(client, Duration(numbers[0]), Seconds(numbers[1]));
+  }
+  if (command.is("hasten", 0)) {
+    return complete("hastened", [&](auto done) { feeder_.hasten(client, done); });
   }
   if (command.is("disarm", 0)) {
     return complete("disarmed", [&](auto done) { feeder_.disarm(client, done); });

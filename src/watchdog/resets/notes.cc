@@ -22,9 +22,9 @@ namespace fs = std::filesystem;
 // waits for the file system's journal.
 constexpr size_t kNoteBytes = 512;
 constexpr std::time_t kYear9999 = 253'370'764'800;
-constexpr std::array<std::string_view, 10> kWords = {
-    "none",      "armed", "no-renewal", "daemon-gone", "device-failed",
-    "suspended", "test",  "disks",      "feeder-gone", "verdict"};
+constexpr std::array<std::string_view, 11> kWords = {
+    "none", "armed", "no-renewal",  "daemon-gone", "device-failed", "suspended",
+    "test", "disks", "feeder-gone", "verdict",     "order"};
 
 struct DatedNote : Note {
   std::time_t when = 0;
@@ -82,6 +82,7 @@ std::string explain(const Note& feeder, const Note& daemon) {
            "leases";
   }
   if (feeder.cause == Cause::kDeviceFailed) return feeder.detail;
+  if (daemon.cause == Cause::kOrder) return "an operator ordered it, with `tenure fence`";
   if (daemon.cause == Cause::kVerdict)
     return "another host found it dead while it ran, so some disk has hidden its renewals";
   if (daemon.cause == Cause::kFeederGone) return "tenure-watchdog died or was killed";

@@ -27,6 +27,7 @@ enum class Cause {
   kDisks,
   kFeederGone,
   kVerdict,
+  kOrder,
 };
 
 struct Note {

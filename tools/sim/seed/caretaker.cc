@@ -51,6 +51,8 @@ BootOptions Caretaker::pick_options(HostNumber host) {
   if (random_.chance(0.1)) {
     options.watchdog = {.timeout = world_.setup().timers.watchdog_least, .fixed = true};
   }
+  if (world_.setup().longer_fence > 0s && random_.chance(0.4))
+    options.watchdog = {.step = Seconds(random_.between(1, 3)), .counts = random_.pick({1, 2})};
   if (clones_ && random_.chance(0.7)) options.name = "clone";
   if (ids_ == Ids::kOwn) options.host_id = host + 1;
   if (ids_ == Ids::kShared && world_.now() < healed_ && random_.chance(0.8)) {

@@ -36,7 +36,7 @@ bool MinorityWatch::caught_up() {
     const std::tuple link(host, boot.number(), connections);
     const Instant since = in_touch_since_.try_emplace(link, world_.now()).first->second;
     still_in_touch[link] = since;
-    long_enough = long_enough || world_.now() - since >= 3 * world_.setup().timers.fence;
+    long_enough = long_enough || world_.now() - since >= 3 * world_.setup().longest_fence();
   }
   in_touch_since_ = std::move(still_in_touch);
   return long_enough;

@@ -34,7 +34,7 @@ bool keeps_a_write(World& world, Instant sent_by) {
 // The time to notice a death, declare it, drain, and claim what it left.
 Duration Recovery::round() const {
   const Timers& timers = plan_.setup.timers;
-  return timers.fence + timers.renew + 3 * kDrain;
+  return plan_.setup.longest_fence() + timers.renew + 3 * kDrain;
 }
 
 bool Recovery::demand(const Complaint& complaint, Duration limit, Duration period) {
@@ -64,6 +64,8 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (contents.progress_waived()) return world_.run_for(2 * round());
   const bool needs_a_bad_door = std::ranges::any_of(
       contents.ids_with_bad_doors(), [&](HostId id) { return caretaker.may_demand(id); });
+  // With a long span, a host can come back from a cut and find a loss that the others had healed.
+  if (plan_.setup.longer_fence > 0s && plan_.forgetting) world_.run_for(2 * round());
   if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door)
     lose_a_minority();
   if (random_.chance(0.75)) {
@@ -137,8 +139,8 @@ std::string Recovery::unsettled_host(Instant healed) {
     // One that is told to stop must drain, which a lost disk can prevent.
     if (boot->clients().shutting_down() && lost_.any()) story_.kill_host(host);
     if (boot->clients().shutting_down()) return fmt::format("host {} has not left", host);
-    const bool renewed =
-        boot->fence().deadline() > healed + plan_.setup.timers.span().fence_with_drift();
+    const bool renewed = boot->fence().deadline() >
+                         healed + Span{.fence = plan_.setup.longest_fence()}.fence_with_drift();
     if (!renewed || !boot->fence().feeder().alive()) {
       return fmt::format("host {} has neither renewed nor been reset", host);
     }

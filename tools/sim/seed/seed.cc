@@ -9,6 +9,7 @@
 #include "sim/seed/nemesis.h"
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
+#include "sim/seed/retiming.h"
 #include "sim/world/lost_audit.h"
 
 namespace tenure::sim {
@@ -17,6 +18,7 @@ namespace {
 constexpr double kChanceOfAHazard = 0.1;
 constexpr double kChanceOfLostHistories = 0.05;
 constexpr uint64_t kGuestsEvery = 7;
+constexpr uint64_t kRetimedOneIn = 25;
 
 void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
@@ -33,6 +35,10 @@ void play(World& world, Story& story, const Plan& plan) {
   load.start();
   if (nemesis) {
     const Duration fence = plan.setup.timers.fence;
+    if (const Duration longer = plan.setup.longer_fence; longer > 0s) {
+      keep_retiming(world, story, world.now() + longer);
+      world.run_for(longer + 45s);  // An order to reset may wait its turn.
+    }
     world.run_for(world.context().random.between(fence, 5 * fence));
     nemesis->stop();
     // The faults that are in force run their course, and what comes as they lift matters most.
@@ -138,6 +144,10 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   if (result.failures.empty() && random.chance(kChanceOfLostHistories))
     lose_histories(random, plan.setup, result);
   if (result.failures.empty() && seed % kGuestsEvery == 0 && !plan.drills) run_guests(plan, result);
+  if (result.failures.empty() && seed % kRetimedOneIn == 0) {
+    plan_retiming(plan);
+    run_plan(seed, plan, result);
+  }
   return result;
 }
 

@@ -33,13 +33,16 @@ class Workshop : public Stage {
   bool reaches_state(DiskNumber disk, Label::State state) {
     return world.run_until([&] { return label(disk).state == state; }, 5min, 100us);
   }
+  Timers timers_of(HostNumber host) {
+    return world.boot(host)->daemon().node().vitals().cluster.value().timers;
+  }
   bool heals(DiskNumber disk) {
     return world.run_until([&] { return state_of(disk, kHolder) == DiskState::kOk; }, 5min, 1s);
   }
 
   void expect_changed() {
     ASSERT_TRUE(start_all());
-    EXPECT_EQ(view(kRival).timers, kFast);
+    EXPECT_EQ(timers_of(kRival), kFast);
     EXPECT_EQ(view(kRival).host_ids, 12);
     EXPECT_GT(acquire(kRival, image_on(kC), 5min).generation, before);
   }
@@ -160,7 +163,7 @@ TEST_P(MaintenanceAtEveryStep, AHostThatWasAboutToJoinNeverRunsWithTheOldTimers)
   Maintainer run(shop.world, kWitness, kChange);
   ASSERT_TRUE(run.await());
   shop.wait(1min);
-  EXPECT_TRUE(!shop.id_of(kRival) || shop.view(kRival).timers == kFast);
+  EXPECT_TRUE(!shop.id_of(kRival) || shop.timers_of(kRival) == kFast);
 }
 
 void expect_a_second_run_to_finish(Workshop& shop) {
@@ -266,7 +269,7 @@ TEST(Maintenance, ADiskRestoredFromBeforeNeverVotesUntilItIsRepaired) {
   shop.swap_disk(kB, copy);
   shop.reboot(kWitness);
   ASSERT_TRUE(shop.joins(kWitness));
-  EXPECT_EQ(shop.view(kWitness).timers, kFast);
+  EXPECT_EQ(shop.timers_of(kWitness), kFast);
   EXPECT_EQ(shop.state_of(kB, kWitness), DiskState::kForeign);
   EXPECT_TRUE(shop.contents(kB).same_contents(copy));
 

@@ -80,7 +80,8 @@ bool was_stuck_in_a_claim(const Setup& setup, Boot& boot) {
 bool reset_called_for(const Setup& setup, const Faults& faults, Boot& boot) {
   if (was_stuck_in_a_claim(setup, boot)) return true;
   const Instant reset = *boot.reset_at();
-  const Instant window = reset - setup.timers.fence - setup.timers.renew - kDrain;
+  const Instant window =
+      reset - std::max(setup.timers.fence, setup.longer_fence) - setup.timers.renew - kDrain;
   const bool settled = boot.daemon().id() && boot.daemon().joined_at() <= window;
   const auto troubles = suffered(faults, boot.host(), settled ? window : boot.started(), reset);
   if (on_a_minority_of_disks(troubles, setup)) return false;
@@ -103,8 +104,6 @@ bool shows(const ClusterStatus& status, const Held& held) {
 }  // namespace
 
 Duration stall_ridden_out(const Timers& timers) {
-  if (timers == *Timers::profile("patient")) return 70s;
-  if (timers == *Timers::profile("fast")) return 16s;
   if (timers.watchdog_least == 1s) return timers.expiry - timers.renew - 3s;
   return timers.fence - timers.renew - 3 * timers.watchdog_least;
 }
@@ -163,6 +162,7 @@ std::vector<std::string> audit(World& world, const Faults& faults) {
   for (const HostNumber host : world.all_hosts()) {
     for (Boot& boot : world.boots(host)) {
       if (!boot.reset_at() || reset_called_for(world.setup(), faults, boot)) continue;
+      if (world.context().ordered_to_reset.contains(boot.options().name)) continue;
       failures.push_back(
           fmt::format("at {:.6f} s: host {} was reset by faults that it must ride out",
                       to_seconds(*boot.reset_at()), host));

@@ -261,6 +261,25 @@ void Clients::declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> d
   });
 }
 
+void Clients::fence(std::string host, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to fence {}", name_.host, host);
+  context_.ordered_to_reset.insert(host);
+  ask([this, host = std::move(host), done = std::move(done)](Call call) {
+    daemon_->node().fence(host, wanted(call), [this, call, done](const Chore<>& fenced) {
+      answer(call, [=] { done(fenced.map_error(&Setback::reason)); });
+    });
+  });
+}
+
+void Clients::set_timers(Duration ride_out, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told that all must ride out {} s", name_.host, to_seconds(ride_out));
+  ask([this, ride_out, done = std::move(done)](Call call) {
+    daemon_->node().set_timers(ride_out, wanted(call), [this, call, done](const Chore<>& set) {
+      answer(call, [=] { done(set.map_error(&Setback::reason)); });
+    });
+  });
+}
+
 void Clients::shut_down(Step ended) {
   process_.run([this, ended = std::move(ended)] {
     if (std::exchange(shutting_down_, true)) return;

@@ -39,11 +39,21 @@ void Conduct::resumes(Runtime& runtime, const std::vector<Kept>& kept, bool join
 
 // A step that began in time may be frozen after its last look at the clock, so the checks on the
 // expiry go by when the step began.
-void Conduct::extends(Time deadline) {
+void Conduct::extends(Time deadline, const Timers& timers) {
   if (!runtime_->process().alive()) return;
   if (context_.now() > expiry()) context_.fail("host {} renews after its expiry", host_);
+  timers_ = timers;
   check_saved(deadline);
+  if (deadline < deadline_) context_.fail("host {} takes its deadline to have moved back", host_);
   deadline_ = deadline;
+}
+
+// The expiry stays, unless it would then be within 2 s of the deadline.
+void Conduct::hastens(Time deadline) {
+  const Duration gain = std::max(deadline_ - deadline, 0us);
+  deadline_ -= gain;
+  timers_.fence -= gain;
+  timers_.expiry = std::min<Duration>(timers_.expiry, timers_.fence - 2s);
 }
 
 void Conduct::grants(const AcquireRequest& request, Generation generation, Instant asked) {

@@ -19,7 +19,8 @@ class Conduct {
   void joins(HostId id);
   // The incarnation goes on in another process.
   void resumes(Runtime& runtime, const std::vector<Kept>& kept, bool joined);
-  void extends(Time deadline);
+  void extends(Time deadline, const Timers& timers);
+  void hastens(Time deadline);
   void grants(const AcquireRequest& request, Generation generation, Instant asked);
   void releases(const std::string& lease, ImageWrites writes);
   void offers(const std::string& lease);

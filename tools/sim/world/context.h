@@ -76,6 +76,7 @@ struct Context {
   Ledger ledger;
   std::map<HostNumber, Duration> wall_errors;  // How far ahead each host's wall clock is.
   DiskSet destroyed;                           // Arrays that will never write again.
+  std::set<std::string> ordered_to_reset;      // By host name.
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;
 

@@ -206,10 +206,17 @@ void Daemon::arm(Time deadline, const Timers& timers, std::function<void(Result<
   });
 }
 
-void Daemon::extend(Time deadline) {
-  conduct_->extends(deadline);
+void Daemon::extend(Time deadline, const Timers& timers) {
+  conduct_->extends(deadline, timers);
   context_.traps.pass(name_.host, Moment::kExtend);
-  fence_.extend(process(), client_, deadline);
+  fence_.extend(process(), client_, deadline, timers);
+}
+
+void Daemon::hasten(std::function<void(Result<Time>)> done) {
+  fence_.hasten(process(), client_, [this, done = std::move(done)](Time deadline) {
+    conduct_->hastens(deadline);
+    done(deadline);
+  });
 }
 
 std::vector<RequestPtr> Daemon::kept_writes() {

@@ -61,7 +61,9 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
  private:
   void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
-  void extend(Time deadline) override;
+  Duration shortest_reset() const override { return fence_.shortest_reset(); }
+  void extend(Time deadline, const Timers& timers) override;
+  void hasten(std::function<void(Result<Time>)> done) override;
   void disarm(std::function<void()> done) override;
 
   void keep(std::string_view log, size_t same) override;

@@ -58,12 +58,25 @@ void Fence::resume(Process& daemon, Feeder::Client client,
   });
 }
 
-void Fence::extend(Process& daemon, Feeder::Client client, Time deadline) {
+void Fence::extend(Process& daemon, Feeder::Client client, Time deadline, const Timers& timers) {
   Run& run = runs_.back();
   daemon.send(run.process, [=, this, &run] {
-    if (run.feeder.extend(client, deadline, now())) {
+    if (run.feeder.retime(client, timers.fence, timers.watchdog_most) &&
+        run.feeder.extend(client, deadline, now())) {
       promise(std::max(deadline_, clock_.instant_of(deadline)));
     }
+    pump(run);
+  });
+}
+
+void Fence::hasten(Process& daemon, Feeder::Client client, std::function<void(Time)> done) {
+  Run& run = runs_.back();
+  daemon.send(run.process, [=, this, &daemon, &run] {
+    run.feeder.hasten(client, [=, this, &daemon, &run](Result<> hastened) {
+      if (!hastened) return;
+      promise(clock_.instant_of(run.feeder.deadline()));
+      run.process.send(daemon, [done, deadline = run.feeder.deadline()] { done(deadline); });
+    });
     pump(run);
   });
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/timers.h"
 #include "sim/world/alarm.h"
 #include "sim/world/clock.h"
 #include "sim/world/context.h"
@@ -27,7 +28,9 @@ class Fence {
   // The last daemon must be dead. The file is null if the watchdog is not armed.
   void resume(Process& daemon, Feeder::Client client,
               const std::function<void(Result<NotebookFile>)>& answer);
-  void extend(Process& daemon, Feeder::Client client, Time deadline);
+  void extend(Process& daemon, Feeder::Client client, Time deadline, const Timers& timers);
+  Duration shortest_reset() const { return runs_.back().feeder.shortest_reset(); }
+  void hasten(Process& daemon, Feeder::Client client, std::function<void(Time)> done);
   void disarm(Process& daemon, Feeder::Client client, Step done);
 
   // When the device will fire if it is not fed, and when it must. kForever while unarmed.

@@ -23,7 +23,9 @@ struct Setup {
   Hostility hostility;
   Tracing tracing;
   uint32_t queue_bound = kLeastQueueBound;
+  Duration longer_fence{};  // The most that a host's fence time may become, if over the timers'.
 
+  Duration longest_fence() const { return std::max(timers.claim_span().fence, longer_fence); }
   // The most disks that the cluster can do without.
   uint32_t minority() const { return disks / 2; }
 };

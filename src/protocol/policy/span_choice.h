@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/core/pulses.h"
+
+namespace tenure {
+
+// The span that this host wants, so as to ride out what the operator asked for. It is longer on a
+// coarse watchdog chip, on a transport that must log in again, and while pulses are far apart.
+class SpanChoice {
+ public:
+  SpanChoice(const Disks& disks, const Pulses& pulses, Duration shortest_reset)
+      : disks_(disks), pulses_(pulses), shortest_reset_(shortest_reset) {}
+
+  Equipment equipment() const;
+  void set_shortest_reset(Duration time) { shortest_reset_ = time; }
+
+  // Call it before each pulse.
+  void look_at_the_disks();
+  Span wanted() const;
+  // The longest fence time that it may want at short notice.
+  Duration needed() const;
+  Duration renewal_interval() const;
+
+ private:
+  Span lengthened(Duration pause) const;
+
+  const Disks& disks_;
+  const Pulses& pulses_;
+  Duration shortest_reset_;
+  Time slow_since_ = kNever;
+};
+
+}  // namespace tenure

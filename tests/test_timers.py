@@ -1,0 +1,78 @@
+"""Timers by intent, their change under held leases, and orders to reset."""
+
+import signal
+
+from small_cluster import PATIENCE, eventually
+
+
+def fence_and_ride_out(host):
+    timers = host.status()["timers"]
+    return timers["fence"], timers["rides_out"]
+
+
+def test_timers_change_while_leases_are_held(cluster):
+    cluster.format("--ride-out", "66")
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = beta.hold("vm")
+    assert fence_and_ride_out(beta) == (72, 66)
+
+    for words, wanted in (["patient"], (76, 70)), (["--ride-out", "68.5"], (74.5, 68.5)):
+        done = alpha.tenure("timers", "set", *words)
+        assert done.returncode == 0 and f"ride out {wanted[1]} s" in done.stdout, done.stderr
+        assert fence_and_ride_out(alpha) == fence_and_ride_out(beta) == wanted
+
+    assert beta.tenure("restart").returncode == 0
+    assert "fence 74.5 s, drain 2 s; rides out 68.5 s" in beta.tenure("status").stdout
+    [gamma] = cluster.join("gamma")
+    eventually(lambda: fence_and_ride_out(gamma) == (74.5, 68.5))
+    assert holder.poll() is None and not alpha.gets("vm")
+    assert "cannot extend" not in beta.log()
+
+
+def test_renewals_every_ten_seconds_ride_out_as_much(cluster):
+    cluster.format("--timers", "default", "--renew", "10")
+    [host] = cluster.join("alpha")
+    assert host.status()["timers"]["renew"] == 10 and fence_and_ride_out(host) == (45, 30)
+
+
+def test_bad_timers_and_hosts_are_refused(cluster, hosts):
+    host, _ = hosts
+    before = fence_and_ride_out(host)
+    for words, why in [(["timers", "set"], "fast or patient"),
+                       (["timers", "set", "slow"], 'unknown timer profile "slow"'),
+                       (["timers", "set", "--ride-out", "1"], "from 1.5 s"),
+                       (["timers", "set", "--ride-out", "nan"], "seconds"),
+                       (["timers", "set", "fast", "--ride-out", "9"], "excludes"),
+                       (["fence", "nobody"], 'no live host has the name or ID "nobody"'),
+                       (["fence", host.name], "that is this host")]:
+        done = host.tenure(*words)
+        assert done.returncode == 2 and why in done.stderr, (words, done.stderr)
+    assert fence_and_ride_out(host) == before
+
+    done = cluster.tenure("format", "--timers", "quick", cluster.add_disk("lone"))
+    assert done.returncode == 2 and "three or more disks" in done.stderr
+
+
+def test_a_fenced_host_stops_its_holders_and_its_leases_move(cluster):
+    cluster.format("--ride-out", "600")
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = beta.hold("vm")
+
+    done = alpha.tenure("fence", "beta")
+    assert done.returncode == 0, done.stderr
+    assert holder.wait(PATIENCE) == -signal.SIGKILL
+    assert "an operator ordered it" in beta.log()
+    assert alpha.gets("vm", wait=PATIENCE)
+
+
+def test_a_host_that_does_not_obey_keeps_its_leases(cluster):
+    cluster.format("--ride-out", "600")
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = beta.hold("vm")
+    beta.daemon.send_signal(signal.SIGSTOP)
+
+    done = alpha.tenure("fence", "beta")
+    assert done.returncode == 75 and "did not obey, so it keeps its leases" in done.stderr
+    beta.daemon.send_signal(signal.SIGCONT)
+    assert beta.gets("other", wait=PATIENCE) and not alpha.gets("vm")
+    assert holder.poll() is None

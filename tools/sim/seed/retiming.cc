@@ -1,0 +1,45 @@
+#include "sim/seed/retiming.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kLongestRideOut = 30s;
+
+}  // namespace
+
+void plan_retiming(Plan& plan) {
+  plan.drills = plan.sickly = plan.maintenance = false;
+  plan.setup.hosts = std::min(plan.setup.hosts, 5U);
+  plan.setup.timers = plan.setup.disks > 1 ? *Timers::profile("quick") : *Timers::riding_out(5s);
+  plan.setup.longer_fence = Timers::riding_out(kLongestRideOut)->span_for({6s}).fence;
+}
+
+void keep_retiming(World& world, Story& story, Instant until) {
+  Random& random = world.context().random;
+  world.context().timeline.after(random.any_scale(500ms, 40s), [=, &world, &story, &random] {
+    if (world.now() >= until) return;
+    keep_retiming(world, story, until);
+    if (world.members().empty()) return;
+    if (random.chance(0.25)) {
+      const std::string name = world.boot(random.pick(world.members()))->options().name;
+      return world.boot(random.pick(world.members()))->clients().fence(name, [&world](auto fenced) {
+        if (fenced) world.context().reach("sim: a host is fenced");
+      });
+    }
+    const auto ride_out =
+        random.pick<Duration>({world.setup().timers.ride_out(), 10s, 22s, kLongestRideOut});
+    world.boot(random.pick(world.members()))->clients().set_timers(ride_out, [&world](auto set) {
+      if (set) world.context().reach("sim: every host adopts new timers");
+    });
+    if (random.chance(0.6)) return;
+    // Its last pulses are the first with the new span, and may reach only some disks.
+    world.context().timeline.after(random.up_to(6s), [&, host = random.pick(world.members())] {
+      for (const DiskNumber disk : world.all_disks()) {
+        story.cut({host}, {disk}, random.pick({Cut::kLoseRequests, Cut::kLoseReplies}),
+                  world.setup().longest_fence());
+      }
+    });
+  });
+}
+
+}  // namespace tenure::sim

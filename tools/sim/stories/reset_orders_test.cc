@@ -1,0 +1,88 @@
+// An operator has a host that still renews reset itself.
+
+#include "protocol/layout/record.h"
+#include "sim/stories/retiming.h"
+
+namespace tenure::sim {
+namespace {
+
+struct Fleet : RetimedStage {
+  explicit Fleet(Setup setup = {.hostility = kHostile}) : RetimedStage(setup) {
+    EXPECT_THAT(acquire(kHolder, "vm"), granted());
+    wait(1min);
+  }
+
+  Answer order(HostNumber host = kHolder, HostNumber by = kWitness) {
+    const auto answer = std::make_shared<Answer::element_type>();
+    clients(by).fence(world.boot(host)->options().name,
+                      [answer](Result<> done) { *answer = done; });
+    return answer;
+  }
+};
+
+TEST(ResetOrders, MoveALeaseWithinTenSeconds) {
+  for (const Timers& timers : {profile("patient"), *Timers::riding_out(30s, 10s)}) {
+    for (Duration phase = 0s; phase < 3s; phase += 700ms) {
+      Fleet fleet({.hosts = 40, .timers = timers, .hostility = kHostile});
+      const Story::Call& call = fleet.ask(kRival, "vm", 5min);
+      fleet.wait(1s + phase);
+      const Instant ordered = fleet.now();
+      EXPECT_THAT(fleet.await_answer(fleet.order()), succeeded());
+      EXPECT_TRUE(fleet.reset_at(kHolder));
+      ASSERT_THAT(fleet.await(call), granted());
+      EXPECT_LE(call.returned - ordered, 10s);
+      EXPECT_EQ(fleet.resets(), 1);
+    }
+  }
+}
+
+// The simulator fails a host that outlives its deadline, and a takeover that comes before it.
+TEST(ResetOrders, AreSafeIfTheFeederFreezesOrDiesAtAnyStep) {
+  for (uint32_t step = 1; step <= 40; ++step) {
+    for (const bool dies : {false, true}) {
+      Fleet fleet;
+      const auto answer = fleet.order();
+      fleet.when(
+          kHolder, Moment::kFeederStep,
+          [&](DiskNumber) {
+            dies ? fleet.kill_feeder(kHolder, std::nullopt)
+                 : fleet.freeze(kHolder, Part::kFeeder, 950ms);
+          },
+          step);
+      EXPECT_TRUE(!fleet.await_answer(answer) || fleet.reset_at(kHolder)) << step;
+      EXPECT_THAT(fleet.acquire(kRival, "vm", 5min), granted()) << step;
+    }
+  }
+}
+
+TEST(ResetOrders, ThatAreNotObeyedLeaveTheLeasesAndLapse) {
+  Fleet fleet;
+  fleet.freeze(kHolder, Part::kDaemon, 20s);
+  EXPECT_THAT(fleet.await_answer(fleet.order()).error(),
+              HasSubstr("did not obey, so it keeps its leases"));
+  fleet.wait(2min);
+  EXPECT_THAT(fleet.acquire(kRival, "vm"), busy());
+  EXPECT_EQ(fleet.resets(), 0);
+}
+
+TEST(ResetOrders, LeaveNoRecordThatVouchesForAnOffer) {
+  Fleet fleet;
+  fleet.acquire(kHolder, "other");
+  const SectorNo record = fleet.layout().record(*fleet.id_of(kHolder));
+  const auto vouched = [&] {
+    return decode_record(sector_at(*fleet.contents(kA).read(record, 1), 0)).vouched;
+  };
+  ASSERT_GT(vouched(), 0);
+  ASSERT_THAT(fleet.await_answer(fleet.order()), succeeded());
+  EXPECT_LT(vouched(), fleet.acquire(kRival, "vm", 5s).generation);
+}
+
+TEST(ResetOrders, GivenTogetherAreAllObeyed) {
+  Fleet fleet({.hosts = 6});
+  const std::array answers{fleet.order(3, kHolder), fleet.order(4, kRival), fleet.order(5, kRival)};
+  for (const auto& answer : answers) EXPECT_THAT(fleet.await_answer(answer), succeeded());
+  EXPECT_EQ(fleet.resets(), 3);
+}
+
+}  // namespace
+}  // namespace tenure::sim
