@@ -19,3 +19,5 @@ Nobody publishes room. A host that has none lets its turn pass, which costs 0.3 
 - **The first run of a power loss at 800 real hosts,** on a machine that was busy with builds: 10,180 of 60,000 guests had started after 300 s. Forty deaths took 26 s past the failover time.
   Services read the table every 2 s while their hosts waited to join, claims timed out and were made again, turns did not grow as the disks slowed, and each host took its own guests a few at a time.
   Those four were changed together, so what each gains is not known.
+- **Waiting for more important claims before a start.** With 40 deaths on a quiet machine, 318 of 6,000 guests started 30 s after the rest, which is a claim's patience. A claim that hung was
+  no longer counted as late once another of its array was won. A test shows that, and it is mended, but the run has not been repeated.

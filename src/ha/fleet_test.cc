@@ -95,6 +95,16 @@ TEST(Fleet, GuestsThatWaitForAnArrayHoldUpNoOthers) {
   EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 10);
 }
 
+TEST(Fleet, AClaimThatHangsHoldsUpNoLesserGuestOfItsArray) {
+  TestFleet fleet(2);
+  for (int32_t priority = 0; priority < 30; ++priority)
+    fleet.add_guest(1, priority).lease.image_disks = {0};
+  fleet.guests.back().holds_up_claims = true;
+  fleet.kill(1);
+  fleet.env.run_for(TestFleet::kDrainTime + 8s);
+  EXPECT_EQ(fleet.count(Guest::kRunning), 29);
+}
+
 TEST(Fleet, OnlyHostsThatReachTheArrayAndAreNotCordonedTry) {
   TestFleet fleet(6);
   fleet.add_guests(1, 30);

@@ -61,7 +61,7 @@ Means Rescues::means(const std::vector<LostLease>& here) const {
 Task<> Rescues::rescue(LostLease guest) {
   Rescue& rescue = rescues_[guest.name] = {guest};
   const std::string title = title_of(guest);
-  const Expected<uint64_t> won = co_await win(guest);
+  const Expected<uint64_t> won = co_await win(rescue);
   bool runs = false;
   if (won) {
     rescue.won = true;
@@ -90,10 +90,12 @@ Task<> Rescues::rescue(LostLease guest) {
   on_change_();
 }
 
-Task<Expected<uint64_t>> Rescues::win(const LostLease& guest) {
+Task<Expected<uint64_t>> Rescues::win(Rescue& rescue) {
+  const LostLease& guest = rescue.guest;
   const Duration drain = placer_.view().drain;
   const auto make_way = [&]() -> Task<> {
     co_await scheduler_.sleep(drain + kLateAfterDrain);
+    rescue.is_late = true;
     late_.insert(arrays_of(guest));
     starts_changed_.notify();
     on_change_();
@@ -107,8 +109,7 @@ Task<Expected<uint64_t>> Rescues::win(const LostLease& guest) {
 
 Task<Result<>> Rescues::start(Rescue& rescue, uint64_t generation) {
   const auto goes_first = [&](const auto& other) {
-    return (other.second.won || !late_.contains(arrays_of(other.second.guest))) &&
-           other.second.started == kNever &&
+    return (other.second.won || !other.second.is_late) && other.second.started == kNever &&
            other.second.guest.guest.priority > rescue.guest.guest.priority;
   };
   co_await starts_changed_.until(

@@ -29,11 +29,12 @@ class Rescues {
   struct Rescue {
     LostLease guest;
     bool won = false;
+    bool is_late = false;  // To be won.
     Time started = kNever;
   };
 
   Task<> rescue(LostLease guest);
-  Task<Expected<uint64_t>> win(const LostLease& guest);
+  Task<Expected<uint64_t>> win(Rescue& rescue);
   Task<Result<>> start(Rescue& rescue, uint64_t generation);
   Task<bool> await_taker(std::string lease, uint64_t generation);
   Task<bool> conclude(std::string lease, uint64_t generation, Duration doubt);

@@ -185,7 +185,7 @@ Task<Expected<uint64_t>> TestFleet::Host::rescue(LostLease lease, Duration wait)
     co_await fleet_.round_trip();
     if (!is_lost()) co_return error(ErrorCode::kOutdated);
     if (cordoned || fleet_.env.now() > deadline) co_return error(ErrorCode::kUnavailable);
-  } while (fleet_.env.now() < fleet_.wills_[lease.estate].drained ||
+  } while (guest.holds_up_claims || fleet_.env.now() < fleet_.wills_[lease.estate].drained ||
            (arrays_of(lease) & fleet_.stalled).any());
   fleet_.move(guest, Guest::kRescued, id);
   EXPECT_LE(used(), memory) << name << " has no room for " << lease.name;

@@ -22,6 +22,7 @@ class TestFleet {
     State state = kRunning;
     HostId host = 0;
     bool kills_its_host = false;
+    bool holds_up_claims = false;
     size_t starts = 0;
     Time started;
   };
