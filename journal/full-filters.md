@@ -43,4 +43,4 @@ cold start 7.3 s. To remove the cliff, one read of an area must
 serve every open bid, or a name's hash must say which sector to read. Neither was built here.
 
 The first of those was built later, and that cold start now takes 1.6 s: see
-[crowds-and-overload.md](crowds-and-overload.md).
+[crowds-and-overload.md](crowds-and-overload.md). [Pages](pages.md) are the second.

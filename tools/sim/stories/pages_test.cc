@@ -7,6 +7,15 @@
 namespace tenure::sim {
 namespace {
 
+std::vector<std::string> names_in_row(size_t row, size_t count) {
+  std::vector<std::string> names;
+  for (int number = 0; names.size() < count; ++number) {
+    std::string name = fmt::format("vm-{}", number);
+    if (row_of(LeaseKey::of(name)) == row) names.push_back(std::move(name));
+  }
+  return names;
+}
+
 struct DenseStage : Stage {
   explicit DenseStage(Setup setup = {}) : Stage(setup) { hold_many(kHolder, "ballast-", 3000); }
 
@@ -98,6 +107,8 @@ TEST(Pages, ShowAHolderThatHadStoodInLine) {
   ASSERT_THAT(stage.acquire(kWitness, "vm"), granted());
   const Story::Call& call = stage.ask(kHolder, "vm", 1min);
   stage.wait(100ms);
+  // So its page is written while it is in line.
+  stage.hold(kHolder, names_in_row(row_of(LeaseKey::of("vm")), 1));
   stage.release(kWitness, "vm");
   ASSERT_THAT(stage.await(call), granted());
   EXPECT_THAT(stage.acquire(kRival, "vm"), busy());
@@ -151,11 +162,7 @@ TEST(Pages, OutliveMoreVersionsThanARecordCanCount) {
 
 TEST(Pages, AFullRowCostsItsHostNoLease) {
   DenseStage stage;
-  std::vector<std::string> leases;
-  for (int number = 0; leases.size() < kMaxLeasesPerHost - 3000; ++number) {
-    std::string name = fmt::format("vm-{}", number);
-    if (row_of(LeaseKey::of(name)) == 0) leases.push_back(std::move(name));
-  }
+  const std::vector<std::string> leases = names_in_row(0, kMaxLeasesPerHost - 3000);
   stage.hold(kHolder, leases);
   EXPECT_FALSE(stage.record().page_stamp(0));
   EXPECT_THAT(stage.acquire(kHolder, "one-more").reason, HasSubstr("4096"));
