@@ -20,4 +20,5 @@ Nobody publishes room. A host that has none lets its turn pass, which costs 0.3 
   Services read the table every 2 s while their hosts waited to join, claims timed out and were made again, turns did not grow as the disks slowed, and each host took its own guests a few at a time.
   Those four were changed together, so what each gains is not known.
 - **Waiting for more important claims before a start.** With 40 deaths on a quiet machine, 318 of 6,000 guests started 30 s after the rest, which is a claim's patience. A claim that hung was
-  no longer counted as late once another of its array was won. A test shows that, and it is mended, but the run has not been repeated.
+  no longer counted as late once another of its array was won. Mending that took the run from 35.6 s to 11.1 s past the failover time.
+  The figures for one death (1.3 s) and a power loss (160 s) are from `f83db0e0`, before that fix.
