@@ -13,7 +13,7 @@ QUICK = ["--renew", "1", "--fence", "16"]
 
 def blank(path):
     with open(path, "wb") as file:
-        file.truncate(72 << 20)
+        file.truncate(78 << 20)
     return path
 
 
