@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-464 fixed, 39 open, 13 no fix possible.
+465 fixed, 40 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -359,6 +359,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T124](T124.md) | 3 | fixed | A watch with a short wait never hears of a change | `test_a_wait_that_is_shorter_than_a_read_still_hears_of_a_change` in `tests/test_watches.py`; `Codec.TakesAWatchThatLacksItsLastField` in `src/wire/codec_test.cc` |
 | [T126](T126.md) | 3 | fixed | A short outage of the daemon gives a false notice of loss | `ClientTest.AWaitForALossKeepsAskingHoweverMuchTimeIsLeft` in `src/client/client_test.cc` |
 | [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Marks.AreReadBeforeTheyAreFirstWritten`, `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
+| [T203](T203.md) | 3 | fixed | Beside one slow array, `tenure fence` says that a host did not obey, though it is reset | `ResetOrders.AreObeyedBesideASlowArray` in `tools/sim/stories/reset_orders_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -485,6 +486,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
 | [T122](T122.md) | 4 | fixed | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
+| [T204](T204.md) | 4 | open | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/one_slow_disk_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |

@@ -251,9 +251,9 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   while (co_await live_until(due - read_back_lead(disks_))) {
     read_back();
     if (!co_await live_until(due)) break;
-    // The next pulse must be able to name every disk.
+    // The next pulse must be able to name every disk. A span that is cut short leaves no time.
     const auto has_spread = [this] { return (disks_.answering() & ~pulses_.holders()).none(); };
-    if (must_renew_at_once() && !renewing_)
+    if (must_renew_at_once() && !renewing_ && !hastened_)
       co_await disks_.changed().until(has_spread, scheduler_.now() + Link::kLongestLag);
     // A retry keeps its number and its date, even in another daemon.
     if (!std::exchange(renewing_, true)) begin_renewal();

@@ -36,6 +36,19 @@ TEST(ResetOrders, MoveALeaseWithinTenSeconds) {
   }
 }
 
+TEST(ResetOrders, AreObeyedBesideASlowArray) {
+  for (const Duration latency : {700ms, 1400ms, 2500ms}) {
+    for (Duration phase = 0s; phase < 3s; phase += 700ms) {
+      Fleet fleet;
+      fleet.slow({kA}, {.latency = latency}, kForGood);
+      fleet.wait(20s + phase);
+      const Instant ordered = fleet.now();
+      EXPECT_THAT(fleet.await_answer(fleet.order()), succeeded());
+      EXPECT_LE(fleet.now() - ordered, 15s);
+    }
+  }
+}
+
 // The simulator fails a host that outlives its deadline, and a takeover that comes before it.
 TEST(ResetOrders, AreSafeIfTheFeederFreezesOrDiesAtAnyStep) {
   for (uint32_t step = 1; step <= 40; ++step) {
