@@ -98,8 +98,8 @@ Task<> Retimer::keep_up() {
   for (TimerSetting seen;;) {
     co_await scheduler_.sleep(kLookEvery);
     const Duration needed = member_.span_choice().needed();
-    if (needed > bound({}) && !roster_.is_enrolled())
-      co_await roster_.read(disks_.layout().table(), From::kMajority);
+    if (needed > bound({}) && setting().wanted > 0s && !roster_.is_enrolled())
+      co_await roster_.read(disks_.layout().table(), {From::kMajority, Lane::kHint});
     if (needed > bound(setting().wanted) && missing_disks().none())
       propose(setting().ride_out, needed);
 

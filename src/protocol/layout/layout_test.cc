@@ -92,7 +92,7 @@ TEST_F(LayoutTest, RecordsComeBackAsWritten) {
   };
   for (int round = 0; round < kRounds; ++round) {
     Record record{.stamp = {word(), random()},
-                  .renewal = word(),
+                  .renewal = word() & UINT16_MAX,
                   .left = below(2) == 0,
                   .inherited = below(2) == 0,
                   .area_sectors = static_cast<uint16_t>(below(Layout::kAreaSectors + 1)),

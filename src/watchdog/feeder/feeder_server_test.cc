@@ -33,7 +33,7 @@ TEST_F(FeederServerTest, FeedsWhileItsLoopWaitsForTheKernel) {
   client.send(fmt::format("arm {} {} 3 3 0", (host_now() + kFence).time_since_epoch().count(),
                           kFence.count()));
   ASSERT_TRUE(eventually([&] { return !answer.empty(); }));
-  ASSERT_EQ(answer, "ok");
+  ASSERT_EQ(answer, "ok 3000000");
 
   const int wanted = device.pings + 2;
   for (const Time end = host_now() + 30s; device.pings < wanted && host_now() < end;)

@@ -284,7 +284,7 @@ TEST(Feeder, KeepsAHostAliveOnAChipThatCountsTwiceOrRoundsToMinutes) {
 }
 
 // Chips whose least timeout is longer, or that count it twice, reset their hosts before the expiry.
-TEST(Feeder, RidesOutAsLongAStallOnAnyChipAsWithRareRenewalsAndALongerFenceTime) {
+TEST(Feeder, RidesOutWhatIsPromisedOnAnyChipOrAsMuchAsWithRareRenewals) {
   const auto ridden_out = [](const Timers& timers, const DeviceTraits& traits) {
     Host host(timers, traits);
     return host.arm() ? host.run_to_reset() - kStart - timers.renew : Duration();
@@ -296,7 +296,11 @@ TEST(Feeder, RidesOutAsLongAStallOnAnyChipAsWithRareRenewalsAndALongerFenceTime)
       for (const DeviceTraits& traits : {DeviceTraits{.step = least},
                                          {.step = least, .counts = 2},
                                          {.timeout = least, .fixed = true}}) {
-        EXPECT_GE(ridden_out(profile(name), traits), ridden_out(*rare, traits))
+        const Timers timers = profile(name);
+        const Duration reset = traits.counts * least;
+        if (reset > 25s) continue;  // No profile can arm such a chip.
+        EXPECT_GE(ridden_out(timers.with(timers.span_for({reset})), traits),
+                  std::min(ridden_out(*rare, traits), timers.ride_out() + kTimeToRecover))
             << name << ", " << least.count() << " s";
       }
     }

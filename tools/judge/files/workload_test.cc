@@ -123,7 +123,7 @@ TEST(Workload, RefusesABadClusterLine) {
       {R"({"hosts": 0, "duration": 1})", R"("hosts" must be from 1 to 4000)"},
       {R"({"hosts": 2, "disks": 0, "duration": 1})", R"("disks" must be from 1 to 5)"},
       {R"({"hosts": 2, "duration": 1, "down": [2]})", "host 2 is out of range"},
-      {R"({"hosts": 2, "duration": 1, "timers": "quick"})", "unknown timer profile"},
+      {R"({"hosts": 2, "duration": 1, "timers": "hasty"})", "unknown timer profile"},
       {R"({"hosts": 2, "duration": 1, "timers": {"renew": 5, "fence": 6}})", "at least 13.5 s"},
       {R"({"hosts": 2, "duration": 1, "disk": {"iop": 5}})", R"(takes no field "iop")"},
       {R"({"hosts": 2, "duration": 1, "disk": {"iops": 0}})", R"("iops" must be from)"},
