@@ -52,7 +52,7 @@ def test_format_refuses_bad_lists_and_timers(cluster):
     assert_format_refused(cluster, [a, b], "1, 3 or 5")
     assert_format_refused(cluster, [a, b, c + ".missing"], "cannot be reached")
     assert_format_refused(cluster, [a, b, cluster.add_disk("small", 1 << 20)], "needs")
-    assert_format_refused(cluster, [a, b, c], "profile", ["--timers", "quick"])
+    assert_format_refused(cluster, [a, b, c], "profile", ["--timers", "hasty"])
     assert_format_refused(cluster, [a, b, c], "at least", ["--renew", "10", "--fence", "11"])
     assert_format_refused(cluster, [a, b, c], "seconds", ["--renew", "nan", "--fence", "11"])
 

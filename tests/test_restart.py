@@ -398,7 +398,7 @@ def test_a_closed_connection_does_not_pass_the_incarnation_on(cluster):
         feeder.connect(str(host.folder / "watchdog"))
         socket.send_fds(feeder, [b"arm %d 3000000000 3 11 10000000\n" % deadline],
                         [notebook.fileno()])
-        assert feeder.recv(99) == b"ok\n"
+        assert feeder.recv(99) == b"ok 3000000\n"
 
     assert host.start_daemon().wait(PATIENCE) == 1
     assert f"process {os.getpid()}, which armed the watchdog, has not ended" in host.log()
