@@ -5,10 +5,12 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <pugixml.hpp>
 #include <sstream>
 
 #include "ha/program.h"
 #include "ha/wording.h"
+#include "libvirt/comeback/metadata.h"
 
 namespace tenure::ha {
 namespace {
@@ -38,6 +40,23 @@ std::optional<std::string> find_virsh() {
     if (is_program(folder + "/virsh")) return folder + "/virsh";
   }
   return std::nullopt;
+}
+
+// libvirtd does not see the environment of virsh. What is no XML is left for it to refuse.
+std::string with_rescue(const std::string& xml, uint64_t generation) {
+  pugi::xml_document document;
+  if (!document.load_string(xml.c_str(), pugi::parse_default | pugi::parse_ws_pcdata)) return xml;
+  pugi::xml_node domain = document.child("domain");
+  pugi::xml_node metadata = domain.child("metadata");
+  if (!metadata) metadata = domain.append_child("metadata");
+  const std::string uri(libvirt::kRescueNamespace);
+  metadata.remove_child(metadata.find_child_by_attribute("xmlns", uri.c_str()));
+  pugi::xml_node rescue = metadata.append_child("rescue");
+  rescue.append_attribute("xmlns") = uri.c_str();
+  rescue.append_attribute("generation") = generation;
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw | pugi::format_no_declaration);
+  return text.str();
 }
 
 }  // namespace
@@ -71,6 +90,7 @@ uint64_t Starter::room(uint64_t promised, uint64_t unclaimed) const {
 
 Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {
   const GuestFacts& guest = definition.guest;
+  if (guest.kind == kLibvirt) definition.body = with_rescue(definition.body, generation);
   return run_program(loop_, {.words = command_for(guest.kind),
                              .variables = {{"TENURE_SOCKET", socket_},
                                            {"TENURE_LEASE", lease},

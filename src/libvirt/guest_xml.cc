@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/in_quotes.h"
+#include "libvirt/comeback/metadata.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -285,6 +286,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   guest.firmware = firmware_of(domain, pools);
+  const std::string rescue = fmt::format("metadata/*[namespace-uri() = '{}']", kRescueNamespace);
+  guest.rescue = domain.select_node(rescue.c_str()).node().attribute("generation").as_ullong();
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
   guest.is_read_only_disk_in_limbo =
       !domain.select_nodes("devices/disk[readonly]/mirror[@job = '']").empty();

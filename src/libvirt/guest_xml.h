@@ -75,6 +75,7 @@ struct GuestStatus {
   bool is_in_limbo = false;
   bool is_read_only_disk_in_limbo = false;  // The job is on a <readonly/> disk.
   std::vector<Disk> copies_of_shared;       // The targets of <shareable/> disks' block copies.
+  uint64_t rescue = 0;  // The generation of the rescue that its definition came with, if any.
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {

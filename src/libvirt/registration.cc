@@ -15,6 +15,7 @@
 #include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/comeback/definitions.h"
 #include "libvirt/devices.h"
 #include "libvirt/failure.h"
 #include "libvirt/gates.h"
@@ -104,6 +105,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const auto leases =
       guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
+  // A late start's grant would take the guest off the list of those that are lost.
+  if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
   const Result<int> taken = vet_launch(libvirtd, *guest, [&] {
     const Expected<> held =
         patiently([&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); });
@@ -111,6 +114,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   });
   if (!taken) return cannot_start(taken.error());
   if (*taken != 0) return *taken;
+  // It may have ended while the leases were awaited.
+  if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
   return unless_mounted();
 }

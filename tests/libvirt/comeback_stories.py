@@ -69,6 +69,30 @@ def test_a_dead_hosts_guest_comes_back_on_exactly_one_other(either_site):
 
 
 @with_automatic_leases
+def test_a_rescues_start_is_refused_once_the_guest_has_been_stopped(defined_site):
+    """R52. A hook keeps what tenure-ha gave libvirtd, as a libvirtd that hung would."""
+    site = defined_site
+    alpha = site.hosts[0]
+    for host in site.hosts[1:]:
+        hook = host.hook.with_name("keep")
+        hook.write_text('#!/bin/sh\ncat >"/run/$1-$2.xml"\n')
+        hook.chmod(0o755)
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    kill(site, alpha)
+    rescuer = await_comeback(site)
+    wait_until(lambda: "rescue" not in rescuer.virsh("dumpxml", "vm").partition("<devices>")[0],
+               "the rescue to leave the metadata")
+    current = rescuer.virsh("dumpxml", "--migratable", "vm")
+    rescuer.virsh("destroy", "vm")
+    wait_until(lambda: rescuer.lease(own_lease("vm"))["state"] == "free", "its lease to end")
+
+    late = rescuer.file("/run/vm-prepare.xml").read_text()
+    assert "may be stale" in rescuer.refusal("create", xml=late)
+    rescuer.virsh("create", xml=current)
+
+
+@with_automatic_leases
 @pytest.mark.parametrize("change", ["snapshot", "pivot"])
 def test_it_comes_back_on_the_image_that_it_wrote_last(defined_site, change):
     site = defined_site

@@ -6,6 +6,7 @@
 
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
+#include "libvirt/comeback/metadata.h"
 #include "libvirt/comeback/xml.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
@@ -82,6 +83,12 @@ class Publisher {
     const Expected<bool> held = holds_own_lease(*guest);
     if (!held) return std::nullopt;
     if (!*held) return failure("it lacks its own lease. See tenure doctor");
+    // A later start from a saved image or a copy of the XML is no rescue.
+    if (guest->rescue != 0) {
+      std::ignore = output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system",
+                               "metadata", "--live", "--remove", "--uri",
+                               std::string(kRescueNamespace), "--domain", guest->uuid});
+    }
     Result<std::string> xml =
         output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system", "dumpxml",
                    "--migratable", "--security-info", "--domain", guest->uuid});
@@ -153,6 +160,17 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
   await_daemon(Proxy(guest->pid));
   return unless_unheld(Client::connect().and_then(
       [&](Client client) { return client.mark_changing(guest_lease(*guest), 0); }));
+}
+
+Result<> check_rescue_is_open(const GuestStatus& guest) {
+  if (guest.rescue == 0 || guest.is_arriving()) return {};
+  const auto open = Client::connect().and_then([](Client client) { return client.open_rescues(); });
+  if (!open) return failure("{}", open.error().message);
+  const auto is_its = [&](const OpenRescue& rescue) {
+    return rescue.name == guest_lease(guest) && rescue.generation == guest.rescue;
+  };
+  if (std::ranges::any_of(*open, is_its)) return {};
+  return failure("the <rescue> in its metadata has ended, so this definition may be stale");
 }
 
 // A guest that is being rescued has its old definition. A call that began too early to mark that

@@ -28,4 +28,8 @@ Result<> note_start(const Libvirtd& libvirtd, const std::string& guest);
 Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition);
 
+// A libvirtd that hung may carry out tenure-ha's start after the guest has run elsewhere, and been
+// changed or stopped. While the rescue is open, no other host can have had it.
+Result<> check_rescue_is_open(const GuestStatus& guest);
+
 }  // namespace tenure::libvirt

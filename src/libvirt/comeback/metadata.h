@@ -6,5 +6,7 @@ namespace tenure::libvirt {
 
 // That of <tenure:ha priority="10" restart="no"/>, in a guest's <metadata>.
 inline constexpr std::string_view kHaNamespace = "urn:tenure:ha:1";
+// That of <rescue generation="N"/>, which is there only while tenure-ha starts the guest.
+inline constexpr std::string_view kRescueNamespace = "urn:tenure:rescue:1";
 
 }  // namespace tenure::libvirt
