@@ -130,7 +130,7 @@ void add_set_timers(CLI::App& timers, Invocation& invocation) {
 }
 
 void add_timers(CLI::App& app, Invocation& invocation) {
-  CLI::App& timers = *app.add_subcommand("timers", "Choose what hosts ride out");
+  CLI::App& timers = *app.add_subcommand("timers", "Look after the cluster's timers");
   timers.require_subcommand(1);
   add_set_timers(timers, invocation);
 }

@@ -1,4 +1,4 @@
-#include "protocol/policy/span_choice.h"
+#include "protocol/core/span_choice.h"
 
 namespace tenure {
 namespace {
