@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-466 fixed, 40 open, 13 no fix possible.
+467 fixed, 40 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -488,6 +488,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T122](T122.md) | 4 | fixed | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [T204](T204.md) | 4 | open | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/one_slow_disk_test.cc` |
+| [T205](T205.md) | 4 | fixed | On slow arrays, reading the cordons makes `who` time out | `Cordons.LeaveSlowDisksTimeToSayWhoHoldsALease` in `tools/sim/stories/cordons_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |

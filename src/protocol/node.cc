@@ -326,7 +326,9 @@ class Node::Impl {
       co_return {};
     };
     Tasks meanwhile;
-    if (cordons_) meanwhile.spawn(cordons_->read_all());
+    // On slow disks only a whole status reads the cordons, in the time that the leases leave.
+    const bool cordons_wait = is_slowly_served();
+    if (cordons_ && !cordons_wait) meanwhile.spawn(cordons_->read_all());
     if (roster_) std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading());
     if (!read) {
       status.problem = trouble_with(disks_).value_or(
@@ -335,7 +337,6 @@ class Node::Impl {
     }
     if (expiry() != kLongAgo) status.own_id = member_->id();
     if (member_) status.own_entries = member_->ledger().size();
-    for (HostStatus& host : status.hosts) host.cordoned = cordons_ && cordons_->has(host.name);
     leases_.complete(status.leases);
     if (disks_.identified()) status.timers = own_timers();
     status.ride_out =
@@ -344,6 +345,13 @@ class Node::Impl {
     status.host_ids = disks_.layout().host_ids;
     for (size_t place = 0; place < disks_.size(); ++place)
       status.disks.push_back(disk_status(place));
+    const auto reading_cordons = [this]() -> Task<Chore<>> {
+      co_await cordons_->read_all();
+      co_return {};
+    };
+    if (cordons_ && cordons_wait && read && leases.empty())
+      std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading_cordons());
+    for (HostStatus& host : status.hosts) host.cordoned = cordons_ && cordons_->has(host.name);
     done(std::move(status));
   }
 

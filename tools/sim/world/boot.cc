@@ -21,7 +21,8 @@ Daemon& Boot::add_daemon() {
   return daemons_.emplace_back(context_, name_, clock_, arrays_, fence_,
                                NodeConfig{.host_name = options_.name,
                                           .host_id = options_.host_id,
-                                          .demands_identities = options_.demands_identities},
+                                          .demands_identities = options_.demands_identities,
+                                          .follows_cordons = options_.follows_cordons},
                                [this] { stop_holders(); });
 }
 

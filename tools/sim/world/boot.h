@@ -18,6 +18,7 @@ struct BootOptions {
   DeviceTraits watchdog;
   judge::Line line = 0;             // Of the workload event that asked for it.
   bool demands_identities = false;  // As with a real watchdog.
+  bool follows_cordons = false;
 };
 
 // A host, from power-on until it goes down. It stays in memory afterwards, and does nothing.
