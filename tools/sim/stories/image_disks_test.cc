@@ -392,20 +392,28 @@ TEST(Leaders, AReleaseOnOneDiskNeverNamesItsOlderTermAgain) {
   EXPECT_FALSE(stage.holder_of("leader", kWitness));
 }
 
-// The check takes eight rounds. Until it passes, another winner would only wait in this one's
-// stead.
+// The check takes eight rounds, of which two may be over when the ballot is won. Until it
+// passes, another winner would only wait in this one's stead.
 TEST(SlowDrain, CostsAWinnerItsClaimOnlyAfterSixSeconds) {
-  for (const auto& [latency, withdraws] : {std::pair(625ms, false), std::pair(1000ms, true)}) {
-    Stage cluster;
+  for (const auto& [latency, withdraws] : {std::pair(625ms, false), std::pair(1100ms, true)}) {
+    Stage cluster({.hosts = 2});  // So the rival gives the verdict, and claims at once.
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
     const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
     cluster.wait_for_renewal(kHolder);
     cluster.kill_host(kHolder);
     cluster.slow({kA}, {.latency = latency}, 5min);
 
+    const auto& reached = cluster.world.context().reached;
+    const auto time_of = [&](const char* branch) {
+      while (!reached.contains(branch) && !call.result) cluster.wait(1ms);
+      return cluster.now();
+    };
+    const Instant won = time_of("ballots: waits for a drain");
+    const Duration kept = time_of("ballots: withdrew for a slow drain") - won;
+
     EXPECT_THAT(cluster.await(call), granted());
-    EXPECT_EQ(cluster.world.context().reached.contains("ballots: withdrew for a slow drain"),
-              withdraws);
+    EXPECT_EQ(reached.contains("ballots: withdrew for a slow drain"), withdraws);
+    if (withdraws) EXPECT_NEAR(to_seconds(kept), 6.1, 0.15);
   }
 }
 

@@ -57,9 +57,12 @@ TEST_F(Audit, FindsAGrantThatNoWriteCouldHaveEarned) {
 }
 
 TEST_F(Audit, PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld) {
-  story.cut({1}, {1, 2}, Cut::kHoldReplies, 1s);
+  // The replies come between two pulses. A pulse that failed first would abort their connections.
+  story.wait_for_renewal(1);
+  story.cut({1}, {1, 2}, Cut::kHoldReplies, 750ms);
   const Story::Call& call = story.ask(1, {.lease = "the-lease", .wait = 1min});
   story.wait(500ms);
+  ASSERT_FALSE(call.granted());
   story.cut({1}, {0, 1, 2}, Cut::kErrors, 5s, Traffic::kWrites);
   story.wait(1s);
   ASSERT_TRUE(call.granted());
