@@ -130,7 +130,7 @@ class Cluster:
     def start_of(self, name):
         """All that a formatted disk of this size holds."""
         with open(self.folder / name, "rb") as file:
-            return file.read(10 << 20)
+            return file.read(32 << 20)
 
     def contents(self):
         """The blocks that are not zero, on every disk."""

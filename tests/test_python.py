@@ -257,6 +257,7 @@ def test_an_error_lists_the_missing_disks(python, cluster, hosts):
 def test_a_holder_hears_of_its_loss_though_the_daemon_is_frozen(python, cluster):
     cluster.format("--timers", "fast")
     [host] = cluster.join("alpha")
+    eventually(lambda: host.status()["timers"]["expiry"] == 20)  # A joiner's is longer.
     program = python(host, """
         lease = client.acquire("vm")
         assert 0 < client.time_left() <= 20

@@ -63,7 +63,10 @@ Expected<> check_notice(Client& client, const Job& job, const Deadline& deadline
          deadline.left() != kNoWait)
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   if (!status || !status->timers) return {};  // The acquire says what is wrong.
-  const double expiry = status->timers->expiry_s;
+  // A span that is longer just now, as after a join, can shrink to what the operator asked for.
+  double expiry = status->timers->expiry_s;
+  if (const double outage = status->timers->wanted_ride_out_s; outage > 0)
+    expiry = std::min(expiry, outage + status->timers->renew_s + to_seconds(kTimeToRecover));
   const double longest = expiry - slow_renew_s(status->timers->renew_s, expiry);
   if (std::chrono::duration<double>(*job.notice).count() < longest) return {};
   return tl::make_unexpected(Error{
