@@ -1,6 +1,7 @@
 """A guest's definition on the disks follows its changes. virsh is a stand-in here."""
 
 import contextlib
+import os
 import time
 
 import pytest
@@ -83,6 +84,25 @@ def test_so_does_an_unplug_until_the_disk_has_gone(vm):
     vm.becomes("second")
     vm.qemu.devices.clear()
     vm.qemu.save()
+    vm.await_published("second")
+
+
+def test_a_change_is_marked_though_the_lock_manager_has_been_turned_off(vm):
+    vm.libvirtd.configure(locking=False)
+    call = vm.change("disks ")
+    assert vm.state() == "changing"
+    call.end()
+    vm.expect_to_stay_changing()
+
+
+def test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library(vm):
+    pid_file = vm.libvirtd.root / "run/libvirtd.pid"
+    pid_file.write_text(str(os.getpid()))
+    assert vm.libvirtd.hook("vm", "reconnect").returncode == 0
+    eventually(lambda: vm.state() == "changing")
+    pid_file.unlink()
+    vm.becomes("second")
+    assert vm.libvirtd.hook("vm", "reconnect").returncode == 0
     vm.await_published("second")
 
 

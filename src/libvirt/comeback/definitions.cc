@@ -58,6 +58,8 @@ class Publisher {
     if (Result<> begun = changes_.begin(false); !begun) return begun;
     last_change_ = changes_.count();
     changes_.end();
+    if (!libvirtd_.settings().locking) return withdraw("qemu.conf turns the lock manager off");
+    if (libvirtd_.lacks_preload()) return withdraw(fmt::format("{}. {}", kUnguarded, kHowToGuard));
     for (Duration rest = kQuickestTry;; rest = std::min(rest * 5 / 4, kSlowestTry)) {
       const std::optional<Result<>> outcome = attempt();
       changes_.let_in();
@@ -67,6 +69,12 @@ class Publisher {
   }
 
  private:
+  // For when libvirtd may change the guest's disks with no mark.
+  Result<> withdraw(const std::string& why) {
+    const Result<> marked = mark_as_changing(libvirtd_, changes_, name_);
+    return marked ? failure("{}", why) : marked;
+  }
+
   // These two return nothing if it is too early.
   std::optional<Result<>> attempt() {
     changes_.hold_back();
@@ -149,8 +157,12 @@ Result<> unless_unheld(const Expected<>& outcome) {
 
 }  // namespace
 
+bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
+  return libvirtd.settings().locking || Changes(libvirtd, guest).is_running();
+}
+
 Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) {
-  return libvirtd.settings().locking ? Publisher(libvirtd, guest).run() : Result<>();
+  return may_have_definition(libvirtd, guest) ? Publisher(libvirtd, guest).run() : Result<>();
 }
 
 Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,

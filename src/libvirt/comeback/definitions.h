@@ -14,6 +14,9 @@ namespace tenure::libvirt {
 
 inline constexpr std::string_view kCannotComeBack = "will not be restarted if this host dies";
 
+// A running guest keeps its leases and its definition when the lock manager is turned off.
+bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);
+
 // It waits for the guest to settle, which can take as long as a block job, and for the daemons.
 // It does nothing if another change begins meanwhile, whose end will publish.
 Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest);

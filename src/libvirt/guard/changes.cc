@@ -31,7 +31,7 @@ bool see_through(Changes& changes, const std::string& unplugged) {
 
 Result<> guard_change(const std::string& guest, const std::string& call) {
   const Libvirtd libvirtd;
-  if (!libvirtd.settings().locking) {
+  if (!may_have_definition(libvirtd, guest)) {
     let_it_run();
     return {};
   }
