@@ -329,3 +329,26 @@ It ran the stories that it names. It ran nothing in the SAN, QEMU or libvirt sui
 | The sweep of crossed faults passes over four failures of three runs | **No.** They are a regression, which is open as [U20](bugs/U20.md). | The runs and checks are the same, and each is expected to fail in another test. The product is not fixed. |
 | CI runs the row `hot` under `fifo`, and `scripts/test-all hot` has it under `two-lane` | **No.** It fails by a regression, which is open as [U21](bugs/U21.md). | **Not in CI,** whose queue is easier. The old row keeps its seed and limits, and is expected to fail. |
 | `AnAreaThatASuccessorRewrote…` waits by the fence time, not 42 s | Yes, since the fence time became 36 s. | Yes. Other stories may have lost their scenes in the same way, which only a run of every mutation would show. |
+
+## Changes since `b365d831`
+
+These verdicts are another language model's, which wrote none of the changes. It read the changed and removed lines of the tests, seeds, oracles, models, mutations and promises.
+It ran the mutations that it calls caught, and no SAN, QEMU or real libvirt suite. Its own additions had no second reader.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| [B1](bugs/B1.md)'s test leaves `open_bugs` | No. | **No, and now restored.** Its seed had come to pass without the fix. Of seeds 1 to 4, two fail without it and none with it. It now has a second seed, and a mutation. |
+| `HungDisk.IsNotSentWholeTables…` counts one host's reads | Yes. It counted another's. | **Its mutation survives it.** A unit test now catches that. |
+| `MovedLuns.AHostThatHearsNoAnswer…` releases a younger lease | No. | **No.** Its old case fails, and is [T261](bugs/T261.md). |
+| Seven stories wait for a renewal, use another ID or spare the wills | Yes, but for `WatcherThatRestarts`, which follows T261's cause. The others failed under 7 to 19 of 50 seed shifts. | Yes. The checks are the same, and five mutations of four of them are caught. Under 50 shifts none fails a check of safety. `ReadersPastASlowWriter` still misses its scene under 11, `LatePosts` under one, and `QueueCosts` its count under one. |
+| `LatePosts` is one of those | By its author's account: the story reset its witness, which breaks the Minority assumption. | An epoch was claimed twice in 10 stories of 50 shifts before, and in none of about 80 now. |
+| `BlindFleet` and `UnseenHolders` leave one host on A | No: [K17](bugs/K17.md). | Within the Minority assumption. Beyond it a defence has gone, as K17 says. |
+| [K20](bugs/K20.md)'s paused array is asked after 2 s, and the far one after a verdict | No. | **Narrower,** with tighter limits. The first 2 s are [O11](bugs/O11.md), and A10 promises no more. |
+| The stories of repeated epochs cut the blind host off; those of disputes, and their mutations, are replaced | No. Such a host is no longer reset. | Stricter. They also demand no reset, and the failover time. |
+| The other open bugs' tests become stories; K19's and K22's have new limits; `JitteryArrays` tries eight seeds | No. | Yes, by reading. K22 stays open at the new limit. |
+| The simulator's waits go by the longest fence time, and it excuses a host that was ordered to reset | No. | Yes, in the old runs. In retimed ones the excuse covers any boot of that name, so a story now demands that the next is spared. |
+| A leaving guest's failed write is abandoned at its error | Yes, if the kernel gives such a write up then. | Only for those guests. The write can still land, until a drain. |
+| The filter's test has 128 entries, not 150; upgrades keep 121 and 129 IDs; LUNs are larger | No. Pages and wills take room. | **Looser, by design.** A false match costs only a read. An exactly sized LUN of format 2 loses five spare IDs. |
+| `Feeder.RidesOut…` demands the promise, or what 0.3.0 gave | No. | **Looser, by design.** `patient` gives up 5 s that were not promised, and chips whose shortest reset is 26 s. |
+| The example controller's test is deleted; an alert may name a gauge with no samples | No. | Yes. The example has gone, and the gauge must be declared. |
+| Promise F1 | No. | **Weaker** for a coarse chip or iSCSI, by up to 21 s, which buys R1 on them. Stricter for `fast` and `patient`. |

@@ -45,6 +45,13 @@ TEST_F(IoQueueTest, ItTakesSeveralQuickAnswersToOpenTheWindowOfASlowDisk) {
   EXPECT_EQ(room(Lane::kBallot), kWidest);
 }
 
+TEST_F(IoQueueTest, ABurstOfQuickAnswersCountsOnce) {
+  serve(Lane::kBallot, 400ms);
+  env.run_for(1ms);
+  for (int answer = 0; answer < 10; ++answer) queue.note_delay(1, 1ms);
+  EXPECT_LT(room(Lane::kBallot), 64);
+}
+
 TEST_F(IoQueueTest, AStallIsForgottenAsSoonAsAFewSecondsOfDelay) {
   serve(Lane::kHint, 1min);
   for (int answer = 0; answer < 15; ++answer) serve(Lane::kBallot, 1ms);

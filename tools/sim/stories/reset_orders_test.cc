@@ -36,6 +36,19 @@ TEST(ResetOrders, MoveALeaseWithinTenSeconds) {
   }
 }
 
+// The simulator excuses any reset of a host whose name has had an order.
+TEST(ResetOrders, SpareTheNextBootWithThatNameAndId) {
+  Fleet fleet;
+  BootOptions same = fleet.world.boot(kHolder)->options();
+  same.host_id = fleet.id_of(kHolder);
+  fleet.order();
+  ASSERT_TRUE(fleet.world.run_until([&] { return !fleet.up(kHolder); }, 10s));
+  fleet.world.start(kHolder, same);
+  ASSERT_TRUE(fleet.joins(kHolder));
+  fleet.wait(3min);
+  EXPECT_TRUE(fleet.up(kHolder));
+}
+
 TEST(ResetOrders, AreObeyedBesideASlowArray) {
   for (const Duration latency : {700ms, 1400ms, 2500ms}) {
     for (Duration phase = 0s; phase < 3s; phase += 700ms) {

@@ -110,10 +110,13 @@ TEST(SlowJoins, LeaveRoomForAHostThatNeedsTheSlowDisk) {
   expect_room_for_the_holder(cluster, 0.9);
 }
 
-// B1.
+// B1, which about every other seed shows.
 TEST(SlowJoins, LeaveRoomOnANarrowerDisk) {
-  Stage cluster({.hosts = 200});
-  expect_room_for_the_holder(cluster, 0.7);
+  for (const uint64_t seed : {1, 2}) {
+    SCOPED_TRACE(seed);
+    Stage cluster({.seed = seed, .hosts = 200});
+    expect_room_for_the_holder(cluster, 0.7);
+  }
 }
 
 TEST(SlowJoins, LeaveRoomOnANarrowerDiskIfTheExpiryIsLonger) {
