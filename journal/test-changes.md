@@ -352,3 +352,6 @@ It ran the mutations that it calls caught, and no SAN, QEMU or real libvirt suit
 | `Feeder.RidesOut…` demands the promise, or what 0.3.0 gave | No. | **Looser, by design.** `patient` gives up 5 s that were not promised, and chips whose shortest reset is 26 s. |
 | The example controller's test is deleted; an alert may name a gauge with no samples | No. | Yes. The example has gone, and the gauge must be declared. |
 | Promise F1 | No. | **Weaker** for a coarse chip or iSCSI, by up to 21 s, which buys R1 on them. Stricter for `fast` and `patient`. |
+| Promise C10 excepts an order to reset | No. | **Weaker,** for a host that `tenure fence` ends. |
+| `SlowDrain.CostsAWinnerItsClaim…` and `Audit.PassesAGrantWhoseClaimLanded…` have other times | Yes. Each sat on a boundary. | Stricter, by reading. The first now times the withdrawal, and the second checks its scene. |
+| Other tests follow new fields, timers, answers and commands | No. | Yes, by reading. |

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-467 fixed, 40 open, 13 no fix possible.
+468 fixed, 41 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -73,6 +73,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T79](T79.md) | 1 | fixed | A restored array goes unnoticed if its NBD server fails the old connections and keeps them open | `NbdDiskTest.AsksAgainAfterProbesFail` in `src/platform/disks/nbd_disk_test.cc` |
 | [T200](T200.md) | 1 | fixed | A scope that another thread ends does not wait for what its own thread started | `test_so_does_one_whose_scope_is_left_by_another_thread` in `tests/test_scopes.py` |
 | [T201](T201.md) | 1 | fixed | A subreaper's scope does not wait for an orphan that begins after its end | `test_so_does_an_adopted_orphan_that_began_after_the_block` in `tests/test_scopes.py` |
+| [T260](T260.md) | 1 | fixed | A guest's definition goes stale under a libvirtd that marks no changes | `test_a_change_is_marked_though_the_lock_manager_has_been_turned_off`, `test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library` in `tests/test_libvirt_definitions.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -489,6 +490,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [T204](T204.md) | 4 | open | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/one_slow_disk_test.cc` |
 | [T205](T205.md) | 4 | fixed | On slow arrays, reading the cordons makes `who` time out | `Cordons.LeaveSlowDisksTimeToSayWhoHoldsALease` in `tools/sim/stories/cordons_test.cc` |
+| [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
