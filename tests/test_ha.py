@@ -178,6 +178,22 @@ def test_a_guest_whose_hosts_keep_dying_is_given_up(fleet):
     assert fleet.notes("tried") == [("vm", 1)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T234")
+def test_no_guest_is_blamed_for_a_power_cut(fleet):
+    fleet.run(0, "vm")
+    fleet.serve(1, "give_up_after = 2")
+    fleet.lab.do("kill_host", hosts=[0])
+    fleet.await_log('started "vm"')
+    fleet.run(2, "other")
+    fleet.lab.do("kill_host", hosts=[1, 2])
+    fleet.lab.do("start_host", hosts=[0])
+    fleet.serve(0, "give_up_after = 2")
+    fleet.await_log('started "other"')
+    log = fleet.folder / "0.toml.log"
+    wait_until(lambda: '"vm"' in log.read_text(), "a decision", 120)
+    assert "giving up" not in log.read_text()
+
+
 @pytest.mark.parametrize("setting, said", [
     ('start = ["/no/such/program"]', "which is not a program"),
     ('start = "start-guest"', "must begin with a path that starts with /"),

@@ -5,9 +5,13 @@ The Python package calls the C interface, which calls the C++ one, so these cove
 
 import json
 import os
+import subprocess
+import time
 
 import pytest
 from small_cluster import PATIENCE, eventually
+
+PAST_A_START = 14  # Seconds. A rescued command has started once it has run for 10.
 
 
 def lost(host, *words):
@@ -117,3 +121,94 @@ def test_any_user_may_list_and_only_root_may_do_more(python, hosts):
             with raises(tenure.Refused, match="only root"):
                 call("vm")
         """))
+
+
+def lose(cluster, tmp_path, *names):
+    """Returns a host that lists those leases, each with the definition in the file `old`."""
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta = cluster.join("alpha", "beta")
+    (tmp_path / "old").write_text("old")
+    for name in names:
+        alpha.hold(name, "--definition", tmp_path / "old")
+    alpha.daemon.kill()
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    return beta
+
+
+def start_rescued(python, host, name, *words):
+    """Rescues it and runs it. The rescuer then ends, and leaves the rescue open."""
+    rescuer = python(host, """
+        [lease] = [lease for lease in client.lost() if lease.name == sys.argv[1]]
+        print(client.rescue(lease, wait=30))
+        sys.stdin.read()
+        """, name)
+    rescue = {"TENURE_LEASE": name, "TENURE_RESCUE": str(int(rescuer.stdout.readline()))}
+    guest = host.cluster.start(
+        host.cluster.bin_dir / "tenure", "run", name, *words, "--", "sh", "-c", "echo; exec cat",
+        env={**host.environment, **rescue}, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert guest.stdout.readline()
+    rescuer.stdin.close()
+    finish(rescuer)
+    return guest
+
+
+def test_a_rescued_command_undoes_no_change_of_its_definition(cluster, python, tmp_path):
+    host = lose(cluster, tmp_path, "changing", "changed", "rewritten")
+    for name in ("changing", "changed"):
+        start_rescued(python, host, name, "--definition", tmp_path / "old")
+    (tmp_path / "new").write_text("new")
+    start_rescued(python, host, "rewritten", "--definition", tmp_path / "new")
+    finish(python(host, f"""
+        from pytest import raises
+        at_first = client.definition("rewritten").body
+        client.mark_changing("changing")
+        client.define("changed", tenure.Definition(tenure.Guest(), b"new"))
+        time.sleep({PAST_A_START})
+        assert client.definition("changed").body == b"new"
+        with raises(tenure.Refused, match="changing"):
+            client.definition("changing")
+        assert at_first == b"new"
+        """))
+
+
+def test_a_rescued_command_that_has_run_stays_stopped_with_no_rescuer(cluster, python, tmp_path):
+    host = lose(cluster, tmp_path, "fails", "runs")
+    for name, words, seconds in [("fails", ["--definition", tmp_path / "old"], 0),
+                                 ("runs", [], PAST_A_START)]:
+        guest = start_rescued(python, host, name, *words)
+        time.sleep(seconds)
+        guest.stdin.close()
+        finish(guest)
+    assert list(lost(host)) == ["fails"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T232")
+def test_a_reader_takes_no_guest_off_the_list(cluster, tmp_path):
+    host = lose(cluster, tmp_path, "vm")
+    host.tenure("run", "--shared", "vm", "--wait", "10", "--", "true")
+    assert "vm" in lost(host)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T233")
+def test_a_rescue_into_a_full_will_loses_no_definition(cluster, python, tmp_path):
+    finish(python(lose(cluster, tmp_path, "vm"), """
+        from contextlib import suppress
+        held = []
+        for size in (256 << 10, 16 << 10, 1):
+            with suppress(tenure.Refused):
+                while True:
+                    held.append(client.acquire(name := str(len(held))))
+                    client.define(name, tenure.Definition(tenure.Guest(), os.urandom(size)))
+        with suppress(tenure.Refused):
+            client.rescue(client.lost()[0], wait=30)
+            held.append(client.acquire("vm"))
+            client.settle("vm")
+        assert client.definition("vm").body == b"old"
+        """))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T235")
+def test_a_cordoned_host_can_forget(cluster, tmp_path):
+    host = lose(cluster, tmp_path, "vm")
+    host.tenure("cordon", "beta").check_returncode()
+    assert host.tenure("lost", "--forget", "vm").returncode == 0

@@ -131,23 +131,29 @@ LeftMounts mounts_of(const Job& job) {
   return images.empty() ? LeftMounts(named_devices(job)) : LeftMounts::on_images(images);
 }
 
-// A rescue's is saved later.
+// A rescue keeps its definition. To save the same again would settle it before it has started.
 Expected<> define(Client& client, const Job& job, uint64_t generation) {
-  if (!job.definition || job.is_rescue) return {};
-  return client.define(job.leases.front().name, generation, *job.definition);
+  if (!job.definition) return {};
+  const std::string& lease = job.leases.front().name;
+  if (lease == job.rescued) {
+    const Expected<Definition> kept = client.definition(lease, generation);
+    if (kept && kept->body == job.definition->body) return {};
+    if (!kept && kept.error().code != ErrorCode::kRefused) return tl::unexpected(kept.error());
+  }
+  return client.define(lease, generation, *job.definition);
 }
 
-// A definition settles a rescue, and a command that ends at once has failed to start.
-void define_once_started(const std::stop_token& ended, Client& client, const Job& job,
+// A command that ends at once has failed to start. Its rescuer may not live to say otherwise.
+void settle_once_started(const std::stop_token& ended, Client& client, const Job& job,
                          const Canceller* canceller) {
   constexpr std::chrono::seconds kTimeToStart(10);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any().wait_for(lock, ended, kTimeToStart, [] { return false; });
   if (ended.stop_requested()) return;
-  const Expected<> defined = client.define(job.leases.front().name, 0, *job.definition, canceller);
-  if (!defined && defined.error().code != ErrorCode::kCancelled)
-    say("the definition is not saved: " + defined.error().message);
+  const Expected<> settled = client.settle(*job.rescued, 0, canceller);
+  if (!settled && settled.error().code != ErrorCode::kCancelled)
+    say("the rescue is not settled: " + settled.error().message);
 }
 
 Ending run_command(Client& client, const Job& job) {
@@ -155,13 +161,12 @@ Ending run_command(Client& client, const Job& job) {
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
   const Command command{job.command, *socket, writes_to_images(job), job.is_election,
                         mounts_of(job)};
-  const bool defines = job.definition && job.is_rescue;
-  if (!job.notice && !defines) return supervise(command);
+  if (!job.notice && !job.rescued) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
-  std::jthread definer;
+  std::jthread settler;
   const Ending ending = supervise(command, [&] {
-    if (defines) definer = std::jthread(define_once_started, std::ref(client), job, &canceller);
+    if (job.rescued) settler = std::jthread(settle_once_started, std::ref(client), job, &canceller);
     if (!job.notice) return;
     lookout = std::jthread([&] {
       const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
@@ -270,7 +275,7 @@ int carry_out(const std::string& socket, const Job& job) {
   Client& client = *connected;
   if (const Expected<> fits = check_notice(client, job, deadline); !fits)
     return report(fits.error());
-  const auto generations = job.is_rescue || job.leases.front().presents != 0
+  const auto generations = job.rescued || job.leases.front().presents != 0
                                ? take_over(client, job, deadline)
                                : acquire_all(client, job.leases, deadline);
   if (!generations) return report(generations.error());

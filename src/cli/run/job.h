@@ -16,7 +16,7 @@ struct Job {
   std::optional<std::chrono::microseconds> offer;   // How long to offer them afterwards.
   std::optional<std::chrono::microseconds> notice;  // Of their loss.
   std::optional<Definition> definition;             // For the first lease.
-  bool is_rescue = false;  // One of its leases presents a rescue's generation.
+  std::optional<std::string> rescued;               // The lease that presents a rescue.
   bool is_election = false;
 };
 

@@ -150,7 +150,7 @@ void present_rescue(Job& job) {
   const char* const end = rescue + std::strlen(rescue);
   if (std::from_chars(rescue, end, lease->presents).ptr != end || lease->presents == 0)
     throw CLI::ValidationError("$TENURE_RESCUE is not a generation");
-  job.is_rescue = true;
+  job.rescued = name;
 }
 
 int run(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
