@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kBoardPoll = 250ms;
 constexpr Duration kWritePoll = 5ms;
 constexpr Duration kLabelPoll = 1s;
+constexpr Duration kRingPoll = 1s;
 // Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
 constexpr Duration kSpreadPerId = 250us;
 constexpr Duration kLongestBackOff = 2s;
@@ -77,12 +78,16 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   const auto audited = [this] {
     return disks_.is_majority(disks_.trusted()) && recovery_.first_audit() != kNever;
   };
+  bool were_unshared = false;
   while (!co_await disks_.changed().until(audited, scheduler_.now() + kBoardPoll)) {
     co_await pass_on_losses();
     // Disks that were restored to different moments are unshared until the old hosts' verdicts.
     const bool unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); }).any();
     if (unshared) co_await judge_due(disks_, roster_, every_id());
+    were_unshared = were_unshared || unshared;
   }
+  if (were_unshared && scheduler_.defends("joiners-doubt-restored-pulses"))
+    co_await learn_whether_any_host_runs();
   surveyed_ = recovery_.first_audit();
   for (Duration back_off{};;) {
     co_await wait_for_an_id();
@@ -108,14 +113,27 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   }
 }
 
+bool Joiner::any_runs() const {
+  return std::ranges::any_of(roster_.live_ids(), [this](HostId id) {
+    return roster_.silence(id, scheduler_.now()) < roster_.span(id).fence;
+  });
+}
+
+// The last pulses on restored disks look fresh. So wait for another, or until all are too old.
+Task<> Joiner::learn_whether_any_host_runs() {
+  for (std::optional<Generation> first; any_runs(); co_await scheduler_.sleep(kRingPoll)) {
+    Ranges rings;
+    co_await roster_.read(add_rings(rings, disks_.layout(), roster_.live_ids()), From::kAll);
+    Generation newest = 0;
+    for (const HostId id : every_id()) newest = std::max(newest, roster_.pulse(id).clock);
+    if (!first) first = newest;
+    if (newest > *first) co_return;
+  }
+}
+
 // If no host runs, the disks that answer may have forgotten the last generations. A running host
 // remembers them, and its peers would seem silent if the clock that dates their pulses leapt.
 Task<> Joiner::follow_wall_clock() {
-  const auto any_runs = [this] {
-    return std::ranges::any_of(roster_.live_ids(), [this](HostId id) {
-      return roster_.silence(id, scheduler_.now()) < roster_.span(id).fence;
-    });
-  };
   if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) co_return;
   // A host that has waited for its ID has watched no other.
   if (!any_runs() && !roster_.live_ids().empty() &&

@@ -25,6 +25,8 @@ class Joiner {
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
+  bool any_runs() const;
+  Task<> learn_whether_any_host_runs();
   Task<> follow_wall_clock();
   bool needs_a_later_release() const;
   bool claimable(HostId id, bool half_closed) const;

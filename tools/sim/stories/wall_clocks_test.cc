@@ -29,6 +29,29 @@ TEST(WallClocks, DoSoAfterAMaintenanceToo) {
   expect_generations_to_rise(cluster, 0s);
 }
 
+// A shows pulses that B lacks, so the joiner must wait for C. No disk has the grant, or a verdict.
+TEST(WallClocks, DoSoAfterARestoreToDifferentMoments) {
+  Stage cluster;
+  cluster.wait(1min);
+  const Storage old_b = cluster.contents(kB);
+  cluster.wait(1min);
+  const Storage old_a = cluster.contents(kA);
+  cluster.kill_disk(kC);
+  cluster.wait(10min);
+  const AcquireResult first = cluster.acquire(kHolder, image_on(kA));
+  ASSERT_THAT(first, granted());
+  const HostId id = cluster.unused_id();
+  stop_all(cluster);
+  cluster.wait(1min);
+  cluster.swap_disk(kA, old_a);
+  cluster.swap_disk(kB, old_b);
+
+  cluster.world.start(kRival, {.host_id = id});
+  ASSERT_FALSE(cluster.joins(kRival, 15s));
+  cluster.start_disk(kC);
+  EXPECT_GT(cluster.acquire(kRival, image_on(kA), 3min).generation, first.generation);
+}
+
 TEST(WallClocks, MoveNothingWhileAnotherHostRuns) {
   Stage cluster;
   const Generation before = cluster.acquire(kHolder, "vm").generation;
