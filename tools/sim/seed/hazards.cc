@@ -104,7 +104,11 @@ void Hazards::roll_back_a_grant() {
   world_.context().reach("sim: a grant is rolled back unseen");
   if (random_.chance(0.5)) {
     hide(holder_, rivals_disks_, 3 * timers().fence);
-    story_.wait(kTimeToMissADisk + random_.up_to(timers().fence));
+    // No pulse then tells of that loss.
+    const bool is_frozen =
+        !far_.empty() && timers().expiry > 2 * kTimeToMissADisk && random_.chance(0.5);
+    if (is_frozen) story_.freeze(holder_, Part::kDaemon, kTimeToMissADisk);
+    story_.wait(kTimeToMissADisk + (is_frozen ? 0s : random_.up_to(timers().fence)));
   } else {
     hide(rival_, holders_disks_, 3 * timers().fence);
     story_.wait(kTimeToMissADisk + random_.up_to(timers().fence));

@@ -96,6 +96,7 @@ TEST_P(FarArray, KeepsAHostOnYoungSnapshotsOfTheOthersOut) {
 
 TEST_P(FarArray, HidesNoGrantOfAHostOnYoungSnapshotsOfTheOthers) {
   show_the_rival_snapshots();
+  stage.wait(kReconnect);
   const Story::Call& stray = stage.ask(kRival, "vm", 20s);
   stage.await(stray);
   const Story::Call& holder = stage.ask(kHolder, "vm");
