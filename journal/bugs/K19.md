@@ -16,4 +16,4 @@ Not isolated. It took 54 s before the changes for [K22](K22.md), with a fence ti
 
 ## Fix
 
-With [those changes](../storms.md#many-deaths-at-once) it takes 48 s in the simulator.
+With [those changes](../storms.md#many-deaths-at-once) it takes 48 s in the simulator. The second case took 50 s in one run.

@@ -21,6 +21,8 @@ These are single runs of `hot` under `two-lane`, each of 14,400 to 15,070 waits 
 | The same, on LUNs | 1 | 2 | 5.6 s | 15.4 s |
 | The same on NBD, with records read back only every 10 s | 1 | 1 | 3.0 s | 12.0 s |
 
+With pages, seed 1 has 10 timeouts, a p50 of 4.7 s and a p99 of 14.9 s.
+
 ## Cause
 
 The row asks for more than the arrays can serve, so its queues grow for as long as it lasts. Each host now writes a pulse every second, and reads back that and any record that has changed.

@@ -161,7 +161,7 @@ void Membership::send_pulse() {
        .sees = word.sees,
        .seen_on = word.disks,
        .watches = parts_watched(disks_, roster_),
-       .lately_used = disks_lately_used(disks_),
+       .lately_used = disks_lately_used(disks_, roster_),
        .level = kFeatureLevel,
        .deepest_queue = disks_.deepest_queue(),
        .skips = disks_skipped(disks_),

@@ -22,7 +22,7 @@ Testimony::Word Testimony::give(Time date) {
     return given;
   }
   for (const Word& word : {inherited_.whole, inherited_.early}) {
-    if (disks_.scheduler().now() >= word.date + disks_.timers().expiry) continue;
+    if (disks_.scheduler().now() >= word.date + disks_.longest_span().expiry) continue;
     add_older_word(given.sees, word.sees, date - word.date);
     given.disks |= word.disks;
   }

@@ -43,7 +43,7 @@ std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster,
 DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
   DiskSet reached = heard_disks(disks);
   for (const HostId id : roster.live_ids()) {
-    if (roster.silence(id, disks.scheduler().now()) >= disks.timers().fence) continue;
+    if (roster.silence(id, disks.scheduler().now()) >= roster.span(id).fence) continue;
     const Pulse& pulse = roster.pulse(id);
     const DiskSet answering = pulse.reach.value_or(Pulse::Reach()).answering;
     reached |= pulse.heard | ((pulse.lately_used | pulse.seen_on) & ~answering);

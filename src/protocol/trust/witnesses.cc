@@ -79,7 +79,7 @@ std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, D
     const Pulse& pulse = roster.pulse(peer);
     const DiskSet theirs = disks_of(roster, peer) | pulse.seen_on | (pulse.lately_used & used);
     return peer == id || !may_hear_more(theirs, heard) ||
-           roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
+           roster.silence(peer, disks.scheduler().now()) >= roster.span(peer).expiry;
   });
   return peers;
 }
@@ -121,7 +121,7 @@ bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet a
   const DiskSet used = disks_of(roster, id);
   const auto is_unheard = [&](HostId peer) {
     return roster.expiry_due(peer) != kNever &&
-           roster.silence(peer, disks.scheduler().now()) >= disks.timers().expiry;
+           roster.silence(peer, disks.scheduler().now()) >= roster.span(peer).expiry;
   };
   return may_hear_more(used, heard_of(disks, roster, answered, id)) &&
          std::ranges::any_of(running_ids(roster),
@@ -150,7 +150,7 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
   Pulse::Hosts seen{};
   std::bitset<Pulse::Hosts().size()> taken;
   for (const HostId id : running_ids(roster)) {
-    if (roster.are_many() && roster.watched(id) < date - disks.timers().fence) continue;
+    if (roster.are_many() && roster.watched(id) < date - roster.span(id).fence) continue;
     const Duration span = roster.span(id).fence_with_drift();
     const Duration left = span - roster.silence(id, date);
     // It may be this host that is behind. Then the word must hold until its next, however late.
@@ -177,8 +177,10 @@ Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
   return ~unwatched;
 }
 
-DiskSet disks_lately_used(const Disks& disks) {
-  const Time since = disks.scheduler().now() - disks.timers().fence;
+DiskSet disks_lately_used(const Disks& disks, const Roster& roster) {
+  Duration longest = disks.timers().fence;
+  for (const HostId id : running_ids(roster)) longest = std::max(longest, roster.span(id).fence);
+  const Time since = disks.scheduler().now() - longest;
   return disks.where([&](size_t d) { return disks[d].last_answer() > since; });
 }
 

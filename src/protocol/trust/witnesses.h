@@ -25,7 +25,7 @@ bool may_run(const Roster& roster, HostId id);
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date);
 void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age);
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster);
-DiskSet disks_lately_used(const Disks& disks);
+DiskSet disks_lately_used(const Disks& disks, const Roster& roster);
 
 // Whether peers take this host for a better witness than a read of only those disks makes it.
 bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id);
