@@ -16,7 +16,7 @@
  * without verdict_names_the_blind breaks no_verdict_on_a_runner
  * without verdict_names_the_blind breaks drained_first
  * without every_incarnation breaks one_runner HOSTS=3 COPIES=0
- * without successor_on_a_majority breaks no_verdict_on_a_runner
+ * without successor_on_a_majority breaks no_verdict_on_a_runner HOSTS=3 COPIES=0
  * without drains_of_one_verdict breaks drained_first
  * without new_verdict_clears_drains breaks drained_first
  * without inherit_from_all breaks drained_first HOSTS=3 COPIES=0
