@@ -355,3 +355,8 @@ It ran the mutations that it calls caught, and no SAN, QEMU or real libvirt suit
 | Promise C10 excepts an order to reset | No. | **Weaker,** for a host that `tenure fence` ends. |
 | `SlowDrain.CostsAWinnerItsClaim…` and `Audit.PassesAGrantWhoseClaimLanded…` have other times | Yes. Each sat on a boundary. | Stricter, by reading. The first now times the withdrawal, and the second checks its scene. |
 | Other tests follow new fields, timers, answers and commands | No. | Yes, by reading. |
+
+## A start that failed after it had succeeded
+
+The guests' chaos left three guests down in one of 18 runs under load. Their stand-in was answered 1.3 s late, and then failed their starts on purpose. But the start command had only slept for
+a second, and had already reported success, so `tenure-ha` took those ends for stops. The command now waits for the stand-in's attempt. The faults and the checks are unchanged.

@@ -20,6 +20,15 @@ START_SECONDS = 1
 START = f"""read -r version
 echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
 exec sleep {START_SECONDS}"""
+# A guest that ends after its start command has succeeded was stopped, and is rightly left alone.
+# So where starts can fail, the command outlasts the guest's attempt, for up to 15 s.
+FALLIBLE_START = f"""read -r version
+echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
+for _ in $(seq 150); do
+  grep -q "\\"$TENURE_LEASE\\".*:$TENURE_RESCUE" "${{0%/*}}/tenure-lab-guests.out" && break
+  sleep 0.1
+done
+exec sleep {START_SECONDS}"""
 
 
 class Boot:
@@ -33,7 +42,8 @@ class Boot:
         orders = self._folder / "orders"
         os.mkfifo(orders)
         self._orders = os.fdopen(os.open(orders, os.O_RDWR), "wb", buffering=0)
-        settings = {**settings, "start": ["/bin/sh", "-c", START, str(orders)]}
+        start = FALLIBLE_START if fail_one_in else START
+        settings = {**settings, "start": ["/bin/sh", "-c", start, str(orders)]}
         (self._folder / "tenure.toml").write_text(
             "[ha]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
         self._read = 0
