@@ -360,3 +360,5 @@ It ran the mutations that it calls caught, and no SAN, QEMU or real libvirt suit
 
 The guests' chaos left three guests down in one of 18 runs under load. Their stand-in was answered 1.3 s late, and then failed their starts on purpose. But the start command had only slept for
 a second, and had already reported success, so `tenure-ha` took those ends for stops. The command now waits for the stand-in's attempt. The faults and the checks are unchanged.
+
+In 2 of 20 more runs it said that a guest ran twice. The stand-in had exited at its host's shutdown 4 s before, but had not recorded that its guests had ended. It now does.

@@ -37,7 +37,10 @@ void Guests::obey(const std::string& order) {
 }
 
 void Guests::note_shutdown() const {
-  for (const auto& [name, guest] : running_) note("stopping", name, guest);
+  for (const auto& [name, guest] : running_) {
+    note("stopping", name, guest);
+    note("ended", name, guest);
+  }
 }
 
 Task<> Guests::carry_out(std::string verb, std::string name, Guest given) {
