@@ -21,10 +21,10 @@ START = f"""read -r version
 echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
 exec sleep {START_SECONDS}"""
 # A guest that ends after its start command has succeeded was stopped, and is rightly left alone.
-# So where starts can fail, the command outlasts the guest's attempt, for up to 15 s.
+# So where starts can fail, the command outlasts the guest's attempt, for up to 4 s.
 FALLIBLE_START = f"""read -r version
 echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
-for _ in $(seq 150); do
+for _ in $(seq 40); do
   grep -q "\\"$TENURE_LEASE\\".*:$TENURE_RESCUE" "${{0%/*}}/tenure-lab-guests.out" && break
   sleep 0.1
 done
