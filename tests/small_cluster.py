@@ -266,7 +266,8 @@ class RawClient:
 @pytest.fixture
 def cluster(bin_dir):
     # pytest's own folders are too long for socket paths.
-    with tempfile.TemporaryDirectory(prefix="tenure-") as folder:
+    # The libvirt hook's detached publisher can make its lock file again before it ends by itself.
+    with tempfile.TemporaryDirectory(prefix="tenure-", ignore_cleanup_errors=True) as folder:
         cluster = Cluster(bin_dir, Path(folder))
         yield cluster
         cluster.stop()
