@@ -1,5 +1,5 @@
 # Both find memory errors that a plain build hides; no gain was measured. They are off because they
-# slow the build and the programs (docs/testing.md has the times). Turn them on for tests, through
+# slow the build and the programs (see docs/dev/testing.md). Turn them on for tests, through
 # the asan, tsan and fuzz presets, and never for a host. No journal entry weighs them.
 set(TENURE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 option(TENURE_FUZZ "Build the fuzzers, and instrument everything for them" OFF)

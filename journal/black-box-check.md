@@ -1,7 +1,7 @@
 # A check that shares nothing with the lab
 
 The lab, its checker and the protocol were written side by side, so a misreading of a promise could
-be in all three. The [black-box check](../docs/black-box.md) was written from the documents, and its
+be in all three. The [black-box check](../docs/dev/black-box.md) was written from the documents, and its
 author opened the protocol's code only once there was a failure to explain.
 
 ## What it found

@@ -1,7 +1,7 @@
 # A span for each host
 
 With one fence time for all, the default rode out 30 s on a good chip, 18 s on iTCO and 22 s of an iSCSI cut, and changing it stopped every guest.
-Now each pulse states its own span. [Safety](../docs/safety.md#spans) has the rules.
+Now each pulse states its own span. [Safety](../docs/dev/safety.md#spans) has the rules.
 
 ## The longest span
 

@@ -15,7 +15,7 @@ and late writes in full. It filled 2 GB at 17 million states without finishing.
 
 So timers, the feeder, flushes, ballots and forgetting each got a model of their own. With each
 ID's sectors as a window of versions, the ballots take 202,000 states. The price is that the
-composition is an argument in `docs/model.md`, and not a search.
+composition is an argument in `docs/dev/model.md`, and not a search.
 
 **What held.** The splitter needs no delay. A loser may abort and disarm without a drain check of
 its own. Acknowledgements from a majority are not enough once a disk can forget: without the roll

@@ -27,7 +27,7 @@ was never committed, the check rests on its author's account and on the test as 
 | `ThePoolReusesOnlyFreeBuffersAndKeepsOneWhenIdle` | No. The pool changed on purpose. | Yes. The checks of reuse are the same, the older buffer must go, and the newer must stay. The 2 MiB limit on what stays has no test. |
 | Simulator: the narrower waiver after corruption | The wider one was. | Stricter. Each case that it waives was waived before, and it no longer excuses a reset unless a header is damaged. It still waives progress if the first damage was mended but not yet seen to be. |
 | Simulator: only writes sent before a disarm must have ended | Yes. A frozen process runs ahead of its effects, so a later board write seemed to come first. | Nearly. Every write before the call still counts. Any write after it is now exempt, and not only the board's. |
-| Simulator: no disk is lost for good while a door is corrupt | **No.** It found a real limit, which is now in `docs/safety.md`: nothing mends a bad door, and status shows its disk as `ok`. | **No.** It drops the lost disk from the whole seed, where it need only excuse a host that wants that ID. Safety checks are unchanged. |
+| Simulator: no disk is lost for good while a door is corrupt | **No.** It found a real limit, which is now in `docs/dev/safety.md`: nothing mends a bad door, and status shows its disk as `ok`. | **No.** It drops the lost disk from the whole seed, where it need only excuse a host that wants that ID. Safety checks are unchanged. |
 | Simulator: the handover drill waits for unverified disks | Yes. With a disk lost, a new connection votes only after a fence time. | Yes. The wait has a limit of its own, and the handover keeps its limit. |
 | Simulator: `outdated` is right once a frozen daemon has taken the offer | Yes. The grant was counted only when the daemon woke. | Yes. Only a real grant to a presenter excuses it, and the next grant ends the excuse. |
 | Simulator: the bad-door waiver, narrowed | The wider one was. | Nearly. It spares only seeds in which a host may demand that very ID. The limit itself stands. |
@@ -35,7 +35,7 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: a presenter that expired may have used the offer | Yes. Its claim was on the disks, as a dead one's is. | Yes. It excuses only `outdated`, for that generation. It goes by the refusal's text, so a rewording fails seeds rather than passing them. |
 | Simulator: an unbroken connection, checked a second time | Yes. `Recovery::keep_healing` waits a fence time from the start of the session. | Yes. The three fence times are the same. |
 | `await_disk` skips status's `Problem:` line | The change's author says yes: status now has a problem to report there, which names the disk a second time. | Yes. The disk's row is checked as before, and the problem is now demanded. |
-| Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Yes. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/safety.md` promises. |
+| Black box: `short` stalls for 3 s, not 5 s | Its author says yes: 5 s came from a guessed expiry of 8 s, which is 6 s. | Yes. It leaves the 2 s margin of `fast`, and is 1 s longer than `docs/dev/safety.md` promises. |
 | Black box: an offer that was taken may still be named | Its author says yes: `docs/library.md` keeps the lease busy until the giver releases. | Yes. Status must mark it as offered, and it must go once the release has returned. |
 | Black box: a host's epoch comes from a status asked after its join | Its author says yes: one that spanned the join listed the ID's last owner, who was rightly dead. | Yes. Every later status still gives the epoch. |
 | Black box: a holder whose release is held up may be named late | No. The documents were changed to allow it. | It matches the documents, so it is looser than before. It is allowed only within 1 s of the next grant, or after a fault that touched the host. |
@@ -65,7 +65,7 @@ was never committed, the check rests on its author's account and on the test as 
 | `sector_fuzz` encodes the whole label | Yes. It dropped three fields, and then compared them. | Yes. |
 | `ARunThatWakesAfterAnotherCostsOneDiskAtMost` | No. | Stricter. A third run must now mend the disk. |
 | `test_disks_that_forget.py` gives three hosts fixed IDs | Partly. Two hosts that collide over an ID delay a repaired disk by a fence time, by design, which these stories did not allow for. | Yes for what they test: no limit or assertion changed. A repair just after such a collision is no longer among their cases. |
-| Black box: status may miss a grant for one write | **No.** It found a real limit, which `docs/library.md` and `docs/safety.md` now state. Its own author made this change. | **No.** It matches the documents. It excuses a miss within 0.1 s of the grant, or during a fault that met the grant. |
+| Black box: status may miss a grant for one write | **No.** It found a real limit, which `docs/library.md` and `docs/dev/safety.md` now state. Its own author made this change. | **No.** It matches the documents. It excuses a miss within 0.1 s of the grant, or during a fault that met the grant. |
 | Black box: a killed daemon no longer dooms its host | No. A daemon now resumes on purpose. Its own author made this change. | A successor that comes after the expiry, or a dead feeder, still does. Every reset must still come by the last deadline. |
 | Black box: with long timers, a rival asks only once both daemons are back | Yes. Its own daemon was away for 25 s, and `docs/restart.md` ends an acquire after 20 s of that. A first mend had it connect while that daemon was still away. Its own author made this change. | For `no-orphans`, yes: it must still be granted. It may now ask after the holder has stopped. With `short` and `fast` nothing changed. |
 | The lab's report: a giver that was told to stop is not cut in on | Yes. Its clients close their offers before it is recorded as down. | Nearly. Only that giver's stop counts, between the handover and the grant, but an offer that it had not yet closed is excused too. |
@@ -73,7 +73,7 @@ was never committed, the check rests on its author's account and on the test as 
 | Simulator: the operator wipes and repairs a disk with both headers bad | Yes. Such a disk is rightly `foreign`, and nobody mended it. | Yes. It must still end as `ok`. The wipe is a loss of writes, so the seed may now end early if the Minority assumption fails. |
 | Simulator: watches begin before their news is demanded | It was too weak: the first demand had nothing to check. | Stricter, with the same limit. |
 | `OnlyTheClientThatArmedMayExtendOrDisarm` | It was too weak: it read an error that might not be there. | Stricter. |
-| Black box: `may_be_unseen` excuses a status that misses a new grant | **No.** It found a wrong answer: status takes a claim that has won for a free lease. The 1 ms before the "held" write widened it. | **No.** It is narrow, and matches `docs/safety.md`, but the system should be mended: status should show a live host's claim. The excuse can then go. |
+| Black box: `may_be_unseen` excuses a status that misses a new grant | **No.** It found a wrong answer: status takes a claim that has won for a free lease. The 1 ms before the "held" write widened it. | **No.** It is narrow, and matches `docs/dev/safety.md`, but the system should be mended: status should show a live host's claim. The excuse can then go. |
 | Black box: the `no-orphans` rival waits for its own daemon | Yes. A client cannot connect to a daemon that is away, so it never asked. | Yes. The rival must still be granted every lease. |
 | Black box: `may_be_unseen` is gone | It excused a wrong answer, which is now mended. | Stricter. Every holding must be shown, by its own host and generation, as a holder or a claimant. The same commit only tightened the other lines. |
 | `test_blackbox.py` passes `--no-traps` | No. The traps are new, and stall the machine's page cache. | Yes. It keeps every drill that it had. |
@@ -84,8 +84,8 @@ was never committed, the check rests on its author's account and on the test as 
 | The lab drops the records after a hole in a file | No. Power losses are new. | Yes. Each life of a part has its own files, so only what was never synced goes. Other damage is still an error. |
 | Soak: a freeze ends when its host goes down or joins, not at `started` | Yes. The lab writes `started` while the old boot still runs. | Yes. The reset must still come at the time that the outage explains. |
 | Soak: only one fault by itself makes a reset due | Yes, by its author's account: a renewal can reach a majority one disk at a time. | It is weaker, and no promise is lost: the checker still demands each reset before a takeover. |
-| Soak: the rule for resets | It is new. | Yes, against `docs/safety.md`, to 0.1 s. It is wider in two ways: it joins outages up to 3 s apart, and counts an empty disk as down for 1.5 fence times after its repair. It excuses no single stall of 25 s or less. |
-| `AreInTimeAfterAnswersWereLostForLong` tries both profiles | No. | Stricter. Its 20 cases are among the 80. The 3 s for a disk's backlog, which the same commit adds to `docs/safety.md`, narrows a promise of time after a failure: see [the soak](soak.md). |
+| Soak: the rule for resets | It is new. | Yes, against `docs/dev/safety.md`, to 0.1 s. It is wider in two ways: it joins outages up to 3 s apart, and counts an empty disk as down for 1.5 fence times after its repair. It excuses no single stall of 25 s or less. |
+| `AreInTimeAfterAnswersWereLostForLong` tries both profiles | No. | Stricter. Its 20 cases are among the 80. The 3 s for a disk's backlog, which the same commit adds to `docs/dev/safety.md`, narrows a promise of time after a failure: see [the soak](soak.md). |
 | The hook's tests refuse `io_uring` only in a PID namespace | No. The daemon now waits for rings. | Yes. The refusal is still demanded where it applies, but the test now needs root. |
 | `status-proves-each-record` gives way to `status-admits-an-unknown-record` | No. The code that it removed is gone. | Yes. Its story remains, beside the new one. |
 | `c_client.c` passes flag 8, `test_status_lists_every_holder_by_name` has `claimants`, and `test_machines.py` has other words | No. Flag 2 gained a meaning, status a field, and the lab a message. | Yes. Each is as exact as before. |
@@ -96,7 +96,7 @@ was never committed, the check rests on its author's account and on the test as 
 | Black box: the sweep after the storm waits until its daemon answers | Yes. In seed 214 it connected 0.5 ms after the runner had killed that daemon, and so asked for nothing. | Yes. The leases and the wait are the same. |
 | `test_guests_move_and_plug_while_both_daemons_crash_at_random` spares an unplug | Yes. Its draft demanded a drain check from daemons that never lived for 2 s. | **Not at first.** With a lull after every eighth kill, 120 of 120 kills fell in the unplug. Now each step repeats until crashes have met it. A plug is retried like the other calls, since one that finds no daemon is rightly refused. |
 | QEMU: `pressure` lasts until the first OOM kill | Yes. On a busy machine the guest did not fill its memory in 100 s, so the story failed on its own load. | Stricter. It lasts at least as long, with the same limits. It lifts the unit's new ban on swap, so that it still tests the daemon's locking. |
-| Simulator: offers are closed once one keeps an ID unused | Yes. In seed 284777 only a lost disk could say what the ID's last holder took, and `docs/safety.md` already stated that wait. | The join has the same limit. The excuse rests on the product's own marker, so a new story and mutation show that a lost disk alone bars no ID. |
+| Simulator: offers are closed once one keeps an ID unused | Yes. In seed 284777 only a lost disk could say what the ID's last holder took, and `docs/dev/safety.md` already stated that wait. | The join has the same limit. The excuse rests on the product's own marker, so a new story and mutation show that a lost disk alone bars no ID. |
 | `AWaiterIsNotOvertakenForLong` freezes the waiter at each release | It was too weak: the waiter could win a race by luck. | The bound is the same and each case is harder, but there are 20 and not 100. |
 | Black box: a refused `arm` moves no deadline | Yes. A daemon with no notebook tried to arm a running device, so a right verdict seemed early. | Yes. Takeovers are timed against the deadline that was armed, and a reset is now due sooner. |
 | Black box: an ID that was left waits for its host's deadline and a drain, not a fence time from `left` | Yes, as was the sentence of `docs/commands.md` that it followed. Peers time a leaver from its last renewal. In seed 240 the ID was used 8.4 s after a slow leave, and 3.2 s after the deadline. | Looser for a host that leaves over 2 s after its last renewal, and 2 s stricter for a dead one. `host-ids` still demands that the host had left. |
@@ -222,7 +222,7 @@ These verdicts are another language model's, which wrote none of the changes. It
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
-| A lab client's drain check starts with rounds of 4, not 33 (`3d6b1d2`) | Partly. A client that gives up on every round never ends its check. But a guest may queue as many writes. | For safety, yes: the check needs the same score, span and 257 probes. **As a load, no.** It takes away the backlog that stood ahead of a host's renewals on an array that serves hosts by turns. No case was added in its place, and the [limits for slow disks](../docs/safety.md#slow-disks) do not exclude such a backlog. A run that now resets nobody shows no fix in the daemon. |
+| A lab client's drain check starts with rounds of 4, not 33 (`3d6b1d2`) | Partly. A client that gives up on every round never ends its check. But a guest may queue as many writes. | For safety, yes: the check needs the same score, span and 257 probes. **As a load, no.** It takes away the backlog that stood ahead of a host's renewals on an array that serves hosts by turns. No case was added in its place, and the [limits for slow disks](../docs/dev/safety.md#slow-disks) do not exclude such a backlog. A run that now resets nobody shows no fix in the daemon. |
 | The pool's idle buffer has 300 KiB, not 100 (`bf13444`) | No. The pool changed on purpose. | Yes. The assertions are the same, and `KeepsTheTablesThoughSmallerReadsCameLater` covers the new rule. |
 | `UrgentWorkShrinksTooOnAnOverloadedDisk` (`606439c`) | No. The rule changed: one late answer may be a stall. | Yes, for the new rule. The window must stay narrow after two late answers, and must now reopen after one. |
 | `GivingWayBeginsWhenItIsDue…` has a 20 ms answer after the quick one (`606439c`) | No. A quick answer now ends a rest. | Weaker, as the rule is: 32 sectors may follow a quick answer, where none could. A new test pins the 32, and the old one still needs giving way to last. |

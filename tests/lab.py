@@ -1,4 +1,4 @@
-"""Stories on a cluster of real processes. docs/lab.md has an example of each kind.
+"""Stories on a cluster of real processes. docs/dev/lab.md has an example of each kind.
 
 `replay` plays a whole workload, and returns the Run. `LiveCluster` keeps a cluster up, for a story
 whose next step depends on the last. Both fail the test if a promise is broken.

@@ -50,7 +50,7 @@ def new_names(hosts, rate, start, end, tag, seed=1):
 
 
 def least_capacity(hosts, disks, length, times=1, latency_ms=0.5):
-    """So many times the least that docs/safety.md allows."""
+    """So many times the least that docs/dev/safety.md allows."""
     return at(1, "slow", disks=disks, for_=length, latency_ms=latency_ms, iops=2 * hosts * times,
               mib_s=hosts / 64 * times)
 

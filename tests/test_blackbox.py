@@ -1,4 +1,4 @@
-"""A short run of the black-box check, which docs/black-box.md describes."""
+"""A short run of the black-box check, which docs/dev/black-box.md describes."""
 
 import os
 import shutil

@@ -455,6 +455,6 @@ def test_a_record_that_was_cut_short_is_not_judged():
 
 
 def test_every_promise_is_documented_and_doctored():
-    listed = re.findall(r"^\| `([a-z-]+)` \|", (ROOT / "docs/black-box.md").read_text(), re.M)
+    listed = re.findall(r"^\| `([a-z-]+)` \|", (ROOT / "docs/dev/black-box.md").read_text(), re.M)
     assert set(PROMISES) == {promise for promise, _, _ in BREACHES}
     assert list(PROMISES) == [name for name in listed if not name.startswith("-")]

@@ -1,4 +1,4 @@
-"""A death beside other faults, in the simulator: the failover keeps to docs/safety.md."""
+"""A death beside other faults, in the simulator: the failover keeps to docs/dev/safety.md."""
 
 import pytest
 from lab import at

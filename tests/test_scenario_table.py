@@ -1,4 +1,4 @@
-"""docs/scenarios.md names only tests that exist."""
+"""docs/dev/scenarios.md names only tests that exist."""
 
 import re
 from pathlib import Path
@@ -15,7 +15,7 @@ def all_tests():
 
 
 def test_each_known_failure_has_a_test_that_exists_or_a_reason():
-    lines = (ROOT / "docs" / "scenarios.md").read_text().splitlines()
+    lines = (ROOT / "docs" / "dev" / "scenarios.md").read_text().splitlines()
     rows = [line.split(" | ") for line in lines if line.startswith("| ")][2:]
     tests = set(all_tests())
 

@@ -1,4 +1,4 @@
-"""The soak's checks pass a faultless record and fail a doctored one. docs/soak.md lists them."""
+"""The soak's checks pass a faultless record and fail a doctored one. See docs/dev/soak.md."""
 
 import json
 import re
@@ -185,7 +185,7 @@ def test_the_workload_has_every_documented_event_and_the_lab_takes_it(bin_dir, t
     text = (tmp_path / "a").read_text()
     assert text == (tmp_path / "b").read_text()
 
-    table = (ROOT / "docs/workloads.md").read_text().split("| `do` |")[1].split("\n\n")[0]
+    table = (ROOT / "docs/dev/workloads.md").read_text().split("| `do` |")[1].split("\n\n")[0]
     events = [json.loads(line) for line in text.splitlines()[1:]]
     assert {event["do"] for event in events} == set(re.findall(r"^\| `(\w+)`", table, re.M))
     assert {event.get("state") for event in events if event["do"] == "start_disk"} == {

@@ -20,7 +20,7 @@ The two could keep to separate IDs only if there were three for each host. So th
 ## Fix
 
 Now they can. A blind claimant puts a random tag in its stamps, and a verdict counts for it only if it repeats its record's `highest` exactly. Whatever else outranks that record opens a dispute,
-and the reader decides nothing until it has its own proof. [The safety page](../../docs/safety.md#three-ways-to-trust-a-disk) has the rules. They need no mark to arrive in time, as every majority read shows the tagged record.
+and the reader decides nothing until it has its own proof. [The safety page](../../docs/dev/safety.md#three-ways-to-trust-a-disk) has the rules. They need no mark to arrive in time, as every majority read shows the tagged record.
 
 Two other fixes were built first, and dropped:
 

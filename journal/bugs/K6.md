@@ -15,7 +15,7 @@ An audit of every disk was taken to miss nothing. That holds only if some disk h
 
 ## Fix
 
-Before such disks vote, [every host that they show checks in](../../docs/safety.md#disks-that-forget-together), or is outlasted and drained for. Trust gates every ballot and every claim of an ID, so that covers shares, offers and IDs.
+Before such disks vote, [every host that they show checks in](../../docs/dev/safety.md#disks-that-forget-together), or is outlasted and drained for. Trust gates every ballot and every claim of an ID, so that covers shares, offers and IDs.
 Nor do they prove an expiry meanwhile: the seeds found a verdict 0.4 s before the deadline, from a copy that lacked the holder's last pulse.
 Generations go on rising, as a host's clock has ticked for as long as it waited. If a majority is stale, healing also waits for a drain check on every array that answers, for holders that no copy shows.
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-The three full soaks at `34f2c2d`, which is between `f5355df` and `0541cdf`, had 3, 7 and 6 resets that [the timers do not call for](../../docs/soak.md#which-resets-are-called-for), among 800 hosts in up to an hour.
+The three full soaks at `34f2c2d`, which is between `f5355df` and `0541cdf`, had 3, 7 and 6 resets that [the timers do not call for](../../docs/dev/soak.md#which-resets-are-called-for), among 800 hosts in up to an hour.
 In one kind, a host lacks a second disk while a replaced or restored one catches up. In the other, a daemon is away for 24.75 s while one disk is stalled and another is slow.
 
 ## Cause

@@ -16,7 +16,7 @@ In the simulator, a host dies with 1,024 writes queued on connections that nobod
 
 ## What was fixed
 
-The header has [one bound](../../docs/safety.md#the-queue-bound), which every check outlasts, so nothing has to reach the checking host. The depths in records, filters, marks and sealed headers are gone.
+The header has [one bound](../../docs/dev/safety.md#the-queue-bound), which every check outlasts, so nothing has to reach the checking host. The depths in records, filters, marks and sealed headers are gone.
 A host that exceeds it is refused at the join and at each grant. Guests' network disks and pNFS are refused unless the operator gives their depth.
 
 | Default for the bound | Rounds of a check, on two iSCSI sessions | Stock Fibre Channel and NVMe hosts |

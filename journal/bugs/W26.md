@@ -19,7 +19,7 @@ In the earlier one, the check and the grant took 5.3 s together.
 ## Why the limit cannot hold on every disk
 
 Only writes that are answered one after another show that a queue has drained, and the release and the rival's ballot must follow them. So the time is a multiple of the disks' latency, and no fixed limit holds for all disks.
-[The manual](../../docs/safety.md#the-drain-check) gives about 12 times the latency for the check, and a ballot takes several more. With 1 s on every disk those alone take over 5 s.
+[The manual](../../docs/dev/safety.md#the-drain-check) gives about 12 times the latency for the check, and a ballot takes several more. With 1 s on every disk those alone take over 5 s.
 
 That argument rules out the limit, and not a shorter time. In the simulator, with 1 s on every disk, the lease moves after 30 s. That figure is measured, and has not been shown to be the least possible.
 

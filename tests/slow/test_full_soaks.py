@@ -1,4 +1,4 @@
-"""The three soaks of docs/soak.md. Each takes up to an hour, and wants a machine of its own.
+"""The three soaks of docs/dev/soak.md. Each takes up to an hour, and wants a machine of its own.
 
 They run real processes, so a bug need not show in every run.
 """

@@ -1,4 +1,4 @@
-"""The rows of docs/sick-arrays.md that tests/test_overload.py has no time for, at 800 hosts."""
+"""The rows of docs/dev/sick-arrays.md that tests/test_overload.py has no time for, at 800 hosts."""
 
 import functools
 

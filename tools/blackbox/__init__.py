@@ -1,1 +1,1 @@
-"""Checks Tenure from outside, by its documents alone. See docs/black-box.md."""
+"""Checks Tenure from outside, by its documents alone. See docs/dev/black-box.md."""

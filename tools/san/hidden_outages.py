@@ -40,7 +40,7 @@ def set_online(array: int, hosts: Sequence[Host], online: bool) -> str:
 
 
 def restore_while_offline(san: San) -> str:
-    """The example of docs/safety.md, over NVMe. Alpha reaches disks 0 and 1, and beta 0 and 2."""
+    """The example of docs/dev/safety.md, over NVMe. Alpha has disks 0 and 1, and beta 0 and 2."""
     alpha, beta = san.boot(NVME)
     san.join_all()
     time.sleep(REFRESH)

@@ -1,4 +1,4 @@
-"""Runs a cluster for an hour under random faults, and judges it as docs/soak.md says.
+"""Runs a cluster for an hour under random faults, and judges it as docs/dev/soak.md says.
 
 Exits 0 if every check passed, 1 if one failed, and 2 if it could not run.
 """

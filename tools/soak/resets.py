@@ -1,4 +1,4 @@
-"""Which resets the timers call for. docs/soak.md derives the rule."""
+"""Which resets the timers call for. docs/dev/soak.md derives the rule."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator

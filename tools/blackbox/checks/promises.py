@@ -1,4 +1,4 @@
-"""Every promise in docs/black-box.md: its name, what counts as evidence, and its check."""
+"""Every promise in docs/dev/black-box.md: its name, what counts as evidence, and its check."""
 
 from collections.abc import Callable, Iterable
 

@@ -1,4 +1,4 @@
-"""Both sides of a feeder, as docs/feeder.md describes them."""
+"""Both sides of a feeder, as docs/dev/feeder.md describes them."""
 
 import asyncio
 import contextlib

@@ -1,6 +1,6 @@
 #pragma once
 
-// Judges a history against the six promises. docs/workloads.md says what counts as a breach.
+// Judges a history against the six promises. docs/dev/workloads.md says what counts as a breach.
 
 #include <array>
 #include <string>

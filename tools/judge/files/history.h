@@ -1,7 +1,7 @@
 #pragma once
 
-// What happened in a run. docs/workloads.md describes the file. Times count from time 0, and are
-// negative before it.
+// What happened in a run. docs/dev/workloads.md describes the file. Times count from time 0, and
+// are negative before it.
 
 #include <cstdint>
 #include <filesystem>

@@ -1,6 +1,6 @@
 #pragma once
 
-// What clients ask for and what breaks, and when. docs/workloads.md describes the file.
+// What clients ask for and what breaks, and when. docs/dev/workloads.md describes the file.
 
 #include <cstdint>
 #include <filesystem>

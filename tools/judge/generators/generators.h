@@ -1,6 +1,6 @@
 #pragma once
 
-// The standard workloads, at any size and seed. docs/workloads.md describes each.
+// The standard workloads, at any size and seed. docs/dev/workloads.md describes each.
 
 #include <cstdint>
 #include <optional>

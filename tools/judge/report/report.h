@@ -1,6 +1,6 @@
 #pragma once
 
-// The figures of a run. docs/workloads.md lists the fields.
+// The figures of a run. docs/dev/workloads.md lists the fields.
 
 #include <nlohmann/json_fwd.hpp>
 #include <string>

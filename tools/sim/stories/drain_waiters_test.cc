@@ -46,7 +46,8 @@ TEST_F(DrainWaiters, AWriterThatWaitsForALiveHostsDrainLetsAReaderPass) {
   stage.ask(kRival, unmapped(1h));
   stage.wait(1s);
   stage.stall({kC}, kForGood);
-  stage.world.context().sessions.linger(kHolder, kC, [] { return false; }, [] {});
+  stage.world.context().sessions.linger(
+      kHolder, kC, [] { return false; }, [] {});
   stage.clients(kHolder).crash_holder(lease);
   stage.wait(1min);
   ASSERT_EQ(stage.view(kWitness, {lease}).leases.at(0).undrained, DiskSet().set(kC));
@@ -70,8 +71,8 @@ TEST_F(DrainWaiters, AReaderThatWasPassedOverEndsAtItsDeadline) {
   EXPECT_TRUE(first.result) << "C has been back for 25 minutes, and only a reader has the lease";
 }
 
-// A ballot takes over a second here, which is well within "Slow disks" in docs/safety.md. Without
-// the second request, the first is granted 57 s after the death.
+// A ballot takes over a second here, which is well within "Slow disks" in docs/dev/safety.md.
+// Without the second request, the first is granted 57 s after the death.
 TEST_F(PatientDrainWaiters, OneWhoseDiskHasDrainedIsGrantedOnSlowDisksToo) {
   ASSERT_THAT(get(kHolder, unmapped()), granted());
   stage.stall({kC}, kForGood);
@@ -121,7 +122,8 @@ TEST_F(DrainWaiters, APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate) {
 TEST_F(DrainWaiters, ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased) {
   const Generation ended = get(kHolder, unmapped()).generation;
   stage.stall({kC}, kForGood);
-  stage.world.context().sessions.linger(kHolder, kC, [] { return false; }, [] {});
+  stage.world.context().sessions.linger(
+      kHolder, kC, [] { return false; }, [] {});
   stage.clients(kHolder).crash_holder(lease);
   stage.wait(1min);
   ASSERT_THAT(get(kHolder, mapped()), granted());

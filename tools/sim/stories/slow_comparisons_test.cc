@@ -69,7 +69,7 @@ TEST_F(LargeTableOnASlowDisk, IsComparedInTimeWhileAnotherDiskIsAway) {
 }
 
 // No host has the job yet, and the last ID is compared last. That takes longer than the wait, which
-// a blind host allows for: see docs/safety.md.
+// a blind host allows for: see docs/dev/safety.md.
 TEST_F(LargeTableOnASlowDisk, IsComparedInTimeWhenAnotherDiskGoesAway) {
   close_a_door_on_a(free_ids.back());
   cluster.kill_disk(kB);
