@@ -137,9 +137,9 @@ void Areas::sift_ahead(const LeaseKey& lease, std::span<const HostId> ids) {
 }
 
 Task<std::vector<HostId>> Areas::sifted(LeaseKey lease, std::span<const EntryState> states,
-                                        HostId own_id) {
+                                        HostId own_id, Sight sight) {
   co_await pages_.await_turn();
-  std::vector<HostId> ids = pages_.showing(lease, states);
+  std::vector<HostId> ids = pages_.showing(lease, states, sight);
   const auto lacks_page = [&](HostId id) {
     return id != own_id && pages_.lacks(id, row_of(lease));
   };
@@ -147,7 +147,7 @@ Task<std::vector<HostId>> Areas::sifted(LeaseKey lease, std::span<const EntrySta
   std::erase(ids, own_id);
   co_await sift(lease, std::move(ids));
   co_await pages_.await_turn();
-  co_return pages_.showing(lease, states);
+  co_return pages_.showing(lease, states, sight);
 }
 
 bool Areas::ask_to_sift(const LeaseKey& lease, std::span<const HostId> ids) {

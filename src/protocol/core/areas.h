@@ -7,7 +7,7 @@
 #include "base/batcher.h"
 #include "base/elevator.h"
 #include "protocol/core/area.h"
-#include "protocol/core/pages.h"
+#include "protocol/core/finder.h"
 #include "protocol/core/record_proof.h"
 
 namespace tenure {
@@ -33,6 +33,7 @@ class Areas {
   // Reads the ID's notice, and then proves its record. Returns when it began on the record.
   Task<Time> refresh(HostId id);
 
+  Finder& finder() { return finder_; }
   Pages& pages() { return pages_; }
   // Fetches those hosts' pages for the lease, so that Pages leaves out their filters' false
   // matches. It only saves time.
@@ -41,7 +42,7 @@ class Areas {
   void sift_ahead(const LeaseKey& lease, std::span<const HostId> ids);
   // Pages::showing, once every host but `own_id` has been sifted. `states` must outlive the call.
   Task<std::vector<HostId>> sifted(LeaseKey lease, std::span<const EntryState> states,
-                                   HostId own_id = 0);
+                                   HostId own_id = 0, Sight sight = {});
 
  private:
   // Some leases, or if unset, all.
@@ -78,6 +79,7 @@ class Areas {
   Scheduler& scheduler_ = disks_.scheduler();
   const uint64_t salt_ = scheduler_.random();
   Pages pages_{disks_, roster_, salt_};
+  Finder finder_{disks_, roster_};
   // Renewals share the connections, and must never queue behind many of these reads.
   Elevator reads_{scheduler_, 12};
   uint64_t drops_ = 0;

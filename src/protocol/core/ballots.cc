@@ -36,7 +36,7 @@ Task<Outcome> Ballots::attempt(Bid& bid) {
     if (bid.stage < Stage::kClaiming) {
       if (auto obstacle = co_await claim_and_read(bid)) co_return *obstacle;
     } else if (bid.stage == Stage::kClaiming && policy_.reads_table_again(bid)) {
-      bid.read_at = co_await rounds_.next();
+      bid.sight = {.read_at = co_await rounds_.next()};
     }
     // 2. Clear each suspect: it is dead, or has no such entry. Exceed every generation seen.
     if (bid.stage == Stage::kClaiming) {
@@ -71,7 +71,7 @@ Task<std::optional<Outcome>> Ballots::claim_and_read(Bid& bid) {
   // A reader that joins others has no entry to write, but must still reach a majority.
   claims_written_by_ = member_.mirror().touch();
   if (policy_.reads_pages_early()) rivals_.sift_ahead(bid);
-  bid.read_at = co_await policy_.run_first_round(bid, next_round());
+  bid.sight = {.read_at = co_await policy_.run_first_round(bid, next_round())};
   bid.has_read_table = true;
   const std::map<HostId, Stamp> writers = possible_writers(bid);
   if (auto reader = co_await list_suspects(bid)) {
@@ -102,7 +102,7 @@ Task<std::optional<Outcome>> Ballots::win_or_yield(Bid& bid) {
 
 // Puts the bid back to the stage that it must repeat, if any.
 bool Ballots::must_look_again(Bid& bid) {
-  if (roster_.strays().changed_since(bid.read_at)) {
+  if (roster_.strays().changed_since(bid.sight.read_at)) {
     scheduler_.reached("ballots: began again after a stray");
     withdraw(bid);
     return true;
@@ -181,8 +181,8 @@ Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
 std::map<HostId, Stamp> Ballots::possible_writers(const Bid& bid) const {
   std::map<HostId, Stamp> writers;
   if (!bid.shared || bid.drains().none()) return writers;
-  for (const HostId id : areas_.pages().showing(bid.key, kExclusiveStates)) {
-    if (roster_.in_use(id) || roster_.board().retired_at(id) > bid.read_at)
+  for (const HostId id : areas_.pages().showing(bid.key, kExclusiveStates, bid.sight)) {
+    if (roster_.in_use(id) || roster_.board().retired_at(id) > bid.sight.read_at)
       writers.emplace(id, roster_.record(id).stamp);
   }
   return writers;
@@ -201,7 +201,7 @@ bool Ballots::may_follow_a_writer(const Bid& bid, const std::map<HostId, Stamp>&
 Task<std::optional<Outcome>> Ballots::find_obstacle(Bid& bid) {
   if (auto rival = co_await clear_suspects(bid)) co_return rival;
   if (std::exchange(bid.reads_again, false)) {
-    bid.read_at = co_await rounds_.next();
+    bid.sight = {.read_at = co_await rounds_.next()};
     if (auto reader = co_await list_suspects(bid)) co_return reader;
     if (auto rival = co_await clear_suspects(bid)) co_return rival;
   }
@@ -243,7 +243,7 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid) {
 
 Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
   // A dead host's last word is known only from a read that started after its verdict.
-  for (Time read = bid.read_at - 1us;
+  for (Time read = bid.sight.is_proof() ? bid.sight.read_at - 1us : kLongAgo;
        !roster_.in_use(id) && roster_.board().retired_at(id) > read;) {
     scheduler_.reached("ballots: read again after a verdict");
     read = co_await areas_.refresh(id);
@@ -294,7 +294,7 @@ Task<std::optional<Outcome>> Ballots::foresee_drain(Bid& bid) {
   if (rivals_.showing(bid, {EntryState::kAwaitingDrain}).empty()) co_return std::nullopt;
   co_await rivals_.sift(bid);
   bid.writers.clear();
-  bid.read_at = kLongAgo + 1us;
+  bid.sight.read_at = kLongAgo;
   for (const HostId id : rivals_.suspects_of(bid)) {
     if (std::optional<Outcome> rival = co_await clear(bid, id)) co_return rival;
   }

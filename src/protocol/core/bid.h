@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/api.h"
-#include "protocol/layout/entry.h"
+#include "protocol/core/sight.h"
 
 namespace tenure {
 
@@ -115,7 +115,7 @@ struct Bid {
   HostId confirmed = 0;           // The same goes for this host's record.
   Duration round{};               // How long its last write and read of the table took.
   Generation generation = 0;
-  Time read_at;                  // When the read of the table that followed the claim started.
+  Sight sight;                   // From the search that followed its claim, or a later look.
   std::vector<HostId> suspects;  // May have claimed or held it when our claim became durable.
   std::vector<HostId> hidden;    // Their records could not be read then.
   bool reads_again = false;      // Once those suspects have gone, for readers that have ended.

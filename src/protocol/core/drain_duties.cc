@@ -82,7 +82,7 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
   }
   if (first) return first;
   const DiskSet undrained = roster_.drain_for_the_unknown(
-      bid.key, wanted, bid.stage >= Bid::Stage::kClaiming ? bid.read_at : kNever);
+      bid.key, wanted, bid.stage >= Bid::Stage::kClaiming ? bid.sight.read_at : kNever);
   if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,

@@ -46,8 +46,15 @@ bool Pages::may_show(HostId id, const LeaseKey& key, EntryState state) const {
   return roster_.filters().matches(id, Filter::positions(key, state)) && !rules_out(id, key, state);
 }
 
-std::vector<HostId> Pages::showing(const LeaseKey& key, std::span<const EntryState> states) const {
+std::vector<HostId> Pages::showing(const LeaseKey& key, std::span<const EntryState> states,
+                                   const Sight& sight) const {
   std::vector<HostId> ids;
+  if (sight.suspects) {
+    std::ranges::copy_if(*sight.suspects, std::back_inserter(ids), [&](HostId id) {
+      return std::ranges::any_of(states, [&](EntryState one) { return may_show(id, key, one); });
+    });
+    return ids;
+  }
   for (const EntryState state : states) {
     const std::vector<HostId> matches = roster_.filters().matches(Filter::positions(key, state));
     matches_ += matches.size();

@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "protocol/core/roster.h"
-#include "protocol/layout/page.h"
+#include "protocol/core/sight.h"
 
 namespace tenure {
 
@@ -40,8 +40,9 @@ class Pages {
   // Whether the host's record may stand for an entry that shows the lease in that state: its filter
   // matches, and no page at hand proves that to be chance.
   bool may_show(HostId id, const LeaseKey& key, EntryState state) const;
-  // The hosts for which that holds in any of the states, in rising order.
-  std::vector<HostId> showing(const LeaseKey& key, std::span<const EntryState> states) const;
+  // The hosts in sight for which that holds in any of the states, in rising order.
+  std::vector<HostId> showing(const LeaseKey& key, std::span<const EntryState> states,
+                              const Sight& sight = {}) const;
   // Call it before `showing` if thousands of coroutines may do so at once. It leaves time for
   // pulses between them.
   Task<> await_turn();

@@ -28,7 +28,7 @@ bool matches_its_record(const Area& area) {
 }  // namespace
 
 Task<> Rivals::sift(const Bid& bid) {
-  co_await areas_.sifted(bid.key, suspect_states(bid, true), own_id_);
+  co_await areas_.sifted(bid.key, suspect_states(bid, true), own_id_, bid.sight);
 }
 
 void Rivals::sift_ahead(const Bid& bid) {
@@ -36,7 +36,7 @@ void Rivals::sift_ahead(const Bid& bid) {
 }
 
 std::vector<HostId> Rivals::suspects_of(const Bid& bid) const {
-  std::vector<HostId> ids = areas_.pages().showing(bid.key, suspect_states(bid, true));
+  std::vector<HostId> ids = areas_.pages().showing(bid.key, suspect_states(bid, true), bid.sight);
   if (bid.shared) std::erase_if(ids, [&](HostId id) { return !is_suspect(bid, id); });
   sort_suspects(bid, ids);
   return ids;
@@ -74,8 +74,8 @@ std::vector<HostId> Rivals::showing(const Bid& bid,
                                     std::initializer_list<EntryState> states) const {
   std::vector<HostId> ids;
   for (const EntryState state : states) {
-    std::ranges::copy_if(areas_.pages().showing(bid.key, {&state, 1}), std::back_inserter(ids),
-                         [this](HostId id) { return is_other(id); });
+    std::ranges::copy_if(areas_.pages().showing(bid.key, {&state, 1}, bid.sight),
+                         std::back_inserter(ids), [this](HostId id) { return is_other(id); });
   }
   return ids;
 }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "protocol/layout/page.h"
+
+namespace tenure {
+
+// A lease to search for. Its writers and their claims are always sought.
+struct Sought {
+  LeaseKey key;
+  bool readers = true;
+  bool waiters = true;
+};
+
+// What a search found out about one lease. The roster has each suspect's record and notice, and its
+// floor and clock cover every generation that any other host has had of the lease.
+struct Sight {
+  bool includes(HostId id) const { return !suspects || std::ranges::binary_search(*suspects, id); }
+  // Whether a majority showed it. If not, it is only a hint.
+  bool is_proof() const { return read_at != kLongAgo; }
+
+  // In rising order. No other host had such an entry. If unset, the records' filters decide.
+  std::optional<std::vector<HostId>> suspects;
+  Time read_at = kLongAgo;  // None of its reads began before this.
+  bool watched = false;     // With `suspects`: some host may be watching the lease.
+};
+
+}  // namespace tenure
