@@ -84,6 +84,12 @@ class Stage : public TestCluster {
   void hide(HostNumber host, const Disks& disks, Duration length = kForGood) {
     cut({host}, disks, Cut::kLoseRequests, length);
   }
+  // The host's requests for those sectors reach no disk until `let_go`. Its others overtake them.
+  void hold_up(HostNumber host, Range sectors, Traffic traffic = Traffic::kWrites) {
+    for (const DiskNumber disk : world.all_disks())
+      world.array(disk).hold_sectors(host, sectors, traffic);
+  }
+  void let_go(HostNumber host) { hold_up(host, {0, 0}); }
 
   Layout layout() const { return {host_ids_for(world.setup().hosts)}; }
   Storage& contents(DiskNumber disk) { return world.array(disk).storage(); }

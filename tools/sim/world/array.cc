@@ -54,9 +54,11 @@ void Array::submit(RequestPtr request) {
 
 void Array::cross_path(RequestPtr request) {
   Path& path = paths_[request->host];
+  const bool is_held = path.held_sectors.overlaps({request->first, request->count}) &&
+                       (request->writes() || path.held_traffic == Traffic::kAll);
   if (path.has(Cut::kLoseRequests, *request)) {
     request->deliverable = false;
-  } else if (path.has(Cut::kHoldRequests, *request)) {
+  } else if (path.has(Cut::kHoldRequests, *request) || is_held) {
     path.held_requests.push_back(std::move(request));
   } else if (path.has(Cut::kErrors, *request) || path.has(Cut::kErrorsThatLand, *request)) {
     request->connection->refuse(request, 2 * half_trip(*request));
@@ -297,10 +299,21 @@ void Array::cut(HostNumber host, Cut cut, Traffic traffic) {
 void Array::mend(HostNumber host, Cut cut, Traffic traffic) {
   Path& path = paths_[host];
   path.cuts.change(traffic, [&](Path::Cuts& cuts) { --cuts.at(static_cast<size_t>(cut)); });
+  send_held_requests(path);
+  for (RequestPtr& request : std::exchange(path.held_replies, {})) reply(std::move(request));
+}
+
+void Array::hold_sectors(HostNumber host, Range sectors, Traffic traffic) {
+  Path& path = paths_[host];
+  path.held_sectors = sectors;
+  path.held_traffic = traffic;
+  send_held_requests(path);
+}
+
+void Array::send_held_requests(Path& path) {
   for (RequestPtr& request : std::exchange(path.held_requests, {})) {
     if (request->deliverable) cross_path(std::move(request));
   }
-  for (RequestPtr& request : std::exchange(path.held_replies, {})) reply(std::move(request));
 }
 
 void Array::stall(Traffic traffic) {

@@ -96,6 +96,8 @@ class Array {
   void fail_sectors(HostNumber host, Range sectors, Traffic traffic, Instant until) {
     paths_[host].sector_faults.push_back({sectors, traffic, until});
   }
+  // The host's requests that touch those sectors wait on the way, until the next such call.
+  void hold_sectors(HostNumber host, Range sectors, Traffic traffic);
   // Other requests overtake it. Zero undoes this.
   void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
   // From its next connection, the host's address for this place leads to another disk, or to this
@@ -150,6 +152,8 @@ class Array {
 
     ByKind<Cuts> cuts;
     std::vector<SectorFault> sector_faults;
+    Range held_sectors{0, 0};
+    Traffic held_traffic = Traffic::kAll;
     Instant reads_fail_until{};
     Duration next_write_delay{};
     std::shared_ptr<Storage> other;
@@ -164,6 +168,7 @@ class Array {
   const Speed& speed_for(const Request& request) const;
   Duration half_trip(const Request& request);
   void cross_path(RequestPtr request);
+  void send_held_requests(Path& path);
   void enqueue(const RequestPtr& request);
   void take_turn(const RequestPtr& request);
   void set_rates();
