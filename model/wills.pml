@@ -2,7 +2,8 @@
  *
  * One lease. Its holder lists it, changes its definition and releases it, and may die at any step.
  * An ordinary taker and a rescuer follow in either order, one at a time as ballots.pml shows, and
- * each may die too. Every reader hears any two disks. One disk may forget everything, once.
+ * each may die too. The taker may be a reader, or be refused another lease that it needs, and the
+ * rescuer may fail to copy the definition. Every reader hears any two disks. One disk may forget everything, once.
  *
  * small:
  *
@@ -13,6 +14,7 @@
  * without wait_for_the_sweep breaks never_comes_back
  * without mark_before_the_change breaks never_stale
  * without list_before_the_receipt breaks loses_nothing
+ * without sign_only_for_a_holder breaks loses_nothing
  *
  * reach lost_again_by_its_rescuer
  * reach readers_differ
@@ -21,7 +23,7 @@
 
 mtype = { list_in_two_steps, drop_in_two_steps, release_waits_for_the_will,
           grant_waits_for_its_receipt, wait_for_the_sweep, mark_before_the_change,
-          list_before_the_receipt };
+          list_before_the_receipt, sign_only_for_a_holder };
 mtype = { never_comes_back, never_stale, loses_nothing };
 mtype = { lost_again_by_its_rescuer, readers_differ };
 
@@ -54,8 +56,10 @@ bool changed;
 #define GIVING_BACK 3
 #define SIGNING 4
 #define RUNNING 5
-#define ENDED 6
-#define DEAD 7
+#define TENTATIVE 6
+#define COPYING 7
+#define ENDED 8
+#define DEAD 9
 byte taker;
 byte rescuer;
 bool rescuer_lists;
@@ -86,7 +90,8 @@ bool over;
 
 #define ON_DISK(d) \
   :: DO(!holder_dead, head[d] = version) \
-  :: DO(taker == SIGNING || rescuer == SIGNING, receipt[d] = true) \
+  :: DO(taker == SIGNING || rescuer == SIGNING || \
+        taker == TENTATIVE && !with(sign_only_for_a_holder), receipt[d] = true) \
   :: DO(rescuer == MARKING, trial[d] = TRYING) \
   :: DO(rescuer == GIVING_BACK, trial[d] = GIVEN_BACK) \
   :: DO(!forgot, forgot = true; unswept[d] = true; head[d] = 0; trial[d] = 0; receipt[d] = false) \
@@ -97,7 +102,7 @@ bool over;
         receipt[d] = ANY_DISK(has_receipt))
 
 #define HEARING(a, b) \
-  :: DO(count(a, b) && is_free && taker == IDLE, \
+  :: DO(count(a, b) && taker == TENTATIVE, \
         taker = (needs_a_receipt(a, b) -> SIGNING : RUNNING)) \
   :: DO(count(a, b) && is_free && rescuer == IDLE && is_lost(a, b), rescuer = MARKING) \
   :: DO(count(a, b), \
@@ -122,15 +127,20 @@ active proctype cluster() {
         over = true)
   :: holder_dead = true
 
+  /* A share, or a grant that nobody hears of, leaves no trace however it ends. */
+  :: DO(is_free && taker == IDLE, taker = TENTATIVE)
+  :: DO(taker == TENTATIVE, taker = IDLE)
   :: DO(taker == SIGNING && (MAJORITY(has_receipt) || !with(grant_waits_for_its_receipt)),
         taker = RUNNING)
   :: DO(taker == RUNNING, taker = ENDED; over = true)
-  :: DO(!rests(taker), taker = DEAD)
+  :: DO(!rests(taker) && taker != TENTATIVE, taker = DEAD)
 
   :: DO(rescuer == MARKING && MAJORITY(has_trial), rescuer = STARTING)
   :: DO(rescuer == STARTING, rescuer = GIVING_BACK)
   :: DO(rescuer == GIVING_BACK && MAJORITY(has_trial), rescuer = ENDED)
-  :: DO(rescuer == STARTING, rescuer = SIGNING; rescuer_lists = with(list_before_the_receipt))
+  :: DO(rescuer == STARTING, rescuer = COPYING)
+  :: DO(rescuer == COPYING, rescuer_lists = true)
+  :: DO(rescuer == COPYING && (rescuer_lists || !with(list_before_the_receipt)), rescuer = SIGNING)
   :: DO(rescuer == SIGNING && MAJORITY(has_receipt),
         rescuer = ENDED; rescuer_lists = false; over = true)
   :: DO(!rests(rescuer), rescuer = DEAD)

@@ -182,14 +182,17 @@ def test_a_rescued_command_that_has_run_stays_stopped_with_no_rescuer(cluster, p
     assert list(lost(host)) == ["fails"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T232")
 def test_a_reader_takes_no_guest_off_the_list(cluster, tmp_path):
     host = lose(cluster, tmp_path, "vm")
-    host.tenure("run", "--shared", "vm", "--wait", "10", "--", "true")
+    host.tenure("run", "--shared", "vm", "--wait", "30", "--", "true").check_returncode()
     assert "vm" in lost(host)
+    host.hold("x")
+    assert host.tenure("run", "vm", "x", "--", "true").returncode == 75
+    assert lost(host)["vm"]["definition"] == "ready"
+    host.tenure("run", "vm", "y", "--wait", "30", "--", "true").check_returncode()
+    assert lost(host) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T233")
 def test_a_rescue_into_a_full_will_loses_no_definition(cluster, python, tmp_path):
     finish(python(lose(cluster, tmp_path, "vm"), """
         from contextlib import suppress
@@ -207,7 +210,6 @@ def test_a_rescue_into_a_full_will_loses_no_definition(cluster, python, tmp_path
         """))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T235")
 def test_a_cordoned_host_can_forget(cluster, tmp_path):
     host = lose(cluster, tmp_path, "vm")
     host.tenure("cordon", "beta").check_returncode()

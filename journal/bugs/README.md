@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-471 fixed, 46 open, 13 no fix possible.
+474 fixed, 43 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -365,8 +365,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T127](T127.md) | 3 | fixed | A daemon with long queues wipes out the marks as it resumes | `Marks.AreReadBeforeTheyAreFirstWritten`, `Drains.DaemonsWithLongQueuesResumeWithoutWipingTheMarks` in `tools/sim/stories/backlogs_test.cc` |
 | [T203](T203.md) | 3 | fixed | Beside one slow array, `tenure fence` says that a host did not obey, though it is reset | `ResetOrders.AreObeyedBesideASlowArray` in `tools/sim/stories/reset_orders_test.cc` |
 | [T231](T231.md) | 3 | fixed | A rescued command that is stopped on purpose is listed as lost | `test_a_rescued_command_that_has_run_stays_stopped_with_no_rescuer` in `tests/test_lost.py` |
-| [T232](T232.md) | 3 | open | Any user's share, or a request that fails, takes a lost guest off the list | `test_a_reader_takes_no_guest_off_the_list` in `tests/test_lost.py` |
-| [T233](T233.md) | 3 | open | A rescue by a host whose will is full loses the guest's definition | `test_a_rescue_into_a_full_will_loses_no_definition` in `tests/test_lost.py` |
+| [T232](T232.md) | 3 | fixed | Any user's share, or a request that fails, takes a lost guest off the list | `test_a_reader_takes_no_guest_off_the_list` in `tests/test_lost.py`; `LostLeases.AShareLeavesItListed`, `LostLeases.ACallForAllOrNoneLeavesThemListedUntilItHasAll`, `LostLeases.ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted` in `tools/sim/stories/lost_leases_test.cc` |
+| [T233](T233.md) | 3 | fixed | A rescue by a host whose will is full loses the guest's definition | `test_a_rescue_into_a_full_will_loses_no_definition` in `tests/test_lost.py`; `Rescues.AHostWithNoRoomForTheDefinitionIsRefused`, `Rescues.OneThatCannotReadTheDefinitionWritesNoReceiptUntilItsGuestStops`, `Rescues.AHostWhoseWillWasFullTakesAllItsGuestsBackAndDefinesThemAgain` in `tools/sim/stories/rescues_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -496,7 +496,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T204](T204.md) | 4 | open | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/one_slow_disk_test.cc` |
 | [T205](T205.md) | 4 | fixed | On slow arrays, reading the cordons makes `who` time out | `Cordons.LeaveSlowDisksTimeToSayWhoHoldsALease` in `tools/sim/stories/cordons_test.cc` |
 | [T234](T234.md) | 4 | open | Power cuts make `tenure-ha` give up on every guest | `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py` |
-| [T235](T235.md) | 4 | open | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
+| [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |

@@ -44,6 +44,9 @@ struct AcquireRequest {
   Generation if_lost = 0;
   // Nobody will write under the grant, until it passes to the next privileged request here.
   bool reserves = false;
+  // The grant may be released with no holder having heard of it. So a lost lease stays listed, and
+  // this grant is not, until LostCalls::confirm.
+  bool tentative = false;
 };
 
 struct Holder {

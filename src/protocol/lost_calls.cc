@@ -45,12 +45,12 @@ std::optional<AcquireResult> LostCalls::refusal() const {
   return unavailable(obstacle_().value_or("this host has no ID"));
 }
 
-// A call that writes is never given up halfway.
+// A change of a definition is never given up halfway.
 template <typename T, typename Start>
-Task<> LostCalls::answer(Start start, Done<T> done, bool only_reads) {
+Task<> LostCalls::answer(Start start, Done<T> done, bool may_give_up) {
   co_await scheduler_.yield();
   if (const std::optional<AcquireResult> why = refusal()) co_return done(tl::make_unexpected(*why));
-  if (!only_reads) co_return done(co_await start(*leases_.lost()));
+  if (!may_give_up) co_return done(co_await start(*leases_.lost()));
   const Wanted worth_waiting = [this, began = scheduler_.now()] {
     return scheduler_.now() < began + (obstacle_() ? kPatienceWithObstacles : kPatience);
   };
@@ -127,7 +127,7 @@ void LostCalls::give_back(std::string lease, Generation generation, Done<> done)
   tasks_.spawn(answer(start, std::move(done)));
 }
 
-// Any grant takes a lease off the list, and one that writes to no image waits for no drain.
+// A grant takes a lease off the list, and one that writes to no image waits for no drain.
 void LostCalls::forget(std::string lease, Done<> done) {
   const auto release = [=, this](AcquireResult result) {
     if (result.outcome != AcquireResult::Outcome::kGranted)
@@ -135,6 +135,18 @@ void LostCalls::forget(std::string lease, Done<> done) {
     leases_.release(lease, ImageWrites::kEnded, [done] { done({}); });
   };
   leases_.acquire({.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration}, release);
+}
+
+void LostCalls::confirm(std::vector<std::string> leases, Done<> done) {
+  if (leases_.lost() == nullptr) done = [done = std::move(done)](const Answered<>&) { done({}); };
+  const auto start = [leases = std::move(leases), this](LostLeases& lost) -> Task<Answered<>> {
+    std::vector<Task<>> each;
+    each.reserve(leases.size());
+    for (const std::string& lease : leases) each.push_back(lost.confirm(lease));
+    co_await run_together(scheduler_, std::move(each));
+    co_return {};
+  };
+  tasks_.spawn(answer(start, std::move(done), true));
 }
 
 std::vector<LostLease> LostCalls::guests() const {

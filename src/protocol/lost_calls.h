@@ -38,13 +38,15 @@ class LostCalls {
   void settle(std::string lease, Generation generation, Done<> done);
   void give_back(std::string lease, Generation generation, Done<> done);
   void forget(std::string lease, Done<> done);
+  // For tentative grants. Their holder may hear of them only once this has succeeded.
+  void confirm(std::vector<std::string> leases, Done<> done);
 
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
  private:
   template <typename T, typename Start>
-  Task<> answer(Start start, Done<T> done, bool only_reads = false);
+  Task<> answer(Start start, Done<T> done, bool may_give_up = false);
   std::optional<AcquireResult> refusal() const;
 
   Scheduler& scheduler_;

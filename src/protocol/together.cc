@@ -50,6 +50,7 @@ struct Together::Call {
 
   std::vector<Part> parts;  // By name.
   size_t kept = 0;          // So many of the first parts are held.
+  std::vector<std::string> to_confirm;
   bool waits = false;
   Time deadline;
   size_t undecided = 0;
@@ -62,8 +63,12 @@ Together::RequestId Together::acquire(std::vector<AcquireRequest> leases, Durati
                                       std::function<void(Outcome)> done) {
   const auto call = std::make_shared<Call>(scheduler_);
   call->parts.reserve(leases.size());
-  for (AcquireRequest& lease : leases)
+  for (AcquireRequest& lease : leases) {
+    if (leases.size() > 1 && scheduler_.defends("all-or-none-is-tentative") &&
+        !std::exchange(lease.tentative, true))
+      call->to_confirm.push_back(lease.lease);
     call->parts.push_back({call->parts.size(), std::move(lease)});
+  }
   std::ranges::sort(call->parts, {}, &Call::Part::name);
   call->waits = wait > 0s;
   call->deadline = scheduler_.now() + std::clamp<Duration>(wait, 0s, kLongestWait);
@@ -96,6 +101,7 @@ Task<> Together::serve(RequestId id, std::shared_ptr<Call> call,
   } else {
     refusal = co_await take(call);
   }
+  if (!refusal && !call->cancelled && !call->to_confirm.empty()) refusal = co_await confirm(call);
   if (refusal) {
     give_back(call, 0);
     co_await call->changed.until([&] { return call->releasing == 0; },
@@ -146,6 +152,12 @@ Task<> Together::attempt(Call& call, size_t end, Duration wait) {
     });
   }
   co_await call.changed.until([&] { return call.undecided == 0 || call.cancelled; });
+}
+
+Task<std::optional<Together::Refusal>> Together::confirm(std::shared_ptr<Call> call) {
+  const Answered<> confirmed = co_await await_callback<Answered<>>(
+      scheduler_, [&](auto done) { node_.confirm(std::move(call->to_confirm), done); });
+  co_return confirmed ? std::nullopt : std::optional(Refusal{0, confirmed.error()});
 }
 
 void Together::give_back(const std::shared_ptr<Call>& call, size_t from) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/lost_calls.h"
 #include "protocol/node.h"
 
 namespace tenure {
@@ -12,8 +13,8 @@ namespace tenure {
 // Takes several leases from a Node, all or none.
 //
 // A call waits for a lease only while it holds none with a later name, so waits cannot form a
-// cycle. Nobody hears of a grant until all are held, so giving one back needs no drain.
-// Destroy it just before its node.
+// cycle. Nobody hears of a grant until all are held, so giving one back needs no drain, and
+// leaves a lost lease listed. Destroy it just before its node.
 class Together {
  public:
   using RequestId = uint64_t;
@@ -29,15 +30,18 @@ class Together {
     std::function<Node::RequestId(AcquireRequest, std::function<void(AcquireResult)>)> acquire;
     std::function<void(Node::RequestId)> cancel;
     std::function<Result<>(const std::string&, ImageWrites, std::function<void()>)> release;
+    std::function<void(std::vector<std::string>, LostCalls::Done<>)> confirm;
   };
 
   Together(Scheduler& scheduler, NodeCalls node) : scheduler_(scheduler), node_(std::move(node)) {}
   Together(Scheduler& scheduler, Node& node)
       : Together(scheduler,
                  {std::bind_front(&Node::acquire, &node), std::bind_front(&Node::cancel, &node),
-                  std::bind_front(&Node::release, &node)}) {}
+                  std::bind_front(&Node::release, &node),
+                  std::bind_front(&LostCalls::confirm, &node.lost())}) {}
 
-  // `wait` replaces each lease's own. `done` runs from Scheduler::run.
+  // `wait` replaces each lease's own. `done` runs from Scheduler::run. It is for the caller to
+  // confirm those that it marks as tentative.
   RequestId acquire(std::vector<AcquireRequest> leases, Duration wait,
                     std::function<void(Outcome)> done);
   // Its callback will not run, and no lease will be left held. No effect once it has run.
@@ -52,6 +56,7 @@ class Together {
   Task<> serve(RequestId id, std::shared_ptr<Call> call, std::function<void(Outcome)> done);
   Task<std::optional<Refusal>> take(std::shared_ptr<Call> call);
   Task<> attempt(Call& call, size_t end, Duration wait);
+  Task<std::optional<Refusal>> confirm(std::shared_ptr<Call> call);
   void give_back(const std::shared_ptr<Call>& call, size_t from);
   void close(RequestId id);
 

@@ -93,7 +93,18 @@ Task<BundleTaker::Refused> BundleTaker::take_all(Shared call) {
   for (size_t place = parts.size(); place-- > 0 && !refusal && !call->cancelled;) {
     if (parts[place].request.presents != 0) refusal = co_await present(call, place);
   }
+  if (!refusal && !call->cancelled) refusal = co_await confirm(call);
   co_return refusal;
+}
+
+Task<BundleTaker::Refused> BundleTaker::confirm(Shared call) {
+  std::vector<std::string> held;
+  for (const Part& part : call->plan.parts) {
+    if (part.generation != 0) held.push_back(part.request.lease);
+  }
+  const Answered<> confirmed = co_await await_callback<Answered<>>(
+      scheduler_, [&](auto done) { node_.lost().confirm(std::move(held), done); });
+  co_return confirmed ? Refused() : Together::Refusal{0, confirmed.error()};
 }
 
 // Takes the parts that present nothing, passes the gates, and checks the marks. It holds nothing
@@ -113,7 +124,7 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     const AcquireRequest& request = parts[place].request;
     if (request.presents != 0) continue;
     places.push_back(place);
-    requests.push_back(request);
+    requests.emplace_back(request).tentative = place < parts.size() - call->plan.gates.size();
     if (!is_mark(request.lease)) continue;
     std::ranges::copy(rivals_of_mark(request.lease), std::back_inserter(rivals));
     marks.resize(rivals.size(), place);

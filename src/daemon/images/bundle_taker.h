@@ -36,6 +36,7 @@ class BundleTaker {
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
+  Task<Refused> confirm(Shared call);
   Task<Refused> find_companions_offer(Shared call);
   Task<Refused> present(Shared call, size_t place);
   Task<Refused> pass_through(Shared call, Together::Refusal mark, std::string rival, Duration wait);

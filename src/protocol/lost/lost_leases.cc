@@ -4,6 +4,7 @@ namespace tenure::wills {
 namespace {
 
 constexpr Duration kSlowReceipt = 100ms;
+constexpr Duration kCopyAgainAfter = 1s;
 constexpr size_t kMostUnsureGrants = 4 * kMaxLeasesPerHost;
 
 // The fields of a rescue's note. Its item is there as an index of one.
@@ -35,9 +36,9 @@ LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member)
 void LostLeases::start(const Holdings& kept) {
   holdings_ = kept;
   std::erase_if(holdings_,
-                [](const auto& held) { return held.first.starts_with(kOwnLeasePrefix); });
+                [](const auto& each) { return each.first.starts_with(kOwnLeasePrefix); });
   const Notebook::Notes notes = member_.notebook().inherited(Notebook::Kind::kRescue);
-  for (auto& [lease, holding] : holdings_) holding.is_rescue = notes.contains(lease);
+  for (auto& [lease, holding] : holdings_) holding.is_deferred = notes.contains(lease);
   will_.start(holdings_);
   estates_.keep_fresh();
   for (auto [lease, note] : notes) {
@@ -49,8 +50,16 @@ void LostLeases::start(const Holdings& kept) {
       tasks_.spawn(settle_unasked(lease));
     } else if (!holdings_.contains(lease)) {
       tasks_.spawn(give_back(lease));
+    } else {
+      tasks_.spawn(resume_rescue(rescue));
     }
   }
+}
+
+Task<> LostLeases::resume_rescue(Rescue rescue) {
+  co_await will_.set_aside(rescue.found, Room::kPromised);
+  const std::string& lease = rescue.found.item.lease;
+  if (!is_rescuing(lease)) will_.free_aside(lease);
 }
 
 // A lease that does not seem lost may be so by a verdict that this host has yet to read.
@@ -64,9 +73,21 @@ Task<std::optional<Estates::Lost>> LostLeases::find_lost(const AcquireRequest& a
   co_return std::nullopt;
 }
 
-Task<bool> LostLeases::is_lost(const AcquireRequest& asked) {
+// A rescuer must be able to pass the guest on if it dies itself.
+Task<Answered<Estates::Lost>> LostLeases::admit(const AcquireRequest& asked) {
+  const bool rescues = asked.if_lost != kAnyGeneration;
+  std::optional<Estates::Lost> lost = co_await find_lost(asked);
+  if (!lost)
+    co_return refusal(kOutdated, rescues ? "it is not lost at that generation" : "it is not lost");
+  if (rescues && scheduler_.defends("rescue-sets-room-aside") &&
+      co_await will_.set_aside(*lost, Room::kNew) == Will::Copy::kNoRoom)
+    co_return refusal(kRefused, kNoRoom);
+  co_return std::move(*lost);
+}
+
+Task<Answered<>> LostLeases::before_ballot(const AcquireRequest& asked) {
   co_await catch_up(asked.lease);
-  co_return (co_await find_lost(asked)).has_value();
+  co_return (co_await admit(asked)).map([](const auto&) {});
 }
 
 void LostLeases::prepare(const std::string& lease, bool is_nearly_granted) {
@@ -85,26 +106,59 @@ Task<> LostLeases::look_ahead(std::string lease, bool is_nearly_granted) {
   changed_.notify();
 }
 
-Task<bool> LostLeases::before_grant(const AcquireRequest& asked, Generation generation) {
+Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generation generation) {
   const std::string& lease = asked.lease;
   // The giver of an offer has seen to its receipts.
-  if (asked.presents != 0 || lease.starts_with(kOwnLeasePrefix)) co_return true;
+  if (asked.presents != 0 || lease.starts_with(kOwnLeasePrefix) ||
+      (asked.shared && scheduler_.defends("share-writes-no-receipt")))
+    co_return {};
   while (preparing_.contains(lease)) co_await changed_.wait();
   if (is_behind(lease)) co_await catch_up(lease);
-  std::optional<Estates::Lost> lost;
   if (asked.if_lost != 0) {
-    lost = co_await find_lost(asked);
-    if (!lost) co_return !scheduler_.defends("rescue-looks-again-after-its-ballot");
+    Answered<Estates::Lost> lost = co_await admit(asked);
+    if (!lost && scheduler_.defends("rescue-looks-again-after-its-ballot"))
+      co_return tl::make_unexpected(std::move(lost.error()));
+    if (lost && asked.if_lost != kAnyGeneration) {
+      co_await begin_rescue(std::move(*lost), generation);
+      co_return {};
+    }
   }
+  if (!asked.tentative) co_await sign(lease, generation);
+  co_return {};
+}
+
+// 0 if it is not.
+Generation LostLeases::held(const std::string& lease) const {
+  return holdings_.contains(lease) ? holdings_.at(lease).generation : 0;
+}
+
+// Takes the lease off the list for that grant, unless it has been made and is released meanwhile.
+Task<> LostLeases::sign(std::string lease, Generation generation) {
+  const bool is_made = held(lease) == generation;
   std::vector<Estates::Found> items = co_await estates_.find(lease);
-  if (!estates_.is_sure() && asked.if_lost == 0) note_unsure_grant(lease, generation);
-  const bool rescues = lost && asked.if_lost != kAnyGeneration;
-  std::erase_if(items, [&](const Estates::Found& found) {
-    return rescues && found.estate == lost->estate && found.item.receipt == lost->item.receipt;
+  if (is_made && held(lease) != generation) co_return;
+  if (!estates_.is_sure()) note_unsure_grant(lease, generation);
+  if (items.empty() || !scheduler_.defends("grant-writes-a-receipt")) co_return;
+  if (!is_made) signing_.insert(lease);
+  co_await write_receipts(std::move(items));
+}
+
+Task<> LostLeases::confirm(std::string lease) {
+  const Generation generation = held(lease);
+  if (generation == 0 || !holdings_.at(lease).is_deferred || is_rescuing(lease)) co_return;
+  co_await sign(lease, generation);
+  if (held(lease) != generation) co_return;
+  holdings_.at(lease).is_deferred = false;
+  will_.add(lease, holdings_.at(lease), 0);
+}
+
+Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation) {
+  const std::string& lease = lost.lease.name;
+  std::vector<Estates::Found> others = co_await estates_.find(lease);
+  std::erase_if(others, [&](const Estates::Found& found) {
+    return found.estate == lost.estate && found.item.receipt == lost.item.receipt;
   });
-  if (!items.empty() && scheduler_.defends("grant-writes-a-receipt"))
-    co_await write_receipts(std::move(items));
-  if (!rescues) co_return true;
+  if (!others.empty()) co_await write_receipts(std::move(others));
 
   scheduler_.reached("lost: began a rescue");
   const Holder self = member_.as_holder(generation);
@@ -113,12 +167,11 @@ Task<bool> LostLeases::before_grant(const AcquireRequest& asked, Generation gene
                     .revision = disks_.cluster().revision,
                     .epoch = self.epoch,
                     .host_name = self.host_name,
-                    .tries = lost->lease.tries + 1,
-                    .hosts_lost = static_cast<uint8_t>(std::min(lost->lease.hosts_lost, 255U))};
-  const Rescue& rescue = rescues_[lease] = {*lost, trial};
+                    .tries = lost.lease.tries + 1,
+                    .hosts_lost = static_cast<uint8_t>(std::min(lost.lease.hosts_lost, 255U))};
+  const Rescue& rescue = rescues_[lease] = {lost, trial};
   note(rescue);
   co_await write_trial(rescue);
-  co_return true;
 }
 
 void LostLeases::note_unsure_grant(const std::string& lease, Generation generation) {
@@ -148,6 +201,7 @@ Task<> LostLeases::write_receipts(std::vector<Estates::Found> items) {
   co_await scribe_.write(std::move(receipts));
   for (const Estates::Found& found : items) {
     estates_.note_receipt(found);
+    will_.note_receipt(found);
     news_.note_write(found.estate, false);
   }
 }
@@ -176,6 +230,7 @@ LostLeases::Rescue* LostLeases::find_rescue(const std::string& lease, Generation
 void LostLeases::end_rescue(const std::string& lease, Generation generation) {
   if (find_rescue(lease, generation) == nullptr) return;
   rescues_.erase(lease);
+  will_.free_aside(lease);
   member_.notebook().erase(Notebook::Kind::kRescue, lease);
   changed_.notify();
 }
@@ -189,8 +244,20 @@ Task<> LostLeases::give_back(std::string lease) {
   end_rescue(lease, rescue.trial.generation);
 }
 
-// Without a change, it keeps the definition. It goes on to the receipt whatever else fails, or a
-// guest that is then stopped on purpose would be listed again.
+// The old item stands for the guest until its definition can be read, or is not needed any more.
+Task<> LostLeases::await_copy(const Rescue& rescue) {
+  const std::string& lease = rescue.found.item.lease;
+  const auto is_held = [&] { return is_rescuing(lease) && held(lease) == rescue.trial.generation; };
+  while (is_held() && will_.item(lease) == nullptr &&
+         co_await will_.set_aside(rescue.found, Room::kPromised) != Will::Copy::kWhole) {
+    if (!is_held() || holdings_.at(lease).rests || !scheduler_.defends("rescue-awaits-its-copy"))
+      break;
+    co_await released_.wait(scheduler_.now() + kCopyAgainAfter);
+  }
+}
+
+// Without a change, it keeps the definition. It goes on to the receipt even if a change is refused,
+// since the old definition may be stale by then.
 Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Change> change) {
   scheduler_.reached("lost: settled a rescue");
   Rescue& open = rescues_.at(lease);
@@ -198,20 +265,11 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   open.is_redefined = open.is_redefined || change;
   note(open);
   const Rescue rescue = open;
-  const auto& [estate, item] = rescue.found;
   const Generation generation = rescue.trial.generation;
-  Result<bool> kept = true;
   if (!change) {
-    std::optional<std::string> body;
-    if (item.defined == Defined::kReady) body = co_await reader_.read_body(estate, item.body);
-    const Rescue* still = find_rescue(lease, generation);
-    if (still == nullptr) co_return true;
-    change = {item.defined, {item.guest, body.value_or("")}};
-    if (item.defined == Defined::kReady && !body) {
-      change->defined = Defined::kChanging;
-      kept = failure("no disk that answers has its definition");
-    }
-    if (still->is_redefined) change->defined = std::nullopt;
+    co_await await_copy(rescue);
+    if (find_rescue(lease, generation) == nullptr) co_return true;
+    change.emplace();
   }
   change->hosts_lost = rescue.trial.hosts_lost;
   if (!scheduler_.defends("rescue-is-listed-before-its-receipt"))
@@ -219,26 +277,29 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   const Result<bool> changed = co_await will_.change(lease, generation, std::move(*change));
   co_await write_receipts({rescue.found});
   end_rescue(lease, generation);
-  co_return kept ? changed : kept;
+  co_return changed;
 }
 
 Task<> LostLeases::settle_unasked(std::string lease) {
   std::ignore = co_await settle(std::move(lease), std::nullopt);
 }
 
-void LostLeases::note_grant(const std::string& lease, const Holding& holding,
-                            Generation presented) {
-  if (lease.starts_with(kOwnLeasePrefix)) return;
-  Holding& noted = holdings_[lease] = holding;
-  noted.is_rescue = is_rescuing(lease);
-  will_.add(lease, noted, presented);
+void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding) {
+  if (asked.lease.starts_with(kOwnLeasePrefix)) return;
+  Holding& noted = holdings_[asked.lease] = holding;
+  noted.is_deferred = asked.tentative || is_rescuing(asked.lease);
+  will_.add(asked.lease, noted, asked.presents);
 }
 
 void LostLeases::note_end_of_bid(const std::string& lease) {
-  if (rescues_.contains(lease) && !holdings_.contains(lease)) note_release(lease);
+  signing_.erase(lease);
+  if (!is_rescuing(lease)) return will_.free_aside(lease);
+  if (!holdings_.contains(lease)) note_release(lease);
 }
 
 void LostLeases::note_rest(const std::string& lease, bool offered) {
+  if (holdings_.contains(lease)) holdings_.at(lease).rests = true;
+  released_.notify();
   will_.rest(lease);
   const auto rescue = rescues_.find(lease);
   if (offered && rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
@@ -247,6 +308,7 @@ void LostLeases::note_rest(const std::string& lease, bool offered) {
 
 void LostLeases::note_release(const std::string& lease) {
   holdings_.erase(lease);
+  released_.notify();
   will_.drop(lease);
   const auto rescue = rescues_.find(lease);
   if (rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)

@@ -10,9 +10,10 @@ namespace tenure::wills {
 
 // Keeps the list of lost leases true as this host's grants begin and end:
 //
-// - An ordinary grant of a lost lease first writes its receipt.
-// - A rescue writes only a trial, so the item and its definition stay where they are. To settle, it
-//   puts the definition in this host's will, and then writes the receipt.
+// - An exclusive grant of a lost lease writes its receipt just before its holder hears of it. A
+//   share writes none, and nor does a tentative grant that is released unconfirmed.
+// - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
+//   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
 // - A lease leaves this host's will before any other host can be granted it.
 class LostLeases {
  public:
@@ -21,11 +22,13 @@ class LostLeases {
   void start(const Holdings& kept);
 
   // For a request that has `if_lost`.
-  Task<bool> is_lost(const AcquireRequest& asked);
-  // Call it once the ballot is won. Returns whether the grant may be made.
-  Task<bool> before_grant(const AcquireRequest& asked, Generation generation);
+  Task<Answered<>> before_ballot(const AcquireRequest& asked);
+  // Call it once the ballot is won.
+  Task<Answered<>> before_grant(const AcquireRequest& asked, Generation generation);
+  // Whether that has begun to write a receipt.
+  bool is_signing(const std::string& lease) const { return signing_.contains(lease); }
   // Call one of these after that, and the second even if it was cancelled.
-  void note_grant(const std::string& lease, const Holding& holding, Generation presented);
+  void note_grant(const AcquireRequest& asked, const Holding& holding);
   void note_end_of_bid(const std::string& lease);
   // Its holder has ended. Only an offer settles a rescue.
   void note_rest(const std::string& lease, bool offered);
@@ -45,6 +48,7 @@ class LostLeases {
   Task<Answered<>> change(std::string lease, Generation generation,
                           std::optional<Will::Change> change);
   Task<Answered<Definition>> definition(std::string lease, Generation generation);
+  Task<> confirm(std::string lease);
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
@@ -57,10 +61,16 @@ class LostLeases {
     Estates::Found found;
     Trial trial;
     Stage stage = Stage::kOpen;
-    bool is_redefined = false;  // Its old definition must not be copied any more.
+    bool is_redefined = false;  // Its old definition must not be read any more.
   };
 
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
+  Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);
+  Generation held(const std::string& lease) const;
+  Task<> sign(std::string lease, Generation generation);
+  Task<> begin_rescue(Estates::Lost lost, Generation generation);
+  Task<> resume_rescue(Rescue rescue);
+  Task<> await_copy(const Rescue& rescue);
   Task<> look_ahead(std::string lease, bool is_nearly_granted);
   void note_unsure_grant(const std::string& lease, Generation generation);
   Task<bool> look_again();
@@ -80,8 +90,10 @@ class LostLeases {
   Holdings holdings_;
   std::map<std::string, Rescue> rescues_;
   std::set<std::string> preparing_;
+  std::set<std::string> signing_;
   std::map<std::string, Generation> unsure_grants_;
   Signal changed_{scheduler_};
+  Signal released_{scheduler_};  // Or offered.
   WillReader reader_;
   Estates estates_;
   Scribe scribe_{disks_, pen_, Lane::kUrgent, disks_.timers().fence / 2};

@@ -205,7 +205,8 @@ Task<bool> Sweeper::copy_blobs(HostId id, Extent index, std::vector<Item> items,
   scheduler_.reached("sweep: copied a dead host's will");
   std::vector<Blob> bodies;
   for (const Item& item : items) {
-    if (item.body.bytes != 0) bodies.push_back(item.body);
+    if (item.body.bytes != 0 && std::ranges::count(bodies, item.body.tag, &Blob::tag) == 0)
+      bodies.push_back(item.body);
   }
   std::vector<Extent> found = (co_await reader_.read_blobs(id, bodies, Lane::kHint)).extents;
   std::erase_if(found, [](const Extent& body) { return !body.data; });

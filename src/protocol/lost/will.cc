@@ -16,9 +16,6 @@ constexpr Duration kListEvery = 1s;
 constexpr int kStepsToSlowest = 16;
 constexpr Duration kForgiveAfter = 10min;
 
-constexpr const char* kNoRoom =
-    "this host has no room left on the disks for definitions: see `tenure maintain --will-size`";
-
 }  // namespace
 
 Will::Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen)
@@ -142,7 +139,7 @@ Task<> Will::await_work() {
     if (now >= list_at_) {
       Time due = kNever;
       for (const auto& [lease, holding] : waiting_) {
-        if (!holding.rests && !holding.is_rescue) due = std::min(due, holding.since + kListAfter);
+        if (!holding.rests && !holding.is_deferred) due = std::min(due, holding.since + kListAfter);
       }
       if (needs_index_ || head_.unlisted > 0 || now >= due) break;
       list_at_ = due;
@@ -166,6 +163,9 @@ Task<> Will::write() {
   for (const auto& [slot, item] : items_) {
     if (item.part) parts.push_back(item.part);
   }
+  const auto first = [](const auto& part) { return part->blob.first; };
+  std::ranges::sort(parts, {}, first);
+  parts.erase(std::ranges::unique(parts, {}, first).begin(), parts.end());
   const bool awaited = ready_ ? std::exchange(is_awaited_, false) : is_awaited_;
   co_await copies_.write(head_, std::move(parts), awaited);
   notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, true);
@@ -206,8 +206,7 @@ void Will::make_index() {
   head_.index = {space_.next_index(head_.index), static_cast<uint32_t>(unnoted_index_.size()),
                  scheduler_.random()};
   head_.confirmed = std::ranges::all_of(order, &Own::sure);
-  index_ = std::make_shared<Part>(
-      head_.index, encode_blob(disks_.cluster(), self_.id, head_.index, unnoted_index_));
+  index_ = make_part(head_.index, unnoted_index_);
   dropped_.clear();
   needs_index_ = false;
 }
@@ -218,11 +217,7 @@ void Will::note_durable() {
     Own& item = (next++)->second;
     item.sure = item.sure || item.place;
     if (item.gone_after == 0) continue;
-    space_.free_slot(item.receipt, item.inherited);
-    space_.free_slot(item.trial, item.inherited);
-    if (item.part) space_.free(item.body);
-    if (head_.unlisted > 0) list_soon();
-    item_bytes_ -= item.bytes();
+    free(item);
     items_.erase(std::prev(next));
   }
   for (const auto& [version, body] : spent_) {
@@ -231,6 +226,14 @@ void Will::note_durable() {
   std::erase_if(spent_, [this](const auto& old) { return old.first <= durable_; });
   std::erase_if(unlisting_, [this](const auto& lease) { return lease.second <= durable_; });
   written_.notify();
+}
+
+void Will::free(const Own& item) {
+  space_.free_slot(item.receipt, item.inherited);
+  space_.free_slot(item.trial, item.inherited);
+  if (item.body.bytes != 0) space_.free(item.body);
+  if (head_.unlisted > 0) list_soon();
+  item_bytes_ -= item.bytes();
 }
 
 Task<> Will::keep_tidying() {
@@ -252,12 +255,23 @@ Task<> Will::drop_what_was_granted() {
   for (const auto& [slot, item] : items_) {
     if (item.inherited && item.state == State::kListed) inherited.push_back(item);
   }
-  for (const Slot slot : co_await estates_.find_receipts(self_.id, std::move(inherited))) {
-    scheduler_.reached("will: dropped an inherited item");
-    unlist(items_.at(slot), State::kDropped);
-    needs_index_ = true;
-    list_soon();
-  }
+  for (const Slot slot : co_await estates_.find_receipts(self_.id, std::move(inherited)))
+    drop_inherited(slot);
+}
+
+void Will::note_receipt(const Estates::Found& found) {
+  const auto item = items_.find(found.item.receipt);
+  if (ready_ && found.estate == self_.id && item != items_.end() &&
+      item->second.generation == found.item.generation && item->second.lease == found.item.lease)
+    drop_inherited(item->first);
+}
+
+void Will::drop_inherited(Slot slot) {
+  if (!items_.contains(slot) || !items_.at(slot).inherited) return;
+  scheduler_.reached("will: dropped an inherited item");
+  unlist(items_.at(slot), State::kDropped);
+  needs_index_ = true;
+  list_soon();
 }
 
 void Will::add(const std::string& lease, const Holding& holding, Generation presented) {
@@ -265,7 +279,7 @@ void Will::add(const std::string& lease, const Holding& holding, Generation pres
   if (item == nullptr || item->generation != presented || item->defined == Defined::kNone) {
     drop(lease);
     waiting_[lease] = {holding, scheduler_.now()};
-    if (!holding.is_rescue) list_soon();
+    if (!holding.is_deferred) list_soon();
     return;
   }
   item->generation = holding.generation;
@@ -296,16 +310,82 @@ Will::Own* Will::find(const std::string& lease) {
   return found == held_.end() ? nullptr : &items_.at(found->second);
 }
 
+// A definition that lies in this will already stays where it is. Otherwise a fleet that had lost
+// power would need room for each one twice.
+Task<Will::Copy> Will::set_aside(Estates::Found lost, Room room) {
+  const Item& old = lost.item;
+  if (old.defined == Defined::kNone) co_return Copy::kWhole;
+  if (!ready_) co_await await_ready();
+  const auto find_copy = [&] {
+    const auto found = aside_.find(old.lease);
+    return found != aside_.end() && found->second.generation == old.generation ? &found->second
+                                                                               : nullptr;
+  };
+  if (find_copy() == nullptr) {
+    free_aside(old.lease);
+    if (!take_room(lost, lost.estate == self_.id ? Room::kPromised : room)) co_return Copy::kNoRoom;
+  }
+  if (find_copy()->part || old.defined != Defined::kReady) co_return Copy::kWhole;
+  const auto read = co_await reader_.read_blobs(lost.estate, {old.body}, Lane::kBallot);
+  Own* const copy = find_copy();
+  if (copy == nullptr || !read.extents.front().data) co_return Copy::kUnread;
+  copy->part = make_part(copy->body, decode_blob(old.body, *read.extents.front().data));
+  co_return Copy::kWhole;
+}
+
+bool Will::take_room(const Estates::Found& lost, Room room) {
+  const Item& old = lost.item;
+  Own copy{{.lease = old.lease,
+            .generation = old.generation,
+            .holder = self_.host_name,
+            .defined = old.defined,
+            .receipt = space_.take_slot(room),
+            .trial = space_.take_slot(room),
+            .guest = old.guest}};
+  const auto here = lost.estate == self_.id ? items_.find(old.receipt) : items_.end();
+  if (here != items_.end() && here->second.part && here->second.body.tag == old.body.tag) {
+    space_.share(copy.body = old.body);
+    copy.part = here->second.part;
+  } else if (Blob body{0, old.body.bytes, scheduler_.random()};
+             body.bytes != 0 && space_.place(body, room)) {
+    copy.body = body;
+  }
+  item_bytes_ += copy.bytes();
+  const bool fits = copy.trial != kNoSlot && copy.body.bytes == old.body.bytes &&
+                    space_.fits_an_index(item_bytes_, room);
+  fits ? void(aside_[old.lease] = std::move(copy)) : free(copy);
+  return fits;
+}
+
+void Will::free_aside(const std::string& lease) {
+  if (const auto copy = aside_.extract(lease)) free(copy.mapped());
+}
+
+std::shared_ptr<Will::Part> Will::make_part(const Blob& blob, std::string_view packed) const {
+  return std::make_shared<Part>(blob, encode_blob(disks_.cluster(), self_.id, blob, packed));
+}
+
 // Null if there is no room.
 Will::Own* Will::admit(const std::string& lease) {
   const Waiting& holding = waiting_.at(lease);
-  Own item{{lease, holding.generation, self_.host_name, holding.image_disks,
-            holding.rests ? State::kResting : State::kListed}};
+  Own item{{.lease = lease, .holder = self_.host_name}};
+  if (auto copy = holding.is_deferred ? aside_.extract(lease) : decltype(aside_)::node_type()) {
+    item = std::move(copy.mapped());
+  } else {
+    if (!space_.fits_an_index(item_bytes_ + item.bytes(), Room::kNew)) return nullptr;
+    item.receipt = space_.take_slot(Room::kNew);
+    if (item.receipt == kNoSlot) return nullptr;
+    item_bytes_ += item.bytes();
+  }
+  if (item.defined == Defined::kReady && !item.part) {
+    space_.free(std::exchange(item.body, {}));
+    item.defined = Defined::kChanging;
+  }
+  item.generation = holding.generation;
+  item.image_disks = holding.image_disks;
+  item.state = holding.rests ? State::kResting : State::kListed;
   item.since = holding.since;
-  if (!space_.fits_an_index(item_bytes_ + item.bytes())) return nullptr;
-  const Slot slot = item.receipt = space_.take_slot();
-  if (slot == kNoSlot) return nullptr;
-  item_bytes_ += item.bytes();
+  const Slot slot = item.receipt;
   held_[lease] = slot;
   waiting_.erase(item.lease);
   needs_index_ = true;
@@ -319,7 +399,7 @@ void Will::admit_all() {
   uint16_t unlisted = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto& [lease, holding] = *next++;
-    if (!holding.rests && !holding.is_rescue && admit(lease) == nullptr) ++unlisted;
+    if (!holding.rests && !holding.is_deferred && admit(lease) == nullptr) ++unlisted;
   }
   if (std::exchange(head_.unlisted, unlisted) == 0 && unlisted > 0) {
     scheduler_.log(LogLevel::kWarning,
@@ -352,10 +432,21 @@ Task<> Will::await_unlisted(const std::string& lease) {
   co_await written_.until([&] { return !is_unlisting(lease); });
 }
 
-Task<Result<bool>> Will::change(std::string lease, Generation generation, Change change) {
+Task<> Will::await_ready() {
   inherit_now();
   co_await scheduler_.yield();
   co_await written_.until([this] { return ready_; });
+}
+
+Task<> Will::await_durable(uint64_t version) {
+  while (durable_ < version) {
+    if (versions_ < version) hurry();
+    co_await written_.wait();
+  }
+}
+
+Task<Result<bool>> Will::change(std::string lease, Generation generation, Change change) {
+  co_await await_ready();
   Own* item = find(lease);
   const auto waiting = waiting_.find(lease);
   if (waiting != waiting_.end() && waiting->second.generation == generation) {
@@ -364,11 +455,15 @@ Task<Result<bool>> Will::change(std::string lease, Generation generation, Change
     if (item == nullptr) co_return true;
   }
   if (item == nullptr || item->generation != generation) co_return false;
-  const Result<> changed = redefine(*item, change);
+  const uint64_t number = change.defined ? ++item->changes : 0;
+  Result<> changed = redefine(*item, change);
   // The version after its first confirms an item.
-  for (const uint64_t last = hurry() + (item->sure ? 0 : 1); durable_ < last;) {
-    if (versions_ < last) hurry();
-    co_await written_.wait();
+  co_await await_durable(hurry() + (item->sure ? 0 : 1));
+  // The old definition's room is free by now.
+  item = find(lease);
+  if (!changed && item != nullptr && item->generation == generation && item->changes == number) {
+    changed = redefine(*item, change);
+    if (changed) co_await await_durable(hurry());
   }
   co_return changed.map([] { return true; });
 }
@@ -387,15 +482,16 @@ Result<> Will::redefine(Own& item, const Change& change) {
   next.defined = Defined::kReady;
   next.guest = change.definition.guest;
   next.body = {0, static_cast<uint32_t>(packed.size()), scheduler_.random()};
-  if (item.trial == kNoSlot) next.trial = space_.take_slot();
+  const Room room = item.trial == kNoSlot ? Room::kNew : Room::kPromised;
+  if (item.trial == kNoSlot) next.trial = space_.take_slot(room);
   const size_t bytes = item_bytes_ - item.bytes() + next.bytes();
-  if (next.trial == kNoSlot || !space_.fits_an_index(bytes) || !space_.place(next.body)) {
+  if (next.trial == kNoSlot || !space_.fits_an_index(bytes, room) ||
+      !space_.place(next.body, room)) {
     if (item.trial == kNoSlot) space_.free_slot(next.trial, true);
     return failure(kNoRoom);
   }
   item_bytes_ = bytes;
-  item.part =
-      std::make_shared<Part>(next.body, encode_blob(disks_.cluster(), self_.id, next.body, packed));
+  item.part = make_part(next.body, packed);
   static_cast<Item&>(item) = std::move(next);
   return {};
 }

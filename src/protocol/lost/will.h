@@ -8,12 +8,16 @@
 
 namespace tenure::wills {
 
+inline constexpr const char* kNoRoom =
+    "this host has no room left on the disks for definitions: see `tenure maintain --will-size`";
+
 // A grant that this host has to itself.
 struct Holding {
   Generation generation = 0;
   DiskSet image_disks;
-  bool rests = false;      // It is on offer, or its holder has ended.
-  bool is_rescue = false;  // Another host's item stands for it until it is changed.
+  bool rests = false;  // It is on offer, or its holder has ended.
+  // A rescue, or a tentative grant. It has no item until it is changed, or added again.
+  bool is_deferred = false;
 };
 using Holdings = std::map<std::string, Holding>;
 
@@ -51,6 +55,13 @@ class Will {
   bool is_unlisting(const std::string& lease) const { return unlisting_.contains(lease); }
   Task<> await_unlisted(const std::string& lease);
 
+  // Keeps room for a copy of a lost item, which becomes its rescue's own at the first change.
+  enum class Copy { kWhole, kUnread, kNoRoom };
+  Task<Copy> set_aside(Estates::Found lost, Room room);
+  void free_aside(const std::string& lease);
+  // If this will has inherited that item, its room comes free.
+  void note_receipt(const Estates::Found& found);
+
   // Returns once it is durable, or false if that grant has ended. Changes keep their order.
   Task<Result<bool>> change(std::string lease, Generation generation, Change change);
 
@@ -66,6 +77,7 @@ class Will {
     bool shown = false;             // Some version lists it.
     uint64_t gone_after = 0;        // The version that drops it.
     Time since;
+    uint64_t changes = 0;
   };
   struct Waiting : Holding {
     Time since;
@@ -81,8 +93,14 @@ class Will {
   void note_durable();
   Task<> keep_tidying();
   Task<> drop_what_was_granted();
+  void drop_inherited(Slot slot);
 
   Own* find(const std::string& lease);
+  Task<> await_ready();
+  Task<> await_durable(uint64_t version);
+  bool take_room(const Estates::Found& lost, Room room);
+  std::shared_ptr<Part> make_part(const Blob& blob, std::string_view packed) const;
+  void free(const Own& item);
   Own* admit(const std::string& lease);
   void admit_all();
   void unlist(const std::string& lease, Item::State state);
@@ -105,6 +123,7 @@ class Will {
   size_t item_bytes_ = 0;
   std::unordered_map<std::string, Slot> held_;    // Those of grants that have not ended.
   std::map<std::string, Waiting> waiting_;        // Grants that have no item yet.
+  std::map<std::string, Own> aside_;              // Their room counts as used.
   std::map<std::string, uint64_t> unlisting_;     // Until that version is durable.
   std::vector<uint16_t> dropped_;                 // As in the head, however many there are.
   std::vector<std::pair<uint64_t, Blob>> spent_;  // Old bodies, until that version is durable.

@@ -6,7 +6,7 @@ void WillSpace::start_from(const Index& index, bool is_own) {
   std::set<Slot> used;
   for (const Item& item : index.items) {
     used.insert({item.receipt, item.trial});
-    if (item.body.bytes != 0) bodies_[item.body.first] = item.body.first + item.body.sectors();
+    if (item.body.bytes != 0) share(item.body);
   }
   used.erase(kNoSlot);
   const Slot end = used.empty() ? 0 : *used.rbegin() + 1;
@@ -18,10 +18,16 @@ void WillSpace::start_from(const Index& index, bool is_own) {
   }
 }
 
+// With those that must stay free.
+uint32_t WillSpace::end_of_slots(Room room) const {
+  return slots_ - free_.size() - last_resort_.size() + kept_slots(room);
+}
+
 // Leases alone cannot take all the room from definitions.
-Slot WillSpace::take_slot() {
+Slot WillSpace::take_slot(Room room) {
   const uint32_t most =
       std::min(sectors_ * 9 / 16, bodies_.empty() ? sectors_ : bodies_.rbegin()->first);
+  if (end_of_slots(room) >= most) return kNoSlot;
   if (free_.empty() && slots_ < most) return slots_++;
   std::set<Slot>& slots = free_.empty() ? last_resort_ : free_;
   return slots.empty() ? kNoSlot : slots.extract(slots.begin()).value();
@@ -31,21 +37,22 @@ void WillSpace::free_slot(Slot slot, bool inherited) {
   if (slot != kNoSlot) (inherited ? last_resort_ : free_).insert(slot);
 }
 
-bool WillSpace::place(Blob& body) {
+bool WillSpace::place(Blob& body, Room room) {
   uint32_t gap_end = indexes();
   for (const auto& [first, end] : bodies_) {
     if (end + body.sectors() <= gap_end) break;
     gap_end = first;
   }
-  if (slots_ + body.sectors() > gap_end) return false;
+  if (std::max<uint32_t>(slots_, end_of_slots(room)) + body.sectors() > gap_end) return false;
   body.first = gap_end - body.sectors();
-  bodies_[body.first] = gap_end;
+  share(body);
   return true;
 }
 
-bool WillSpace::fits_an_index(size_t item_bytes) const {
+bool WillSpace::fits_an_index(size_t item_bytes, Room room) const {
   constexpr size_t kOverhead = 8;
-  return most_compressed(item_bytes + kOverhead) <= index_sectors() * kPayloadBytes;
+  return most_compressed(item_bytes + kOverhead) <=
+         (index_sectors() - kept_slots(room) / 2) * kPayloadBytes;
 }
 
 }  // namespace tenure::wills

@@ -7,6 +7,10 @@
 
 namespace tenure::wills {
 
+// A little of each will is kept for guests that this host answers for already, so that a full will
+// can still replace a definition, or take over what its ID's last holder left.
+enum class Room { kNew, kPromised };
+
 // Shares out the sectors of one will:
 //
 //     slots -->    <-- definitions | index | index
@@ -22,14 +26,16 @@ class WillSpace {
   Slot inherited_slots() const { return inherited_slots_; }
 
   // kNoSlot if there is no room.
-  Slot take_slot();
+  Slot take_slot(Room room);
   void free_slot(Slot slot, bool inherited);
 
   // Sets its `first`, if there is room.
-  bool place(Blob& body);
-  void free(const Blob& body) { bodies_.erase(body.first); }
+  bool place(Blob& body, Room room);
+  // For one more item that names it. Each frees it once.
+  void share(const Blob& body) { bodies_.emplace(body.first, body.first + body.sectors()); }
+  void free(const Blob& body) { bodies_.erase(bodies_.find(body.first)); }
 
-  bool fits_an_index(size_t item_bytes) const;
+  bool fits_an_index(size_t item_bytes, Room room) const;
   // The place that the last index is not in.
   uint32_t next_index(const Blob& last) const {
     return last.first == indexes() ? indexes() + index_sectors() : indexes();
@@ -38,13 +44,16 @@ class WillSpace {
  private:
   uint32_t index_sectors() const { return sectors_ / 8; }
   uint32_t indexes() const { return sectors_ - 2 * index_sectors(); }
+  uint32_t kept_slots(Room room) const { return room == Room::kNew ? sectors_ / 128 : 0; }
+  uint32_t end_of_slots(Room room) const;
 
   const uint32_t sectors_;
   Slot slots_ = 0;
   Slot inherited_slots_ = 0;
   std::set<Slot> free_;
   std::set<Slot> last_resort_;
-  std::map<uint32_t, uint32_t, std::greater<>> bodies_;  // From first sector to end, highest first.
+  // From first sector to end, highest first.
+  std::multimap<uint32_t, uint32_t, std::greater<>> bodies_;
 };
 
 }  // namespace tenure::wills

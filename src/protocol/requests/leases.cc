@@ -185,12 +185,6 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   lease.refusal_stands = false;
   if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
   if (!end || !requests_.contains(id)) co_return;
-  if (end->kind == Kind::kOutdated && asked.if_lost != 0) {
-    co_return withdraw(id)({.outcome = AcquireResult::Outcome::kOutdated,
-                            .reason = asked.if_lost == kAnyGeneration
-                                          ? "it is not lost"
-                                          : "it is not lost at that generation"});
-  }
   if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
   if (shut_ || !member_->live())
     co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));

@@ -174,6 +174,7 @@ class Leases {
   void tell_wills(const std::string& name, LeaseState was, LeaseState next);
   void prepare_wills(RequestId id, const Bid& bid, DiskSet undrained);
   Task<bool> ask_wills(RequestId id, const Bid& bid);
+  bool is_being_granted(RequestId id) const;
   RequestId taker_of(const Lease& lease) const;
   void pass_on(const std::string& name, Lease& lease, RequestId id);
 

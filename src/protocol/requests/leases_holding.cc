@@ -15,7 +15,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.image_disks = bid.image_disks;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
-  if (lost_) lost_->note_grant(bid.lease, {bid.generation, bid.image_disks}, bid.presents);
+  if (lost_) lost_->note_grant(requests_.at(id).asked, {bid.generation, bid.image_disks});
   watches_.announce(bid.lease);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");

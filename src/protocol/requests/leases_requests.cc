@@ -118,11 +118,15 @@ Task<> Leases::send_refusal(RequestId id, Outcome refusal) {
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Request& request = requests_.at(id);
   if (shut_) return unavailable(*shut_);
+  const Lease& lease = leases_.at(request.asked.lease);
+  const Time now = scheduler_.now();
+  if (std::max(request.deadline, lease.awaits_wills_since) < now - kPatienceWithAudits)
+    return unavailable("the list of lost leases cannot be read or written on a majority of disks");
+  if (is_being_granted(id)) return std::nullopt;
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());
-  const Lease& lease = leases_.at(request.asked.lease);
   const bool is_new =
-      lease.state != LeaseState::kShared &&
+      lease.state != LeaseState::kShared && request.asked.if_lost != kAnyGeneration &&
       (request.asked.presents == 0 || request.asked.presents != offered(request.asked.lease));
   if (cordoned_ == true && is_new && !request.asked.lease.starts_with(kOwnLeasePrefix))
     return unavailable("this host is cordoned, so it takes no new lease: see `tenure uncordon`");
@@ -131,7 +135,6 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return explain({Kind::kOutdated, lease.holder}, request.asked);
   if (presents != 0 && is_superseded_by_strays(request.asked))
     return explain({Kind::kOutdated}, request.asked);
-  const Time now = scheduler_.now();
   if (now < request.deadline) return std::nullopt;
   const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle), missing);
@@ -143,8 +146,6 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
       now >= request.deadline + kPatienceWithAudits)
     return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
-  if (std::max(request.deadline, lease.awaits_wills_since) < now - kPatienceWithAudits)
-    return unavailable("the list of lost leases cannot be read or written on a majority of disks");
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
@@ -155,7 +156,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
 std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
   const Request& request = requests_.at(id);
   const Time now = scheduler_.now();
-  if (now < request.deadline) return std::nullopt;
+  if (now < request.deadline || is_being_granted(id)) return std::nullopt;
   const Lease& lease = leases_.at(request.asked.lease);
   std::optional<Refusal> refusal = refusal_for(lease, id);
   if (!refusal || taker_of(lease) == id) return std::nullopt;

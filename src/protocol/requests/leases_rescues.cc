@@ -29,24 +29,34 @@ void Leases::tell_wills(const std::string& name, State was, State next) {
 
 void Leases::prepare_wills(RequestId id, const Bid& bid, DiskSet undrained) {
   const auto request = requests_.find(id);
-  if (request == requests_.end()) return;
+  if (request == requests_.end() || bid.shared) return;
+  const AcquireRequest& asked = request->second.asked;
   lost_->prepare(bid.lease,
-                 bid.stage == Bid::Stage::kWon && request->second.asked.if_lost == 0 &&
+                 bid.stage == Bid::Stage::kWon && asked.if_lost == 0 && !asked.tentative &&
                      (undrained & ~disks_.taking_writes()).none() &&
                      request->second.deadline > scheduler_.now() + 4 * disks_.timers().drain);
 }
 
-// Returns whether the bid may go on: to its ballot, or from that to its grant.
+// Returns whether the bid may go on: to its ballot, or from that to its grant. If not, its request
+// has ended.
 Task<bool> Leases::ask_wills(RequestId id, const Bid& bid) {
   if (!requests_.contains(id)) co_return false;
   const AcquireRequest asked = requests_.at(id).asked;
   Time& since = leases_.at(bid.lease).awaits_wills_since;
   since = std::min(since, scheduler_.now());
-  const bool may =
+  Answered<> may =
       co_await (bid.stage == Bid::Stage::kWon ? lost_->before_grant(asked, bid.generation)
-                                              : lost_->is_lost(asked));
+                                              : lost_->before_ballot(asked));
   since = kNever;
-  co_return may;
+  if (!may && requests_.contains(id)) withdraw(id)(std::move(may.error()));
+  co_return may.has_value();
+}
+
+// A request that is taking a lost lease off the list must get it, even if its wait ends meanwhile.
+bool Leases::is_being_granted(RequestId id) const {
+  const std::string& name = requests_.at(id).asked.lease;
+  return lost_ && leases_.at(name).turn == id && lost_->is_signing(name) &&
+         scheduler_.defends("receipt-is-followed-by-its-grant");
 }
 
 std::optional<bool> Leases::is_reserved(const std::string& name, Generation generation) {

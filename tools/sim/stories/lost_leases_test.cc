@@ -84,15 +84,16 @@ TEST(LostLeases, AnHeirGetsTheRoomOfThoseThatWereGrantedAgain) {
   EXPECT_EQ(list.leases.back().name, "new-999");
 }
 
-TEST(LostLeases, AnyGrantEndsTheListingForGood) {
+TEST(LostLeases, AnExclusiveGrantEndsTheListingForGood) {
   LostStage cluster({.hosts = 4});
-  for (const char* lease : {"died", "forgotten", "left", "released", "shared"})
+  for (const char* lease : {"died", "forgotten", "left", "released", "together"})
     cluster.run_guest(kHolder, lease, "x");
   cluster.bury(kHolder);
   EXPECT_TRUE(cluster.finish<void>(cluster.start<void>(
       kRival, [](LostCalls& calls, auto done) { calls.forget("forgotten", done); })));
   cluster.await(cluster.ask(kRival, {.lease = "released", .hold = 0s}));
-  cluster.await(cluster.ask(kRival, {.lease = "shared", .shared = true}));
+  cluster.clients(kRival).acquire_all(
+      {{.lease = "other", .hold = 0s}, {.lease = "together", .hold = 0s}});
   cluster.acquire(3, "left");
   cluster.world.boot(3)->stop();
   cluster.ask(kRival, "died");
@@ -101,6 +102,54 @@ TEST(LostLeases, AnyGrantEndsTheListingForGood) {
   cluster.wait(kFailover);
   ASSERT_TRUE(cluster.start_all());
   EXPECT_THAT(cluster.names(kHolder), IsEmpty());
+}
+
+// T232.
+TEST(LostLeases, AShareLeavesItListed) {
+  LostStage cluster;
+  cluster.run_guest(kHolder, "vm", "x");
+  cluster.bury(kHolder);
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, {.lease = "vm", .wait = 1min, .shared = true})),
+              granted());
+  EXPECT_EQ(cluster.body(kWitness, "vm"), "x");
+}
+
+TEST(LostLeases, ACallForAllOrNoneLeavesThemListedUntilItHasAll) {
+  LostStage cluster({.hosts = 4});
+  cluster.acquire(kHolder, "plain");
+  cluster.run_guest(kHolder, "vm", "x");
+  cluster.acquire(kWitness, "z");
+  cluster.wait(1s);
+  cluster.bury(kHolder);
+  const std::vector<LostLease> before = cluster.list(kWitness);
+  ASSERT_THAT(before, SizeIs(2));
+  const auto ask = [&](HostNumber host, Duration wait) {
+    cluster.clients(host).acquire_all({{.lease = "plain", .wait = wait},
+                                       {.lease = "vm", .wait = wait},
+                                       {.lease = "z", .wait = wait}});
+    cluster.wait(10s);
+  };
+  ask(kRival, 5s);
+  EXPECT_EQ(cluster.list(kWitness), before);
+  ask(kRival, 1min);
+  cluster.bury(kRival);
+  EXPECT_EQ(cluster.list(kWitness), before);
+
+  cluster.release(kWitness, "z");
+  ask(3, 1min);
+  EXPECT_THAT(cluster.names(kWitness), IsEmpty());
+  cluster.bury(3);
+  EXPECT_THAT(cluster.names(kWitness), ElementsAre("plain", "vm", "z"));
+}
+
+TEST(LostLeases, ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted) {
+  LostStage cluster;
+  cluster.run_guest(kHolder, "vm", "x");
+  cluster.bury(kHolder);
+  cluster.await(cluster.ask(kWitness, {.lease = "vm", .wait = 1min, .hold = 1s, .shared = true}));
+  cluster.fail_sectors({kRival}, {kB, kC},
+                       cluster.full_layout(kRival).will(cluster.list(kRival).at(0).estate), 6s);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 4s), granted());
 }
 
 // The last version of the host's will reaches only A, which either the taker or the reader lacks.

@@ -112,6 +112,72 @@ TEST(Rescues, ARescuerThatDiesAtAnyStepLosesNothing) {
   }
 }
 
+// Returns the definitions that fitted.
+std::map<std::string, std::string> fill_will(LostStage& cluster, HostNumber host) {
+  std::map<std::string, std::string> bodies;
+  for (const size_t bytes : {kMaxDefinitionBytes, kMaxDefinitionBytes / 16, size_t{1}}) {
+    for (bool fits = true; fits;) {
+      const std::string lease = fmt::format("filler-{}", bodies.size());
+      const std::string body = noise(bytes, bodies.size());
+      cluster.acquire(host, lease);
+      fits = cluster.define(host, lease, body).has_value();
+      fits ? void(bodies[lease] = body) : void(cluster.release(host, lease));
+    }
+  }
+  return bodies;
+}
+
+// T233.
+TEST(Rescues, AHostWithNoRoomForTheDefinitionIsRefused) {
+  Orphaned cluster;
+  fill_will(cluster, kRival);
+  EXPECT_THAT(cluster.await(cluster.start_rescue(kRival, cluster.lost)).reason,
+              HasSubstr("no room"));
+  EXPECT_EQ(cluster.list(kWitness), std::vector{cluster.lost});
+}
+
+TEST(Rescues, AnOpenOneKeepsItsRoomThroughARestartOfTheDaemon) {
+  Orphaned cluster;
+  ASSERT_THAT(cluster.await(cluster.start_rescue(kRival, cluster.lost)), granted());
+  fill_will(cluster, kRival);
+  cluster.kill_daemon(kRival, 10ms);
+  cluster.wait(10s);
+  EXPECT_TRUE(cluster.finish<void>(cluster.start_settle(kRival, "vm")));
+  cluster.bury(kRival);
+  EXPECT_EQ(cluster.body(kWitness, "vm"), "xml");
+}
+
+TEST(Rescues, AHostWhoseWillWasFullTakesAllItsGuestsBackAndDefinesThemAgain) {
+  LostStage cluster;
+  const auto bodies = fill_will(cluster, kHolder);
+  cluster.reboot(kHolder, {.host_id = cluster.id_of(kHolder)});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  for (const LostLease& lost : cluster.list(kHolder)) {
+    ASSERT_THAT(cluster.await(cluster.start_rescue(kHolder, lost)), granted()) << lost.name;
+    ASSERT_TRUE(cluster.finish<void>(cluster.start_settle(kHolder, lost.name)));
+    ASSERT_TRUE(cluster.define(kHolder, lost.name, bodies.at(lost.name))) << lost.name;
+  }
+  cluster.bury(kHolder);
+  for (const auto& [lease, body] : bodies) EXPECT_TRUE(cluster.body(kRival, lease) == body);
+}
+
+TEST(Rescues, OneThatCannotReadTheDefinitionWritesNoReceiptUntilItsGuestStops) {
+  for (const bool dies : {true, false}) {
+    Orphaned cluster;
+    const Range will = cluster.full_layout(kRival).will(cluster.lost.estate);
+    const SectorNo body = will.first + will.count / 4 * 3 - 1;
+    const Buffer saved = cluster.contents(kA).read(body, 1);
+    for (const DiskNumber disk : {kA, kB, kC})
+      cluster.contents(disk).write(body, Bytes(kSectorBytes));
+    ASSERT_THAT(cluster.await(cluster.start_rescue(kRival, cluster.lost)), granted());
+    cluster.start_settle(kRival, "vm");
+    cluster.wait(5s);
+    dies ? cluster.bury(kRival) : void(cluster.release(kRival, "vm"));
+    for (const DiskNumber disk : {kA, kB, kC}) cluster.contents(disk).write(body, *saved);
+    EXPECT_THAT(cluster.body(kWitness, "vm"), HasSubstr(dies ? "xml" : "neither lost nor held"));
+  }
+}
+
 TEST(Rescues, OneThatEndsUnsettledIsLostAgainAtItsOwnGeneration) {
   Orphaned cluster;
   const AcquireResult first = cluster.await(cluster.start_rescue(kRival, cluster.lost));

@@ -30,6 +30,8 @@ void Clients::send_acquire_all(Call first, const std::vector<AcquireRequest>& re
       AcquireResult result = outcome
                                  ? AcquireResult{AcquireResult::Outcome::kGranted, (*outcome)[i]}
                                  : outcome.error().result;
+      if (outcome && !requests[i].shared)
+        context_.ledger.grants[requests[i].lease][result.generation].settle(context_.now());
       // A refusal names the holder of only the lease that stood in the way.
       if (!outcome && i != outcome.error().index) result.holder.reset();
       on_result(first + i, requests[i].lease, result);

@@ -106,7 +106,8 @@ Together::NodeCalls Daemon::watched_calls() {
           [this](const std::string& lease, ImageWrites writes, Step done) {
             release(lease, writes, std::move(done));
             return Result<>();
-          }};
+          },
+          std::bind_front(&LostCalls::confirm, &node_->lost())};
 }
 
 Instant Daemon::last_landing() {
@@ -127,7 +128,8 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       if (result.clean) context_.reach("sim: a clean offer is taken");
       Ledger::Grant& grant = context_.ledger.grants[request.lease][result.generation];
       std::tie(grant.host, grant.boot) = std::pair(name_.host, name_.boot);
-      if (request.if_lost == 0 || request.if_lost == kAnyGeneration) grant.settle(process().now());
+      const bool rescues = request.if_lost != 0 && request.if_lost != kAnyGeneration;
+      if (!rescues && !request.shared && !request.tentative) grant.settle(process().now());
       context_.traps.pass(name_.host, Moment::kGrant);
     }
     if (result.outcome == AcquireResult::Outcome::kOutdated && request.if_lost == 0)
