@@ -95,7 +95,7 @@ void Board::learn(const Marks& marks) {
     // The loss may have broken no connection of ours.
     if (marks_seen_on_.any() && marks_.lost[place] > before.lost[place])
       disks_[place].restart_session();
-    disks_[place].set_stale(marks_.stale(place));
+    disks_[place].standing().set_stale(marks_.stale(place));
   }
   disks_.set_gone(disks_.where([this](size_t d) { return marks_.gone(d); }));
 }

@@ -166,7 +166,7 @@ bool Pulses::needs_a_slow_disk() const {
 // this host may already be relying on it.
 bool Pulses::may_write(size_t place) const {
   const Link& link = disks_[place];
-  const bool avoided = link.is_avoided() && !rings_[place].is_used;
+  const bool avoided = link.standing().is_avoided() && !rings_[place].is_used;
   return link.session() != 0 && !link.is_in_doubt() && !avoided && source_.may_write(place);
 }
 
@@ -285,8 +285,8 @@ Task<> Pulses::write(size_t place, Write write) {
   // It may vouch only for the connection that it is first sent on.
   Pulse pulse = *newest_;
   const Duration earned_fence = earned_fence_;
-  pulse.vouches = link.vouched_for();
-  pulse.vouches_fully = link.vouched_for_fully();
+  pulse.vouches = link.standing().voucher() != Standing::Voucher::kNone;
+  pulse.vouches_fully = link.standing().voucher() == Standing::Voucher::kFull;
   pulse.word = word_;
   ExtentBuilder out(disks_.cluster().id, sector(slot));
   encode_pulse(pulse, out);

@@ -34,7 +34,7 @@ DiskStatus status_of(const Disks& disks, size_t place) {
     return {address, State::kUnshared,
             fmt::format("it lacks renewals that {} wrote to it, so one of the two hosts may have "
                         "been shown a snapshot",
-                        link.unshared_with())};
+                        link.standing().split().peer)};
   }
   if (const auto why = disks.identified() ? misfit(disks, place, disks.cluster()) : std::nullopt) {
     return {address, State::kForeign, "it " + *why};

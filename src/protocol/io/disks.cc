@@ -76,12 +76,32 @@ DiskSet Disks::trusted() const {
   return later().any() ? DiskSet() : where([this](size_t d) { return links_[d].trusted(); });
 }
 
+// A blind audit may have missed a dead holder, for whom only a blind host drains.
+DiskSet Disks::cached() const {
+  using enum Standing::State;
+  const Standing::State least = blind_since() != kLongAgo ? kCachedBlind : kCached;
+  return trusted() & where([&](size_t d) { return links_[d].standing().state() >= least; });
+}
+
+DiskSet Disks::vouched_for(bool fully) const {
+  const auto least = fully ? Standing::Voucher::kFull : Standing::Voucher::kBlind;
+  return where([&](size_t d) { return links_[d].standing().voucher() >= least; });
+}
+
+DiskSet Disks::audited(bool fully) const {
+  return where([&](size_t d) {
+    return links_[d].standing().audited() && !(fully && links_[d].standing().is_blind());
+  });
+}
+
 DiskSet Disks::later() const {
   return where([this](size_t d) { return links_[d].is_later(); });
 }
 
 Time Disks::blind_since() const {
-  return std::ranges::max_element(links_, {}, &Link::blind_since)->blind_since();
+  Time latest = kLongAgo;
+  for (const Link& link : links_) latest = std::max(latest, link.standing().blind_since());
+  return latest;
 }
 
 DiskSet Disks::closed() const {
@@ -91,8 +111,9 @@ DiskSet Disks::closed() const {
 
 DiskSet Disks::settled(Time time) const {
   const Time long_ago = time - longest_span().fence_with_drift();
-  return where(
-      [&](size_t d) { return links_[d].session_began() <= long_ago && !links_[d].in_doubt(); });
+  return where([&](size_t d) {
+    return links_[d].session_began() <= long_ago && !links_[d].standing().in_doubt();
+  });
 }
 
 DiskSet Disks::blank() const {
@@ -104,7 +125,8 @@ DiskSet Disks::deserted() const {
   const DiskSet unshared = where([this](size_t d) { return links_[d].unshared(); });
   const DiskSet known = disowned() | deserted_before_;
   if (!is_majority(unshared)) return known;
-  return known | (unshared & where([this](size_t d) { return !links_[d].has_company(); }));
+  return known |
+         (unshared & where([this](size_t d) { return !links_[d].standing().split().has_company; }));
 }
 
 void Disks::set_deserted_before(DiskSet disks) {

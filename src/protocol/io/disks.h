@@ -58,11 +58,14 @@ class Disks {
   DiskSet taking_writes() const;
   // Those that a ballot waits for: see Link::keeps_up. Laggards are left out while there is leave.
   DiskSet keeping_up() const;
-  // Those that may vote in reads: see Link::trusted.
+  // See Standing. Trusted disks vote in reads, and cached ones in searches of flags and notes too.
   DiskSet trusted() const;
+  DiskSet cached() const;
+  DiskSet audited(bool fully) const;
+  DiskSet vouched_for(bool fully) const;
   // Those of a later revision. One is enough to show that all the rest have forgotten.
   DiskSet later() const;
-  // The latest Link::blind_since.
+  // The latest Standing::blind_since.
   Time blind_since() const;
   DiskSet blank() const;
   DiskSet disowned() const {

@@ -101,48 +101,9 @@ void Link::set_armed(bool armed) {
   if (armed && std::exchange(header_is_bad_, false)) ping();
 }
 
-void Link::vouch(bool fully) {
-  vouched_fully_ = fully || (vouched_for_ && vouched_fully_);
-  vouched_for_ = audited_;
-}
-
-void Link::take_voucher(bool fully) {
-  ++vouchers_taken_;
-  pass_audit(fully);
-  vouch(fully);
-}
-
-void Link::pass_audit(bool fully) {
-  audited_ = true;
-  blind_since_ = fully ? kLongAgo : scheduler_.now();
-  changed_.notify();
-}
-
-void Link::set_stale(bool stale) {
-  if (stale == stale_) return;
-  stale_ = stale;
-  // What was posted while it caught up has yet to be read.
-  audited_ = vouched_for_ = false;
-  changed_.notify();
-}
-
 void Link::set_unshared_with(std::string peer) {
-  unshared_with_ = std::move(peer);
-  disowned_ = disowned_ && unshared();
-  has_company_ = has_company_ && unshared();
-  uncontested_ = uncontested_ && unshared();
   drain_asked_.notify();
-  changed_.notify();
-}
-
-void Link::note_company() {
-  has_company_ = unshared();
-  changed_.notify();
-}
-
-void Link::note_uncontested() {
-  uncontested_ = unshared();
-  changed_.notify();
+  standing_.set_unshared_with(std::move(peer));
 }
 
 void Link::note_copies(uint32_t newest, uint32_t admitted) {
@@ -426,7 +387,6 @@ void Link::update_session() {
              label_.cluster.revision > cluster_->revision;
   }
   session_ = ours ? ++sessions_ : 0;
-  audited_ = vouched_for_ = false;
   session_began_ = ours ? scheduler_.now() : kNever;
   if (ours && disk_.connection() != 0) {
     used_device_ = disk_.device();
@@ -435,7 +395,7 @@ void Link::update_session() {
   channel_.allow_probes(ours);
   label_wanted_.notify();
   drain_asked_.notify();
-  changed_.notify();
+  standing_.start_again(ours);
 }
 
 bool Link::Wanted::add(Time time, Lane lane) {

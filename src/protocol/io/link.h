@@ -9,6 +9,7 @@
 #include "protocol/io/channel.h"
 #include "protocol/io/drain_check.h"
 #include "protocol/io/labels.h"
+#include "protocol/io/standing.h"
 #include "protocol/layout/header.h"
 
 namespace tenure {
@@ -46,39 +47,13 @@ class Link {
   // Acts as if the connection had broken, because the disk is found to have lost writes.
   void restart_session() { update_session(); }
 
-  // A disk votes in reads only once this session has been audited, and never while it is in doubt.
-  bool trusted() const { return audited_ && !in_doubt(); }
-  bool audited() const { return audited_; }
-  // `fully` is whether that rests on a comparison of every disk. If not, the disk may have lost all
-  // trace of a dead holder, whose writes can land until a drain check that begins after this time.
-  void pass_audit(bool fully);
-  Time blind_since() const { return blind_since_; }
-  bool is_blind() const { return blind_since_ != kLongAgo; }
-  // Other hosts need not audit the disk while this session lasts: see Vouching.
-  bool vouched_for() const { return vouched_for_ && trusted(); }
-  bool vouched_for_fully() const { return vouched_for() && vouched_fully_; }
-  void vouch(bool fully);
-  // Passes the audit on another host's word.
-  void take_voucher(bool fully);
-  uint64_t vouchers_taken() const { return vouchers_taken_; }
-
-  bool in_doubt() const { return stale_ || unshared(); }
-  bool stale() const { return stale_; }
-  void set_stale(bool stale);
-  // A peer's disk in this place is not the one that this host reaches: see Divergence.
-  bool unshared() const { return !unshared_with_.empty(); }
-  const std::string& unshared_with() const { return unshared_with_; }
+  Standing& standing() { return standing_; }
+  const Standing& standing() const { return standing_; }
+  bool trusted() const { return standing_.state() >= Standing::State::kTrusted; }
+  bool stale() const { return standing_.stale(); }
+  bool unshared() const { return standing_.unshared(); }
+  bool disowned() const { return standing_.split().disowned; }
   void set_unshared_with(std::string peer);
-  // It is this host that has the wrong disk. That holds for as long as the disk is unshared.
-  bool disowned() const { return disowned_; }
-  void disown() { disowned_ = unshared(); }
-  // Most hosts have renewed on it since it was found unshared, so it is the peer that has strayed.
-  bool has_company() const { return has_company_; }
-  void note_company();
-  // A first pulse on an unshared disk would make peers doubt their own. That is no reason to lose
-  // it if they have been told, or if none of those that named it is running.
-  bool is_avoided() const { return unshared() && !disowned_ && !uncontested_; }
-  void note_uncontested();
 
   // A disk that has been replaced is never used again. Writes to its successor count only once no
   // host can still be using it, or two majorities might not meet.
@@ -246,16 +221,7 @@ class Link {
   std::optional<uint64_t> used_device_;
   Time session_began_ = kNever;
   Time admitted_at_ = kLongAgo;
-  bool audited_ = false;
-  Time blind_since_ = kLongAgo;  // It outlasts the session, as what was read then does.
-  bool vouched_for_ = false;
-  bool vouched_fully_ = false;
-  uint64_t vouchers_taken_ = 0;
-  bool stale_ = false;
-  std::string unshared_with_;
-  bool disowned_ = false;
-  bool has_company_ = false;
-  bool uncontested_ = false;
+  Standing standing_{scheduler_, changed_};
 
   bool armed_ = false;
   bool header_is_bad_ = false;

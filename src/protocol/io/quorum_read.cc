@@ -237,7 +237,8 @@ Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
   }
   const auto vouchers_taken = [&] {
     uint64_t count = 0;
-    for (size_t place = 0; place < disks.size(); ++place) count += disks[place].vouchers_taken();
+    for (size_t place = 0; place < disks.size(); ++place)
+      count += disks[place].standing().vouchers_taken();
     return count;
   };
   // A voucher says that what a disk lost is on a majority again, which earlier answers may not

@@ -42,9 +42,8 @@ uint32_t Comparer::count(DiskSet reached) const {
 // A host that reaches every disk may put its own audit off, or give up on a slow disk.
 bool Comparer::is_needed(DiskSet reached) const {
   if (disks_.answering() != reached || !disks_.is_majority(reached)) return false;
-  const DiskSet proved =
-      disks_.where([this](size_t d) { return disks_[d].audited() && !disks_[d].is_blind(); });
-  return !disks_.is_everything(reached) || (roster_.board().has_joined() && proved != reached);
+  return !disks_.is_everything(reached) ||
+         (roster_.board().has_joined() && disks_.audited(true) != reached);
 }
 
 bool Comparer::is_overdue(const Job& job) const {

@@ -23,7 +23,7 @@ void Divergence::resume(DiskSet disowned, HostId own_id) {
   inherited_ = disowned & disks_.all();
   for (const size_t place : places_in(inherited_)) {
     disks_[place].set_unshared_with("its peers");
-    disks_[place].disown();
+    disks_[place].standing().note(&Standing::Split::disowned);
     tasks_.spawn(await_company(place, own_id));
   }
 }
@@ -78,10 +78,10 @@ Task<> Divergence::look_for_a_running_witness(size_t place) {
              (2 * timers.refresh() + timers.expiry) / 3;
     });
   };
-  if (!disks_[place].is_avoided() || !none_runs()) co_return;
+  if (!disks_[place].standing().is_avoided() || !none_runs()) co_return;
   if (!roster_.live_ids().empty())
     co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kAll, Lane::kHint});
-  if (none_runs()) disks_[place].note_uncontested();
+  if (none_runs()) disks_[place].standing().note(&Standing::Split::uncontested);
 }
 
 std::optional<Stamp> Divergence::claim(HostId id, size_t place, Slot slot) const {
@@ -164,7 +164,7 @@ Task<> Divergence::take_sides() {
   const Reading reading =
       co_await roster_.read(Range{layout.pulse(1, 0), roster_.size()}, {From::kAll, Lane::kHint});
   for (const size_t place : places_in(reading.answered() & ~disks_.disowned())) {
-    if (shows_company(reading, place)) disks_[place].note_company();
+    if (shows_company(reading, place)) disks_[place].standing().note(&Standing::Split::has_company);
     const auto contradicts = [&](const auto& witness) {
       const auto& [id, first] = witness;
       const SectorNo sector = layout.pulse(id, 0);
@@ -173,8 +173,8 @@ Task<> Divergence::take_sides() {
     };
     if (!are_most_hosts(std::ranges::count_if(witnesses_[place], contradicts))) continue;
     scheduler_.reached("divergence: disowned a disk");
-    disks_[place].disown();
-    disks_.changed().notify();
+    if (scheduler_.defends("stray-disowns-its-snapshots"))
+      disks_[place].standing().note(&Standing::Split::disowned);
   }
 }
 

@@ -45,15 +45,6 @@ Recovery::Recovery(Disks& disks, Roster& roster)
   }
 }
 
-DiskSet Recovery::unaudited() const {
-  return disks_.usable() & disks_.where([this](size_t d) { return !disks_[d].audited(); });
-}
-
-DiskSet Recovery::unproved() const {
-  return unaudited() |
-         (disks_.usable() & disks_.where([this](size_t d) { return disks_[d].is_blind(); }));
-}
-
 Recovery::Sessions Recovery::sessions() const {
   Sessions sessions{};
   for (size_t place = 0; place < disks_.size(); ++place) sessions[place] = disks_[place].session();
@@ -197,11 +188,9 @@ Task<> Recovery::hear_from_every_host(DiskSet untrusted, Traces& saved) {
 
 // A host that vouches fully for every disk knows that none has lost anything since it answered.
 Pulse::Comparison Recovery::last_comparison() const {
-  Time sound_until = kNever;
-  for (size_t place = 0; place < disks_.size(); ++place) {
-    const Link& link = disks_[place];
-    sound_until = std::min(sound_until, link.vouched_for_fully() ? link.last_answer() : kLongAgo);
-  }
+  Time sound_until = disks_.is_everything(disks_.vouched_for(true)) ? kNever : kLongAgo;
+  for (size_t place = 0; place < disks_.size(); ++place)
+    sound_until = std::min(sound_until, disks_[place].last_answer());
   const auto [disks, began] =
       std::max(comparer_.last_posted(), {disks_.all(), sound_until},
                [](const auto& one, const auto& other) { return one.began < other.began; });
@@ -279,7 +268,7 @@ Task<> Recovery::await_saved_records(Traces& saved) {
 void Recovery::trust(size_t place, bool complete) {
   scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
-  disks_[place].pass_audit(complete);
+  disks_[place].standing().pass_audit(complete);
 }
 
 void Recovery::go_blind(Time reset_by) {
@@ -319,16 +308,12 @@ Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
   Time excused_from = kLongAgo;
   for (const size_t place : places_in(passed))
     excused_from = std::max(excused_from, blind_trust_from(place));
-  const auto needless = [&] {
-    const DiskSet vouched = disks_.where(
-        [&](size_t d) { return fully ? disks_[d].vouched_for_fully() : disks_[d].vouched_for(); });
-    return (unchanged() & ~vouched).none();
-  };
+  const auto needless = [&] { return (unchanged() & ~disks_.vouched_for(fully)).none(); };
   if (!co_await unless(disks_.changed(), needless,
                        await_soundness(disks_, roster_, std::move(traces), excused_from))) {
     co_return;
   }
-  for (const size_t place : places_in(unchanged())) disks_[place].vouch(fully);
+  for (const size_t place : places_in(unchanged())) disks_[place].standing().vouch(fully);
 }
 
 Task<> Recovery::keep_hearing_vouchers(size_t place) {
@@ -336,8 +321,8 @@ Task<> Recovery::keep_hearing_vouchers(size_t place) {
   const auto wanted = [&] { return unproved()[place] && !link.stale(); };
   for (;;) {
     co_await disks_.changed().until(wanted);
-    const auto needless = [&, session = link.session(), audited = link.audited()] {
-      return link.session() != session || link.audited() != audited || !wanted();
+    const auto needless = [&, session = link.session(), audited = link.standing().audited()] {
+      return link.session() != session || link.standing().audited() != audited || !wanted();
     };
     co_await unless(disks_.changed(), needless, accept_a_voucher(place));
   }
@@ -346,14 +331,14 @@ Task<> Recovery::keep_hearing_vouchers(size_t place) {
 // The voucher's word stands for the wait of blind trust, but not for what the board tells.
 Task<> Recovery::accept_a_voucher(size_t place) {
   Link& link = disks_[place];
-  const auto before = std::pair(link.session(), link.audited());
+  const auto before = std::pair(link.session(), link.standing().audited());
   const bool fully = co_await await_voucher(disks_, roster_, place);
   co_await roster_.read(disks_.layout().board(), From::kAll);
-  if (std::pair(link.session(), link.audited()) != before || link.stale()) co_return;
+  if (std::pair(link.session(), link.standing().audited()) != before || link.stale()) co_return;
   scheduler_.reached(fully ? "recovery: took a voucher's word"
                            : "recovery: took a blind voucher's word");
   roster_.hidden().note_audit(false);
-  link.take_voucher(fully);
+  link.standing().take_voucher(fully);
   if (!fully) go_blind(scheduler_.now());
 }
 

@@ -47,9 +47,9 @@ class Recovery {
     Traces on_a_minority;
   };
 
-  DiskSet unaudited() const;
+  DiskSet unaudited() const { return disks_.usable() & ~disks_.audited(false); }
   // Those, and the disks that are trusted only blind.
-  DiskSet unproved() const;
+  DiskSet unproved() const { return disks_.usable() & ~disks_.audited(true); }
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
   Time next_blind_trust() const;

@@ -62,8 +62,7 @@ Generation highest_saved(const Disks& disks, const Roster& roster, const Reading
                          HostId id) {
   const Record& record = roster.record(id);
   const SectorNo sector = disks.layout().record(id);
-  const DiskSet sound = disks.where([&](size_t d) { return disks[d].vouched_for_fully(); }) &
-                        disks.settled(reading.started());
+  const DiskSet sound = disks.vouched_for(true) & disks.settled(reading.started());
   const DiskSet lacking = sound & reading.intact(sector) & ~reading.at_least(sector, record.stamp);
   if (!disks.is_majority(lacking)) return record.highest;
   Generation highest = 0;
@@ -116,7 +115,7 @@ Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
   Hearing hearing(disks, roster, place);
   std::map<HostId, Rises> slots;
   // A disk may be trusted blind for as long as another is away.
-  const bool audited = disks[place].audited();
+  const bool audited = disks[place].standing().audited();
   const Duration rest = disks.timers().refresh() / (audited ? 1 : kLooksPerRenewal);
   for (;; co_await disks.scheduler().sleep(rest)) {
     bool vouched = false;
@@ -132,7 +131,7 @@ Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
 }
 
 Task<> await_turn_to_reload(Disks& disks, Roster& roster, HostId own_id) {
-  const DiskSet vouched = disks.where([&](size_t d) { return disks[d].vouched_for(); });
+  const DiskSet vouched = disks.vouched_for(false);
   if (disks.is_everything(disks.answering()) || roster.live_ids().size() < 2 ||
       !disks.is_majority(vouched & disks.answering()) ||
       !disks.scheduler().defends("daemons-reload-by-turns")) {
