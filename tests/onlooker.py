@@ -7,6 +7,8 @@ from small_cluster import RawClient, eventually
 SECTOR = 512
 HEADER = 4352
 IDS = 6  # Of a cluster of four hosts.
+HEAD = 10
+CELLS_AND_CALLS = 2 * 48 + 2
 
 
 def door_sector(host_id, epoch):
@@ -14,7 +16,7 @@ def door_sector(host_id, epoch):
 
 
 def record_sector(host_id):
-    return HEADER + 2 + 3 * IDS + 2 + host_id - 1
+    return HEADER + 2 + 3 * IDS + 2 + HEAD + host_id - 1
 
 
 def pulse_sector(host_id, slot):
@@ -26,7 +28,7 @@ def page_sector(host_id, row):
 
 
 def area_sector(host_id):
-    return page_sector(1, 48) + 1024 * (host_id - 1)
+    return page_sector(1, 48) + CELLS_AND_CALLS + 1024 * (host_id - 1)
 
 
 def overwrite(path, sector, data=b"\xa5" * SECTOR):

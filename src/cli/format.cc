@@ -20,6 +20,8 @@ struct Arguments {
   TimerOptions timers;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
+  HostId ids = 0;
+  Grouping grouping;
   size_t sector_bytes = kSectorBytes;
   Generation floor = 0;
   bool allows_no_wwid = false;
@@ -59,7 +61,9 @@ int format(const Arguments& arguments) {
                         .hosts = arguments.hosts,
                         .floor = arguments.floor,
                         .allows_no_wwid = arguments.allows_no_wwid,
-                        .will_sectors = arguments.will_sectors};
+                        .will_sectors = arguments.will_sectors,
+                        .ids = arguments.ids,
+                        .grouping = arguments.grouping};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 
@@ -88,6 +92,20 @@ int format(const Arguments& arguments) {
           layout_for(options, std::ranges::min(disks->pointers(), {}, &Disk::size)->size()))));
 }
 
+// They let a test of a few hosts use the cache and the gates: see docs/dev/testing.md.
+void add_test_options(CLI::App& command, Arguments& arguments) {
+  const auto set_grouping = [&arguments](const std::array<uint16_t, 3>& numbers) {
+    arguments.grouping = {numbers[0], numbers[1], numbers[2]};
+    if (!arguments.grouping.is_sound())
+      throw CLI::ValidationError("--grouping", "a gate must span whole groups, of 1 to 64 IDs");
+  };
+  command.add_option_function<std::array<uint16_t, 3>>("--grouping", set_grouping)
+      ->delimiter(',')
+      ->envname("TENURE_GROUPING")
+      ->group("");
+  command.add_option("--ids", arguments.ids)->check(CLI::Range(HostId{1}, kMaxHostIds))->group("");
+}
+
 }  // namespace
 
 void add_format(CLI::App& app, Invocation& invocation) {
@@ -109,6 +127,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
       ->check(CLI::Range(Generation{0}, kHighestFloor))
       ->option_text("N");
   command.add_flag("--size", arguments->size_only, "Only print the bytes that each disk needs");
+  add_test_options(command, *arguments);
   add_json_flag(command);
   command.footer(
       "Examples:\n"

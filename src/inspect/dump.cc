@@ -181,8 +181,7 @@ class Lister {
 
   Json as_json(Copy copy, const Part& part, SectorNo sector) const {
     // A nonce is no version, and the board's sectors have none.
-    const bool behind = copy.state == "ok" && part.kind != Part::Kind::kNonce &&
-                        part.kind != Part::Kind::kBell &&
+    const bool behind = copy.state == "ok" && !part.has_a_nonce() &&
                         stamp_of(*copy.bytes) < stamp_of(*group_.newest(sector));
     if (!options_.leases.empty() && copy.fields.contains("entries")) {
       std::erase_if(copy.fields["entries"].get_ref<Json::array_t&>(), [this](const Json& entry) {

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "protocol/layout/cell.h"
 #include "protocol/layout/entry.h"
 #include "protocol/layout/notices.h"
 #include "protocol/layout/page.h"
@@ -196,6 +197,14 @@ Json area(SectorView sector) {
   return json;
 }
 
+Json table_note(const TableNote& note) {
+  Json json{{"nonce", fmt::format("{:016x}", note.nonce)}, {"unpaged", Json::array()}};
+  for (HostId id = 1; id <= NoteBits::kBits; ++id) {
+    if (note.lists(id)) json["unpaged"].push_back(id);
+  }
+  return json;
+}
+
 }  // namespace
 
 Json fields_of(const Part& part, SectorNo address, SectorView sector) {
@@ -224,6 +233,16 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
       return page(decode_page(sector));
     case Part::Kind::kArea:
       return area(sector);
+    case Part::Kind::kFlag:
+    case Part::Kind::kCall:
+      return {{"nonce", fmt::format("{:016x}", stamp.version)}, {"date", decode_flag(sector).date}};
+    case Part::Kind::kNote:
+      return {{"nonce", fmt::format("{:016x}", stamp.version)},
+              {"floor", decode_note(sector).floor}};
+    case Part::Kind::kTableNote:
+      return table_note(decode_table_note(sector));
+    case Part::Kind::kGate:
+      return {{"open", is_open_gate(sector)}};
     case Part::Kind::kBell:
       return {{"nonce", fmt::format("{:016x}", stamp.version)},
               {"rung_by", FieldReader(sector).get<HostId>()}};

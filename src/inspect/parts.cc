@@ -12,6 +12,9 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (Layout::kHeaders.contains(sector)) return {Kind::kHeader};
   if (sector < layout.doors(1).first) return {Kind::kNonce, id(layout.nonce(1), 1)};
   if (sector < layout.board().first) return {Kind::kDoor, id(layout.doors(1).first, 2)};
+  if (sector == layout.table_note()) return {Kind::kTableNote};
+  if (sector == layout.table_flag()) return {Kind::kFlag};
+  if (layout.head().contains(sector)) return {Kind::kGate};
   if (sector < layout.marks()) return {Kind::kNotices};
   if (sector == layout.marks()) return {Kind::kMarks};
   if (sector < layout.table().end()) return {Kind::kRecord, id(layout.record(1), 1)};
@@ -21,13 +24,17 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (layout.pages().contains(sector))
     return {Kind::kPage,
             static_cast<HostId>((sector - layout.pages().first) % layout.host_ids + 1)};
+  if (layout.cells().contains(sector))
+    return {(sector - layout.cells().first) / layout.groups() % 2 == 0 ? Kind::kNote : Kind::kFlag};
+  if (layout.calls().contains(sector)) return {Kind::kCall};
   if (sector >= layout.bells().first) return {Kind::kBell};
   return {Kind::kArea, id(layout.area(1), Layout::kAreaSectors)};
 }
 
 std::string_view Part::name() const {
-  constexpr std::array kNames{"header", "nonce", "door", "notices", "marks", "record",
-                              "pulse",  "page",  "area", "bell",    "other"};
+  constexpr std::array kNames{"header",     "nonce", "door", "notices", "marks", "record",
+                              "pulse",      "page",  "area", "bell",    "flag",  "note",
+                              "table note", "gate",  "call", "other"};
   return kNames.at(static_cast<size_t>(kind));
 }
 

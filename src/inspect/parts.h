@@ -22,6 +22,11 @@ struct Part {
     kPage,
     kArea,
     kBell,
+    kFlag,
+    kNote,
+    kTableNote,
+    kCall,
+    kGate,
     kOther
   };
 
@@ -30,6 +35,10 @@ struct Part {
   std::string_view name() const;
   // "door of ID 7"
   std::string phrase() const;
+  // In the place of a version.
+  bool has_a_nonce() const {
+    return kind == Kind::kNonce || (kind >= Kind::kBell && kind <= Kind::kCall);
+  }
 
   Kind kind = Kind::kHeader;
   HostId id = 0;  // Whose it is, if it is one ID's.

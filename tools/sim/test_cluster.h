@@ -26,6 +26,7 @@ struct OwnsWorld {
 // A story whose hosts have all joined, and which must end with every check intact.
 // With TENURE_TRACE set, it prints its trace, and each disk request too if that is "io".
 // TENURE_SEED_SHIFT is added to its seed, which shows whether a story passes by luck.
+// TENURE_SIM_CACHE gives it tiny groups, so that its hosts use the cache.
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {
@@ -36,6 +37,7 @@ class TestCluster : public OwnsWorld, public Story {
  private:
   static Setup with_environment(Setup setup) {
     if (const char* shift = std::getenv("TENURE_SEED_SHIFT")) setup.seed += std::stoull(shift);
+    if (std::getenv("TENURE_SIM_CACHE") != nullptr) setup.grouping = kTinyGroups;
     if (std::getenv("TENURE_TRACE") != nullptr)
       setup.tracing = {&std::cout, std::getenv("TENURE_TRACE") == std::string_view("io")};
     return setup;

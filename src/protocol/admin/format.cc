@@ -97,7 +97,7 @@ Task<> write_body(RawDisk& disk, const std::vector<Extent>& body, Result<>& outc
 Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cluster cluster) {
   std::vector<Extent> body{encode_signpost()};
   body.push_back(encode_no_cordons());
-  std::ranges::copy(encode_filler(cluster.layout), std::back_inserter(body));
+  std::ranges::copy(encode_filler(cluster.id, cluster.layout), std::back_inserter(body));
   body.push_back(encode_fresh_hosts(cluster));
   Result<> result;
   std::vector<Task<>> writers;
@@ -120,17 +120,23 @@ Result<> check_options(size_t disks, const FormatOptions& options) {
 
 HostId host_ids_for(HostId hosts) { return hosts + std::max(kLeastSpareIds, (hosts + 2) / 3); }
 
+Layout layout_of_ids(HostId hosts, HostId ids, Grouping grouping) {
+  Layout layout{.host_ids = std::max(ids, host_ids_for(hosts)), .grouping = grouping};
+  layout.gated_ids = layout.host_ids - layout.last_in(layout.group_of(host_ids_for(hosts)));
+  return layout;
+}
+
 Layout with_wills(Layout layout, SectorNo size, uint32_t most) {
   if (most == 0) most = kUsualWillSectors * (layout.host_ids <= kMostIdsWithLargeWills ? 2 : 1);
   layout.will_sectors = Layout::kLeastWillSectors;
-  if (layout.sectors() > size) return {layout.host_ids};
+  if (layout.sectors() > size) return layout.without_wills();
   const SectorNo more = (size - layout.sectors()) / layout.host_ids;
   layout.will_sectors = std::min<SectorNo>(most, layout.will_sectors + more);
   return layout;
 }
 
 Layout layout_for(const FormatOptions& options, SectorNo size) {
-  Layout layout = with_wills({host_ids_for(options.hosts)}, size);
+  Layout layout = with_wills(layout_of_ids(options.hosts, options.ids, options.grouping), size);
   layout.will_sectors =
       options.will_sectors.value_or(std::max(layout.will_sectors, Layout::kLeastWillSectors));
   return layout;

@@ -18,10 +18,15 @@ struct FormatOptions {
   bool allows_no_wwid = false;
   uint32_t queue_bound = kLeastQueueBound;
   std::optional<uint32_t> will_sectors;  // Unset: the usual number, or as many as fit.
+  HostId ids = 0;  // If that is more than the hosts need, the rest lie behind gates.
+  Grouping grouping;
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.
 HostId host_ids_for(HostId hosts);
+
+// For that many hosts, and at least `ids`. It has no wills yet.
+Layout layout_of_ids(HostId hosts, HostId ids, Grouping grouping);
 
 // The layout with the usual room for each will, or with `most`, or as much as disks of that size
 // have. That may be none.

@@ -7,6 +7,7 @@
 #include "protocol/admin/workbench.h"
 #include "protocol/core/wall_floor.h"
 #include "protocol/io/queue_bound.h"
+#include "protocol/layout/cell.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
 
@@ -32,12 +33,17 @@ std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained
   ExtentBuilder record(cluster.id, layout.record(1));
   encode_record({.stamp = stamp,
                  .left = true,
+                 .unpaged = true,
                  .highest = cluster.floor,
                  .renewed = cluster.floor,
                  .filter = Filter::full(),
                  .host_name = "(before maintenance)"},
                 record);
-  return {door.finish(), notices.finish(), record.finish()};
+  TableNote unpaged;
+  unpaged.list(1);
+  ExtentBuilder note(cluster.id, layout.table_note());
+  encode_table_note(unpaged, note);
+  return {door.finish(), note.finish(), notices.finish(), record.finish()};
 }
 
 // A disk that was replaced stays so, and an array that is gone stays gone. A run that starts from
@@ -177,7 +183,7 @@ class Maintenance {
     result_.upgraded = bench_.has_old_format();
     if (Result<> bounded = plan_queue_bound(); !bounded) return bounded;
     if (options_.hosts) {
-      next.layout = {host_ids_for(*options_.hosts)};
+      next.layout = layout_of_ids(*options_.hosts, 0, next.layout.grouping);
     } else if (result_.upgraded) {
       next.layout = trim_to_fit(next.layout, bench_.least_size());
       result_.ids_given_up = newest.cluster.layout.host_ids - next.layout.host_ids;
@@ -353,7 +359,7 @@ class Maintenance {
       if (!label.is_old()) continue;
       label.kind = Label::Kind::kTenure;
       label.cluster.timers = result_.cluster.timers;
-      label.cluster.layout = {result_.cluster.layout.host_ids};
+      label.cluster.layout = result_.cluster.layout.without_wills();
       label.cluster.allows_no_wwid = result_.cluster.allows_no_wwid;
       label.cluster.queue_bound = std::max(label.cluster.queue_bound, result_.cluster.queue_bound);
       if (Chore<> converted = co_await bench_.convert(index, label); !converted)
@@ -378,7 +384,7 @@ class Maintenance {
     for (size_t index = 0; index < bench_.size(); ++index) {
       const bool keeps_wills = bench_.label(index).cluster.layout == cluster.layout;
       std::vector<Extent> all =
-          encode_filler(keeps_wills ? Layout{cluster.layout.host_ids} : cluster.layout);
+          encode_filler(cluster.id, keeps_wills ? cluster.layout.without_wills() : cluster.layout);
       all.insert(all.begin(), encode_signpost());
       all.insert(all.end(), extents.begin(), extents.end());
       for (const Extent& extent : all) {

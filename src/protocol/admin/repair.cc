@@ -55,8 +55,8 @@ Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
 }
 
 // The cluster is a disk short meanwhile, so it sends as many at once as the disk takes quickly.
-Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Layout& layout, Wanted wanted) {
-  const std::vector<Extent> filler = encode_filler(layout);
+Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Cluster& cluster, Wanted wanted) {
+  const std::vector<Extent> filler = encode_filler(cluster.id, cluster.layout);
   size_t count = 1;
   for (std::span<const Extent> rest = filler; !rest.empty();) {
     // The last overlaps the one before, so it goes alone.
@@ -122,7 +122,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   };
   Chore<> done = co_await while_wanted(disks.scheduler(), wanted, prepare());
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
-  if (done) done = co_await fill(disks.scheduler(), disk, disks.layout(), wanted);
+  if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
   if (done) done = co_await post_marks(disks, roster, label);
   label.wwid = disk.wwid();
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());

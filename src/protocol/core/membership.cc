@@ -55,7 +55,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       recovery_(recovery),
       scheduler_(disks.scheduler()),
       id_(id),
-      record_{.stamp = Stamp::of(incarnation), .host_name = std::move(host_name)},
+      record_{.stamp = Stamp::of(incarnation), .unpaged = true, .host_name = std::move(host_name)},
       inherited_(filter_to_inherit(roster, id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       armed_(armed),

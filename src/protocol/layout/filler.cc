@@ -12,15 +12,21 @@ static_assert(kSectorsAtOnce <= 2 * Layout::kAreaSectors);
 
 }  // namespace
 
-std::vector<Extent> encode_filler(const Layout& layout) {
+std::vector<Extent> encode_filler(ClusterId cluster, const Layout& layout) {
   const auto filler = std::make_shared<const Bytes>(kSectorsAtOnce * kSectorBytes, kFiller);
   std::vector<Extent> extents;
-  for (const Range range :
-       {Layout::scratch(), Range::between(layout.front().end(), layout.wills().end())}) {
+  const auto fill = [&](Range range) {
     // The last one overlaps the one before.
     for (SectorNo first = range.first; first < range.end(); first += kSectorsAtOnce)
       extents.push_back({std::min(first, range.end() - kSectorsAtOnce), filler});
+  };
+  fill(Layout::scratch());
+  for (Range rest = Range::between(layout.front().end(), layout.area(1)); rest.count > 0;) {
+    ExtentBuilder out(cluster, rest.first);
+    for (uint32_t left = rest.take(kSectorsAtOnce).count; left > 0; --left) out.begin_sector();
+    extents.push_back(out.finish());
   }
+  fill(Range::between(layout.area(1), layout.wills().end()));
   return extents;
 }
 

@@ -13,8 +13,9 @@ namespace tenure {
 
 inline constexpr uint8_t kFiller = 0x7e;
 
-// All that hosts write outside Layout::front(), a MiB at a time. They share one buffer.
-std::vector<Extent> encode_filler(const Layout& layout);
+// All that hosts write outside Layout::front(), a MiB at a time. Pages, cells and calls get a
+// checksum, with all their fields zero. The rest is filler.
+std::vector<Extent> encode_filler(ClusterId cluster, const Layout& layout);
 // That leaves out the cordons, which a maintenance keeps.
 Extent encode_no_cordons();
 

@@ -9,11 +9,16 @@ constexpr std::string_view kMagic = "tenure";
 // The header names the cluster, so its own checksum cannot depend on it.
 constexpr ClusterId kAnyCluster = 0;
 
+bool is_sound(const Layout& layout) {
+  return layout.host_ids <= kMaxHostIds && layout.gated_ids < layout.host_ids &&
+         layout.grouping.is_sound() &&
+         (layout.gated_ids == 0 || layout.open_ids() % layout.grouping.group_size == 0);
+}
+
 bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
   return check_disk_count(cluster.disks) && label.place < cluster.disks && cluster.timers.check() &&
-         cluster.layout.host_ids >= 1 && cluster.layout.host_ids <= kMaxHostIds &&
-         label.state <= Label::State::kSealed;
+         is_sound(cluster.layout) && label.state <= Label::State::kSealed;
 }
 
 // Every version's headers and signposts begin alike, and go on with the version.
@@ -55,6 +60,9 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   cluster.allows_no_wwid = fields.get<uint8_t>() != 0;
   cluster.queue_bound = std::clamp(fields.get<uint32_t>(), kLeastQueueBound, kMostQueueBound);
   cluster.layout.will_sectors = std::min(fields.get<uint32_t>(), Layout::kMostWillSectors);
+  cluster.layout.gated_ids = fields.get<HostId>();
+  cluster.layout.grouping = {fields.get<uint16_t>(), fields.get<uint16_t>(),
+                             fields.get<uint16_t>()};
   label.wwid = fields.get_text();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
@@ -95,7 +103,9 @@ Extent encode_headers(const Label& label) {
     out.put<uint32_t>(cluster.timers.drain.count());
     out.put(cluster.dated.time_since_epoch().count());
     out.put<uint8_t>(cluster.allows_no_wwid).put(cluster.queue_bound);
-    out.put(cluster.layout.will_sectors);
+    out.put(cluster.layout.will_sectors).put(cluster.layout.gated_ids);
+    const auto& [group_size, gate_span, cache_above] = cluster.layout.grouping;
+    out.put(group_size).put(gate_span).put(cache_above);
     out.put_text(label.wwid);
   }
   return out.finish();

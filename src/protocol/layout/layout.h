@@ -31,10 +31,24 @@ struct Range {
   }
 };
 
+// The shape of the cache: see cell.h. Only tests choose another, so that a few hosts use all of it.
+struct Grouping {
+  uint16_t group_size = 64;
+  uint16_t gate_span = 1024;  // In IDs. It is a whole number of groups.
+  // While no more IDs than this are open, a ballot does better to read the table.
+  uint16_t cache_above = 192;
+
+  bool is_sound() const {
+    return group_size >= 1 && group_size <= Grouping().group_size && gate_span >= group_size &&
+           gate_span % group_size == 0;
+  }
+  bool operator==(const Grouping&) const = default;
+};
+
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
-//   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks |
-//   records | pulses | pages | areas | bells | wills | margin
+//   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks | head |
+//   records | pulses | pages | cells | calls | areas | bells | wills | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -50,6 +64,7 @@ struct Layout {
   static constexpr size_t kPulseSlots = 6;
   static constexpr HostId kNoticesPerPage = 19;
   static constexpr size_t kRows = 48;
+  static constexpr uint32_t kGates = 8;
   static constexpr uint16_t kAreaSectors = 1024;
   static constexpr uint32_t kBells = 64;
   static constexpr uint32_t kLeastWillSectors = 32;
@@ -57,6 +72,23 @@ struct Layout {
 
   HostId host_ids = 0;
   uint32_t will_sectors = 0;  // For each ID. It is 0 if an upgrade found no room.
+  HostId gated_ids = 0;       // The last ones. Nobody reads them until their gate is open.
+  Grouping grouping;
+
+  // Those that have no gate: all, or a whole number of groups.
+  HostId open_ids() const { return host_ids - gated_ids; }
+  bool has_gate(HostId id) const { return id > open_ids(); }
+  // Whether hosts write flags and notes. If not, every record says `unpaged`.
+  bool has_cache() const { return open_ids() > grouping.cache_above; }
+
+  // Groups and gates are numbered from 0. The last gate is for all the IDs that are left.
+  uint32_t groups() const { return (host_ids + grouping.group_size - 1) / grouping.group_size; }
+  uint32_t group_of(HostId id) const { return (id - 1) / grouping.group_size; }
+  HostId first_in(uint32_t group) const { return group * grouping.group_size + 1; }
+  HostId last_in(uint32_t group) const { return std::min(first_in(group + 1) - 1, host_ids); }
+  uint32_t gate_of(HostId id) const { return std::min((id - 1) / grouping.gate_span, kGates - 1); }
+
+  Layout without_wills() const { return {host_ids, 0, gated_ids, grouping}; }
 
   // Anybody may write here, and nobody reads. It never moves, so such a write may land at any time.
   static constexpr Range scratch() { return {kCordons.first - kScratchSectors, kScratchSectors}; }
@@ -69,14 +101,31 @@ struct Layout {
   }
   static size_t place_in_notice_page(HostId id) { return (id - 1) % kNoticesPerPage; }
   SectorNo marks() const { return notice_page(host_ids) + 1; }
-  SectorNo record(HostId id) const { return marks() + id; }
+  // The table's cell, and the gates.
+  Range head() const { return {marks() + 1, 2 + kGates}; }
+  SectorNo table_note() const { return head().first; }
+  SectorNo table_flag() const { return head().first + 1; }
+  SectorNo gate(uint32_t number) const { return head().first + 2 + number; }
+  SectorNo record(HostId id) const { return head().end() + id - 1; }
   // Slot by slot, so that one read takes in the same slot of many IDs.
   SectorNo pulse(HostId id, size_t slot) const { return table().end() + slot * host_ids + id - 1; }
   Range pulses() const { return Range::between(pulse(1, 0), pulse(1, kPulseSlots)); }
   // Row by row, likewise.
   SectorNo page(HostId id, size_t row) const { return pulses().end() + row * host_ids + id - 1; }
   Range pages() const { return Range::between(page(1, 0), page(1, kRows)); }
-  SectorNo area(HostId id) const { return pages().end() + SectorNo{id - 1} * kAreaSectors; }
+  Range pages(size_t row, uint32_t group) const {
+    return Range::between(page(first_in(group), row), page(last_in(group), row) + 1);
+  }
+  // A row's notes run backwards, up to its flags. So the first groups' cells are one range.
+  SectorNo flag(size_t row, uint32_t group) const {
+    return pages().end() + (2 * row + 1) * groups() + group;
+  }
+  SectorNo note(size_t row, uint32_t group) const { return flag(row, 0) - 1 - group; }
+  Range cells() const { return {pages().end(), static_cast<uint32_t>(2 * kRows * groups())}; }
+  SectorNo call(uint32_t group) const { return cells().end() + 2 * group; }
+  SectorNo reply(uint32_t group) const { return call(group) + 1; }
+  Range calls() const { return {call(0), 2 * groups()}; }
+  SectorNo area(HostId id) const { return calls().end() + SectorNo{id - 1} * kAreaSectors; }
   Range bells() const { return {area(host_ids + 1), kBells}; }
 
   // The wills, and what goes with them: see lost/will_sectors.h.
@@ -93,8 +142,9 @@ struct Layout {
   }
 
   // The notices and the marks.
-  Range board() const { return Range::between(notice_page(1), record(1)); }
-  // The board and the records.
+  Range board() const { return Range::between(notice_page(1), head().first); }
+  Range marks_and_head() const { return Range::between(marks(), head().end()); }
+  // The board, the head and the records.
   Range table() const { return Range::between(notice_page(1), record(host_ids) + 1); }
   // The doors and the table.
   Range survey() const { return Range::between(doors(1).first, table().end()); }

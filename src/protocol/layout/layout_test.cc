@@ -49,7 +49,15 @@ TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
         Layout::kCordons,  Layout::kHeaders,
         {layout.marks()},  Layout::scratch(),
         layout.bells(),    {layout.sectors() - Layout::kMargin, Layout::kMargin}};
+    parts.insert(parts.end(), {{layout.table_note()}, {layout.table_flag()}});
+    for (uint32_t gate = 0; gate < Layout::kGates; ++gate) parts.push_back({layout.gate(gate)});
+    for (uint32_t group = 0; group < layout.groups(); ++group) {
+      parts.insert(parts.end(), {{layout.call(group)}, {layout.reply(group)}});
+      for (size_t row = 0; row < Layout::kRows; ++row)
+        parts.insert(parts.end(), {{layout.flag(row, group)}, {layout.note(row, group)}});
+    }
     for (HostId id = 1; id <= ids; ++id) {
+      EXPECT_TRUE(layout.pages(7, layout.group_of(id)).contains(layout.page(id, 7)));
       parts.insert(parts.end(), {{layout.nonce(id)},
                                  {layout.door(id, 1)},
                                  {layout.door(id, 2)},

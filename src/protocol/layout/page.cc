@@ -13,6 +13,7 @@ uint32_t fingerprint_of(const LeaseKey& key) { return key.high >> 44; }
 
 Role role_of(const Entry& entry) {
   if (entry.taken != 0 || entry.has_ended()) return Role::kAny;
+  if (entry.state == EntryState::kWatching) return Role::kWatcher;
   if (entry.is_in_line()) return Role::kInLine;
   return entry.is_a_readers() ? Role::kReader : Role::kAny;
 }
@@ -20,13 +21,15 @@ Role role_of(const Entry& entry) {
 }  // namespace
 
 Slot Slot::of(const Entry& entry, const LeaseKey& key, size_t sector) {
-  const auto role = static_cast<uint32_t>(role_of(entry));
-  return {fingerprint_of(key) << 12 | role << 10 | static_cast<uint32_t>(sector)};
+  return {key_of(key, role_of(entry)) << 10 | static_cast<uint32_t>(sector)};
+}
+
+Slot::Key Slot::key_of(const LeaseKey& key, Role role) {
+  return fingerprint_of(key) << 2 | static_cast<uint32_t>(role);
 }
 
 bool Slot::may_show(EntryState state) const {
-  const bool is_narrow = role() == Role::kReader || role() == Role::kInLine;
-  return !is_narrow || role() == role_of({.state = state});
+  return role() == Role::kAny || role() == role_of({.state = state});
 }
 
 std::span<const Slot> Page::slots_of(const LeaseKey& key) const {

@@ -19,10 +19,14 @@ inline size_t row_of(const LeaseKey& key) { return key.low % Layout::kRows; }
 // Stands for one entry: 20 bits of its name's hash, its role, and its sector in the area.
 struct Slot {
   // The entries that most ballots can pass without reading them have roles of their own.
-  enum class Role : uint8_t { kAny = 0, kReader = 1, kInLine = 2 };
+  enum class Role : uint8_t { kAny = 0, kReader = 1, kInLine = 2, kWatcher = 3 };
+  // A fingerprint with a role, which is what a note sums up.
+  using Key = uint32_t;
 
   static Slot of(const Entry& entry, const LeaseKey& key, size_t sector);
+  static Key key_of(const LeaseKey& key, Role role);
 
+  Key key() const { return bits >> 10; }
   uint32_t fingerprint() const { return bits >> 12; }
   Role role() const { return static_cast<Role>(bits >> 10 & 3); }
   uint16_t sector() const { return bits % Layout::kAreaSectors; }

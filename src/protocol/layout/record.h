@@ -36,6 +36,8 @@ struct Record {
   bool left = false;
   // The filter also covers earlier holders of the ID, which some disk has yet to drain.
   bool inherited = false;
+  // Some entry may have no slot that a flag has announced, so every ballot reads this record.
+  bool unpaged = false;
   bool misses_a_disk = false;  // The host could not write to some disk then.
   uint8_t replacements = 0;    // Marks::replacements, as far as the host has heard.
   uint16_t area_sectors = 0;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "protocol/layout/cell.h"
 #include "protocol/layout/entry.h"
 #include "protocol/layout/header.h"
 #include "protocol/layout/notices.h"
@@ -72,6 +73,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   demand(decode_record(sector).area_sectors <= Layout::kAreaSectors);
   check_round_trip(sector, decode_record, encode_record);
   check_round_trip(sector, decode_notices, encode_notices);
+  check_round_trip(sector, decode_flag, encode_flag);
+  check_round_trip(sector, decode_note, encode_note);
+  check_round_trip(sector, decode_table_note, encode_table_note);
   check_round_trip(sector, decode_marks, encode_marks);
   check_round_trip(sector, entries_of, encode_entries);
   return 0;

@@ -124,7 +124,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   context_.reach("sim: a sector is corrupted");
   storage.corrupt(sector, context_.random);
   if (sector % 3 == 0) storage.spoil(sector);
-  const Layout layout{host_ids_for(world_.setup().hosts)};
+  const Layout layout = world_.setup().layout();
   if (sector >= layout.doors(1).first && sector < layout.board().first)
     bad_doors_.emplace_back(disk, sector, *storage.read(sector, 1));
   // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
@@ -140,7 +140,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
 }
 
 std::vector<HostId> ContentFaults::ids_with_bad_doors() const {
-  const Layout layout{host_ids_for(world_.setup().hosts)};
+  const Layout layout = world_.setup().layout();
   std::vector<HostId> ids;
   for (const auto& [disk, sector, damaged] : bad_doors_) {
     if (*world_.array(disk).storage().read(sector, 1) == damaged)

@@ -16,7 +16,7 @@ std::vector<Strikes::Kind> Strikes::rare_kinds(bool forgetting) {
 
 // One of the regions that the host depends on.
 Range Strikes::sectors_of(HostNumber host) {
-  const Layout layout{host_ids_for(world_.setup().hosts)};
+  const Layout layout = world_.setup().layout();
   Boot* boot = world_.boot(host);
   const HostId any = random_.between(1, layout.host_ids);
   const HostId id = boot != nullptr ? boot->daemon().id().value_or(any) : any;
@@ -69,7 +69,7 @@ void Strikes::two_old_disks(Target target) {
   const Duration age = random_.between(100ms, setup.timers.fence / 2);
   const Duration gap = random_.up_to(3 * setup.timers.fence / 2);
   if (random_.chance(0.7)) {
-    const Layout layout{host_ids_for(setup.hosts)};
+    const Layout layout = setup.layout();
     faults_.fail_sectors({target.host}, {order[3], order[4]},
                          random_.chance(0.5) ? layout.table() : sectors_of(target.host),
                          age + gap + length());

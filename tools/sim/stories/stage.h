@@ -91,7 +91,7 @@ class Stage : public TestCluster {
   }
   void let_go(HostNumber host) { hold_up(host, {0, 0}); }
 
-  Layout layout() const { return {host_ids_for(world.setup().hosts)}; }
+  Layout layout() const { return world.setup().layout(); }
   Storage& contents(DiskNumber disk) { return world.array(disk).storage(); }
   void corrupt(DiskNumber disk, SectorNo sector) {
     contents(disk).corrupt(sector, world.context().random);

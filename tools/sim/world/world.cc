@@ -15,7 +15,8 @@ World::World(const Setup& setup)
     : setup_(setup),
       context_(setup.seed, setup.hosts, setup.hostility, setup.tracing),
       hosts_(setup.hosts) {
-  const SectorNo size = sectors_needed({.hosts = setup.hosts + kRoomToGrow});
+  const SectorNo size = sectors_needed(
+      {.hosts = setup.hosts + kRoomToGrow, .ids = setup.ids, .grouping = setup.grouping});
   for (DiskNumber disk = 0; disk < setup.disks; ++disk) {
     arrays_.emplace_back(context_, disk, setup.hosts, size, setup.speed,
                          disk::Queue(setup.queue, setup.seed * kMaxDisks + disk));
@@ -26,7 +27,11 @@ World::World(const Setup& setup)
 }
 
 FormatOptions World::format_options() const {
-  return {.timers = setup_.timers, .hosts = setup_.hosts, .queue_bound = setup_.queue_bound};
+  return {.timers = setup_.timers,
+          .hosts = setup_.hosts,
+          .queue_bound = setup_.queue_bound,
+          .ids = setup_.ids,
+          .grouping = setup_.grouping};
 }
 
 Runtime& World::start_tool(HostNumber host) {

@@ -13,6 +13,9 @@ namespace tenure::sim {
 using Hosts = std::vector<HostNumber>;
 using Disks = std::vector<DiskNumber>;
 
+// With this, even three hosts use the cache.
+inline constexpr Grouping kTinyGroups{.group_size = 2, .gate_span = 2, .cache_above = 0};
+
 struct Setup {
   uint64_t seed = 1;
   uint32_t hosts = 3;
@@ -24,7 +27,11 @@ struct Setup {
   Tracing tracing;
   uint32_t queue_bound = kLeastQueueBound;
   Duration longer_fence{};  // The most that a host's fence time may become, if over the timers'.
+  Grouping grouping;
+  HostId ids = 0;  // If that is more than the hosts need, the rest lie behind gates.
 
+  // As formatted, but for the wills.
+  Layout layout() const { return layout_of_ids(hosts, ids, grouping); }
   Duration longest_fence() const { return std::max(timers.claim_span().fence, longer_fence); }
   // The most disks that the cluster can do without.
   uint32_t minority() const { return disks / 2; }
