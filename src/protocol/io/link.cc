@@ -192,7 +192,7 @@ bool Link::has_stray_writes(Range range) const {
 }
 
 bool Link::has_ended(Range range) const {
-  return !channel_.is_writing(range) && !has_stray_writes(range);
+  return is_cache(range) || (!channel_.is_writing(range) && !has_stray_writes(range));
 }
 
 Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {
@@ -204,7 +204,9 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
     for (const Extent& extent : extents) {
       for (Range rest = range_of(extent); rest.count > 0 && tally->ok;) {
         uint32_t room = 1;
-        if (!cluster_ || !cluster_->layout.pages().overlaps(rest) || !queue().admits_a_page(lane))
+        const bool announces =
+            cluster_ && (cluster_->layout.pages().overlaps(rest) || is_cache(rest));
+        if (!announces || rest.count > 1 || !queue().admits_a_page(lane))
           room = co_await queue().admit(lane, std::min(rest.count, kLargestWrite));
         const Range range = rest.take(room);
         while (!is_cleared() && began.first == session_) co_await gate_.knock();
@@ -237,7 +239,7 @@ void Link::send_write(const Extent& extent, Lane lane, std::function<void(bool)>
   channel_.write(extent, lane, [this, range, few, done = std::move(done)](bool ok) {
     if (!ok) {
       scheduler_.reached("link: a write failed");
-      add_stray(range, few ? Backlog::kFew : Backlog::kOneSession);
+      if (!is_cache(range)) add_stray(range, few ? Backlog::kFew : Backlog::kOneSession);
       ping();
     }
     done(ok);

@@ -86,6 +86,7 @@ class Link {
   Task<Buffer> read(Ranges ranges, Lane lane);
 
   // New contents may go to these sectors: every earlier write of this host's to them has ended.
+  // The cache's sectors never wait for that.
   bool may_write(Range range) const { return session_ != 0 && has_ended(range); }
   bool has_ended(Range range) const;
   // With kSame, the caller sees to it that any unended write there has the same bytes.
@@ -170,6 +171,7 @@ class Link {
   void send_write(const Extent& extent, Lane lane, std::function<void(bool)> done);
   void add_stray(Range range, Backlog backlog);
   bool is_slot(Range range) const;
+  bool is_cache(Range range) const { return cluster_ && cluster_->layout.is_cache(range.first); }
   size_t free_slots() const;
   Lane lane_for_slots() const;
 

@@ -10,6 +10,7 @@ Reading::Reading(const Cluster& cluster, Ranges ranges, Time started)
     : cluster_(cluster.id),
       origin_(cluster.origin),
       wills_(cluster.layout.wills()),
+      head_(cluster.layout.head()),
       majority_(majority_of(cluster.disks)),
       ranges_(std::move(ranges)),
       started_(started),
@@ -44,8 +45,13 @@ void Reading::rely_on(DiskSet trusted, DiskSet settled, bool everything) {
 }
 
 bool Reading::is_intact_on_a_majority_of(DiskSet disks) const {
-  return std::ranges::all_of(intact_,
-                             [&](DiskSet good) { return (good & disks).count() >= majority_; });
+  auto good = intact_.begin();
+  for (const Range range : ranges_) {
+    for (SectorNo sector = range.first; sector < range.end(); ++sector, ++good) {
+      if ((DiskSet(*good) & disks).count() < majority_ && !head_.contains(sector)) return false;
+    }
+  }
+  return true;
 }
 
 DiskSet Reading::at_least(SectorNo sector, Stamp stamp) const {
@@ -76,7 +82,7 @@ std::optional<SectorView> Reading::newest(SectorNo sector,
 
 bool Reading::proves(Range sectors) const {
   for (SectorNo sector = sectors.first; sector < sectors.end(); ++sector) {
-    if (!proves(sector)) return false;
+    if (!proves(sector) && !head_.contains(sector)) return false;
   }
   return true;
 }

@@ -56,6 +56,7 @@ class Reading {
   ClusterId cluster_;
   ClusterId origin_;
   Range wills_;
+  Range head_;  // A bad sector there counts as stale or open, so it needs no proof.
   size_t majority_;
   Ranges ranges_;
 

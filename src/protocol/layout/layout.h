@@ -149,6 +149,11 @@ struct Layout {
   // The doors and the table.
   Range survey() const { return Range::between(doors(1).first, table().end()); }
 
+  // Anybody writes these, and a late write does no harm.
+  bool is_cache(SectorNo sector) const {
+    return head().contains(sector) || cells().contains(sector) || calls().contains(sector);
+  }
+
   // From the headers to the pulses. Each of these sectors has a checksum from the start.
   Range front() const { return Range::between(kHeaders.first, pulses().end()); }
 
