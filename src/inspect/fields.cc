@@ -89,9 +89,9 @@ Json marks(const Marks& marks) {
 }
 
 Json record(const Record& record) {
-  const auto& [stamp, renewal, left, inherited, misses_a_disk, replacements, area_sectors, changes,
-               floor, highest, renewed, fence, vouched, stripe_ages, page_ages, filter, host_name,
-               timers] = record;
+  const auto& [stamp, renewal, left, inherited, unpaged, misses_a_disk, replacements, area_sectors,
+               changes, floor, highest, renewed, fence, vouched, stripe_ages, page_ages, filter,
+               host_name, timers] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
   return {{"host_name", host_name},
@@ -101,6 +101,7 @@ Json record(const Record& record) {
           {"renewal", renewal},
           {"left", left},
           {"inherited", inherited},
+          {"unpaged", unpaged},
           {"misses_a_disk", misses_a_disk},
           {"replacements", replacements},
           {"area_sectors", area_sectors},

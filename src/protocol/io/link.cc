@@ -192,7 +192,8 @@ bool Link::has_stray_writes(Range range) const {
 }
 
 bool Link::has_ended(Range range) const {
-  return is_cache(range) || (!channel_.is_writing(range) && !has_stray_writes(range));
+  if (is_cache(range)) return true;
+  return !channel_.is_writing(range) && !has_stray_writes(range);
 }
 
 Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {
