@@ -40,9 +40,9 @@ class Lister {
     co_await group_.settle(ids);
     const bool whole = options_.hosts.empty() && options_.leases.empty();
     if (whole) {
-      for (const SectorNo sector :
-           {Layout::kHeaders.first, Layout::kHeaders.first + 1, layout().marks()})
-        add(sector);
+      for (const Range range : {Layout::kHeaders, layout().marks_and_head()}) {
+        for (SectorNo sector = range.first; sector < range.end(); ++sector) add(sector);
+      }
     }
     for (const HostId id : ids) {
       add_host(id);
@@ -155,7 +155,7 @@ class Lister {
       return group_.lacks_renewals(*member.copy, part.id);
     };
     if (part.kind == Part::Kind::kPulse) return std::ranges::none_of(group_.members, lacks);
-    return part.kind == Part::Kind::kNonce || part.kind == Part::Kind::kDoor;
+    return part.has_a_nonce() || part.kind == Part::Kind::kDoor;
   }
 
   void add(SectorNo sector, HostId notice_of = 0) {
