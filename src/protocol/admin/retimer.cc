@@ -17,6 +17,8 @@ constexpr Duration kPatience = 15s;
 constexpr size_t kMostNamed = 20;
 // Two hosts must not give one number to different settings.
 constexpr uint64_t kLongestStep = uint64_t{1} << 40;
+// An operator's setting must outrank those that hosts propose for their own needs meanwhile.
+constexpr uint64_t kOperatorsLead = 16 * kLongestStep;
 
 }  // namespace
 
@@ -30,19 +32,20 @@ DiskSet Retimer::missing_disks() const {
   return disks_.all() & ~disks_.gone() & ~(disks_.taking_writes() & disks_.trusted());
 }
 
-void Retimer::post(TimerSetting next) {
-  posted_ = next.number = setting().number + 1 + scheduler_.random() % kLongestStep;
+void Retimer::post(TimerSetting next, uint64_t lead) {
+  posted_ = next.number = setting().number + lead + 1 + scheduler_.random() % kLongestStep;
   posted_at_ = scheduler_.now();
   roster_.board().post(Marks{.setting = next});
   member_.mirror().touch();
 }
 
-void Retimer::propose(Tenths ride_out, Duration longest) {
+void Retimer::propose(Tenths ride_out, Duration longest, uint64_t lead) {
   const Tenths wanted = bound(longest) > bound({}) ? in_tenths(longest) : Tenths();
   post({.ride_out = ride_out,
         .wanted = wanted,
         .awaited = std::max(setting().awaited, wanted),
-        .allowed = std::min(setting().allowed, wanted)});
+        .allowed = std::min(setting().allowed, wanted)},
+       lead);
 }
 
 // Reads every host's pulse, and takes the step that they call for, if any.
@@ -131,7 +134,7 @@ Task<Chore<>> Retimer::set(Duration ride_out) {
                     places_in(missing_disks()).front()));
   }
   // Only a census can tell that no host needs the old bound any more.
-  propose(in_tenths(ride_out), std::max<Duration>(needed, setting().wanted));
+  propose(in_tenths(ride_out), std::max<Duration>(needed, setting().wanted), kOperatorsLead);
   scheduler_.log(LogLevel::kWarning, "the timers are set to ride out {} s",
                  to_seconds(setting().ride_out));
 

@@ -25,8 +25,8 @@ class Retimer {
   const TimerSetting& setting() const { return disks_.setting(); }
   Duration bound(Duration fence) const { return disks_.at_least_a_claims(fence).fence; }
   DiskSet missing_disks() const;
-  void post(TimerSetting next);
-  void propose(Tenths ride_out, Duration longest);
+  void post(TimerSetting next, uint64_t lead = 0);
+  void propose(Tenths ride_out, Duration longest, uint64_t lead = 0);
   Task<> take_census(Lane lane);
   Duration rest_before_a_census() const;
   Task<> keep_up();

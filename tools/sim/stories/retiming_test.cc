@@ -25,6 +25,15 @@ TEST(Retiming, ReturnsOnceEveryHostHasItsNewSpan) {
   EXPECT_LE(cluster.failover(), 10s);
 }
 
+TEST(Retiming, OutranksAHostThatAsksForALongerSpanAtThatMoment) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    RetimedStage cluster({.seed = seed, .hosts = 8});
+    cluster.reboot(5, {.watchdog = kIntelsChip});
+    ASSERT_TRUE(cluster.joins(5));
+    ASSERT_THAT(cluster.set_timers("patient"), succeeded()) << seed;
+  }
+}
+
 TEST(Retiming, ToPatientRidesOutItsStallAndItsHangAtOnce) {
   RetimedStage cluster({.timers = profile("quick")});
   ASSERT_THAT(cluster.set_timers("patient"), succeeded());
