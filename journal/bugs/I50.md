@@ -1,10 +1,9 @@
 # I50. A lease that was granted before a restored disk's sweep is listed as lost again
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `I50.AGrantThatCameBeforeTheSweepEndsTheListingThoughItsHostDies` in `tools/sim/open_bugs/unswept_wills_test.cc`
+- **Test:** `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie`, `LostLeases.AHostThatBootsWithAPathDownWaitsNoFenceTimeToReadWills` in `tools/sim/stories/lost_leases_test.cc`
 - **Found by:** the design's review
-- **Known issue:** If a disk is restored and no host can copy the dead hosts' wills to it before it votes again, a host that lacks the disk which has a will can be granted a lost lease without taking it off the list. It does so after the sweep, unless its daemon has ended. Use `tenure lost --forget`.
 
 ## How it showed
 
@@ -12,8 +11,12 @@ A dead host's will is on A and B. B is restored, and the only host that reaches 
 
 ## Cause
 
-A list waits for the sweep. An acquire does not, or one disk that is away and one that was marked stale would stop every grant.
+A list waited for the sweep. A grant did not, and only its daemon's memory knew that it had to look again.
 
-## Options
+## Fix
 
-Lift a disk's stale mark only once it has been swept, by whichever host lifts it. That would leave only restores that no host catches.
+A grant reads heads by the same rule as a list, as `model/wills.pml` always had it. The second look is deleted.
+
+That alone would hold up a host that boots with a path down for a fence time. So a pulse says whether its disk has kept some connection for that long, and the word travels with vouchers.
+
+The cost falls on a host that lacks one disk within a fence time of another's restart, or before a loss has been swept. If it has a dead host's head to read, it grants nothing until then.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-475 fixed, 43 open, 13 no fix possible.
+476 fixed, 42 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -283,7 +283,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H54](H54.md) | 3 | fixed | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.HoldUpNoGrantAfterManyBlindClaims` in `tools/sim/stories/rolling_arrays_test.cc` |
 | [I2](I2.md) | 3 | open | Status cannot list the leases of a stray record | `RepeatedEpochs.LetStatusFromTheDisksShowTheLiveHostsLease` in `tools/sim/open_bugs/stray_records_test.cc` |
 | [I3](I3.md) | 3 | open | A frozen blind claimant writes over a host that has won a later epoch | `OvertakenClaims.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc` |
-| [I50](I50.md) | 3 | open | A lease that was granted before a restored disk's sweep is listed as lost again | `I50.AGrantThatCameBeforeTheSweepEndsTheListingThoughItsHostDies` in `tools/sim/open_bugs/unswept_wills_test.cc` |
+| [I50](I50.md) | 3 | fixed | A lease that was granted before a restored disk's sweep is listed as lost again | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie`, `LostLeases.AHostThatBootsWithAPathDownWaitsNoFenceTimeToReadWills` in `tools/sim/stories/lost_leases_test.cc` |
 | [I51](I51.md) | 3 | fixed | Rescues of one lease that queue on a host each wait 12 s past their deadline | `Rescues.ThoseThatQueueDoNotEachWaitForTheListInTurn` in `tools/sim/stories/rescues_test.cc` |
 | [J5](J5.md) | 3 | fixed | A host that has waited for its ID leaps to the wall clock in a running cluster | `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc` |
 | [J6](J6.md) | 3 | fixed | An upgrade that is interrupted loses its queue bound | `Upgrade.KeepsTheQueueBoundThatAnInterruptedRunChose` in `tools/sim/stories/upgrade_test.cc` |

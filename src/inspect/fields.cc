@@ -125,9 +125,9 @@ Json page(const Page& page) {
 }
 
 Json pulse(const Pulse& pulse) {
-  const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, disowned, reach, heard,
-               comparison, sees, word, seen_on, watches, lately_used, lacks, level, deepest_queue,
-               skips, had_the_last, span, timers, needs, has_its_span] = pulse;
+  const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_settled, disowned,
+               reach, heard, comparison, sees, word, seen_on, watches, lately_used, lacks, level,
+               deepest_queue, skips, had_the_last, span, timers, needs, has_its_span] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -146,6 +146,7 @@ Json pulse(const Pulse& pulse) {
           {"had_the_last", places_in(had_the_last)},
           {"vouches", vouches},
           {"vouches_fully", fully},
+          {"has_settled", has_settled},
           {"disowned", places_in(disowned)},
           {"answering", reach ? Json(places_in(reach->answering)) : Json()},
           {"in_use", reach ? Json(places_in(reach->in_use)) : Json()},

@@ -287,6 +287,8 @@ Task<> Pulses::write(size_t place, Write write) {
   const Duration earned_fence = earned_fence_;
   pulse.vouches = link.standing().voucher() != Standing::Voucher::kNone;
   pulse.vouches_fully = link.standing().voucher() == Standing::Voucher::kFull;
+  pulse.has_settled =
+      disks_.settled(scheduler_.now())[place] || link.standing().settled_for_a_peer() != kNever;
   pulse.word = word_;
   ExtentBuilder out(disks_.cluster().id, sector(slot));
   encode_pulse(pulse, out);

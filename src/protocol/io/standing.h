@@ -41,6 +41,9 @@ class Standing {
   // a dead holder, whose writes can land until a drain check that begins after this time.
   Time blind_since() const { return blind_since_; }
   bool is_blind() const { return blind_since_ != kLongAgo; }
+  // When this era learnt that some host's connection had lasted a fence time, or kNever.
+  Time settled_for_a_peer() const { return word_.first == era_ ? word_.second : kNever; }
+  void note_a_settled_peer() { word_ = {era_, std::min(settled_for_a_peer(), scheduler_.now())}; }
 
   // The transitions. `fully` is whether one rests on a comparison of every disk.
   void start_again(bool usable);
@@ -64,7 +67,7 @@ class Standing {
   // A first pulse on it would make peers doubt their own, unless they have been told or are gone.
   bool is_avoided() const { return unshared() && !split_.disowned && !split_.uncontested; }
   void set_unshared_with(std::string peer);
-  void note(bool Split::* finding);
+  void note(bool Split::*finding);
 
  private:
   void climb(State next);
@@ -77,6 +80,7 @@ class Standing {
   Split split_;
   uint64_t era_ = 0;
   uint64_t vouchers_taken_ = 0;
+  std::pair<uint64_t, Time> word_{0, kNever};
   Time blind_since_ = kLongAgo;  // It outlasts the era, as what was read then does.
 };
 

@@ -99,56 +99,48 @@ Task<bool> Estates::read_new_heads(bool for_grants) {
       ids.push_back(id);
     }
   }
-  co_await read_heads(std::move(ids), false);
+  co_await read_heads(std::move(ids));
   co_return true;
 }
 
-Task<> Estates::read_head(HostId id, bool surely) {
-  wanted_heads_[surely ? 1 : 0].insert(id);
-  co_await (surely ? sure_head_reads_ : head_reads_).next();
+Task<> Estates::read_head(HostId id) {
+  wanted_heads_.insert(id);
+  co_await head_reads_.next();
 }
 
-Task<bool> Estates::read_wanted_heads(bool surely) {
-  const std::set<HostId> ids = std::exchange(wanted_heads_[surely ? 1 : 0], {});
-  co_await read_heads({ids.begin(), ids.end()}, surely);
+Task<bool> Estates::read_wanted_heads() {
+  const std::set<HostId> ids = std::exchange(wanted_heads_, {});
+  co_await read_heads({ids.begin(), ids.end()});
   co_return true;
 }
 
-Task<> Estates::read_heads(std::vector<HostId> ids, bool surely) {
-  while (!ids.empty()) {
-    Ranges ranges;
-    std::map<HostId, Known> before;
-    for (const HostId id : std::exchange(ids, {})) {
-      ranges.add(disks_.layout().will_heads(id));
-      before[id] = {.ended = reader_.ended(id), .strays = strays_of(id)};
+Task<> Estates::read_heads(std::vector<HostId> ids) {
+  if (ids.empty()) co_return;
+  Ranges ranges;
+  std::map<HostId, Known> before;
+  for (const HostId id : ids) {
+    ranges.add(disks_.layout().will_heads(id));
+    before[id] = {.ended = reader_.ended(id), .strays = strays_of(id)};
+  }
+  const Reading reading = co_await reader_.read_surely(ranges, lane(), true);
+  for (const auto& [id, then] : before) {
+    const FoundHead found = find_head(reading, disks_.layout(), id);
+    Known& known = known_[id];
+    if (then.ended < known.ended) continue;
+    if (then.ended > known.ended || then.strays != known.strays) {
+      known.cleared.clear();
+      known.receipts.clear();
     }
-    const Reading reading = co_await (surely ? reader_.read_surely(ranges, Lane::kBallot, true)
-                                             : read(disks_, ranges, {From::kWhole, lane()}));
-    for (const auto& [id, then] : before) {
-      const FoundHead found = find_head(reading, disks_.layout(), id);
-      const bool is_sure = reader_.is_sure(reading, found.good);
-      if (!is_sure && !reading.proves(disks_.layout().will_heads(id).first, found.good)) {
-        ids.push_back(id);
-        continue;
-      }
-      Known& known = known_[id];
-      if (then.ended < known.ended) continue;
-      const bool has_grown = then.ended > known.ended || then.strays != known.strays;
-      if (has_grown || !known.is_sure) known.cleared.clear();
-      if (has_grown) known.receipts.clear();
-      const std::shared_ptr<View> old = std::exchange(known.view, nullptr);
-      std::tie(known.ended, known.strays, known.read_at, known.is_sure) =
-          std::tuple(then.ended, then.strays, reading.started(), is_sure);
-      is_sure ? void(unsure_.erase(id)) : void(unsure_.insert(id));
-      if (!found.head) continue;
-      const bool is_same = old && old->head.order() == found.head->order();
-      known.view = is_same ? old : std::make_shared<View>(*found.head);
-      const Head& head = known.view->head;
-      known.view->has_ended = head.revision < disks_.cluster().revision || head.epoch <= then.ended;
-      known.view->is_on_a_majority =
-          disks_.is_majority(found.shown_by) || !scheduler_.defends("will-drops-in-two-steps");
-    }
-    if (!ids.empty()) co_await scheduler_.sleep(kReadAgainAfter);
+    const std::shared_ptr<View> old = std::exchange(known.view, nullptr);
+    std::tie(known.ended, known.strays, known.read_at) =
+        std::tuple(then.ended, then.strays, reading.started());
+    if (!found.head) continue;
+    const bool is_same = old && old->head.order() == found.head->order();
+    known.view = is_same ? old : std::make_shared<View>(*found.head);
+    const Head& head = known.view->head;
+    known.view->has_ended = head.revision < disks_.cluster().revision || head.epoch <= then.ended;
+    known.view->is_on_a_majority =
+        disks_.is_majority(found.shown_by) || !scheduler_.defends("will-drops-in-two-steps");
   }
 }
 
@@ -168,19 +160,18 @@ Task<bool> Estates::read_index(HostId id) {
 }
 
 // The last view, with its index. A live host may have written over that, and then has a new head.
-Task<std::optional<Estates::View>> Estates::open(HostId id, bool surely) {
+Task<std::optional<Estates::View>> Estates::open(HostId id) {
   Known& known = known_.at(id);
   if (!known.index_reads) {
     known.index_reads =
         std::make_unique<Batcher<bool>>(scheduler_, [this, id] { return read_index(id); });
   }
   for (;;) {
-    while (surely && !known.is_sure) co_await read_head(id, true);
     const std::shared_ptr<View> view = known.view;
     if (!view) co_return std::nullopt;
     const bool is_nowhere = !view->whole && co_await known.index_reads->next();
     if (view->whole) co_return *view;
-    if (known.view == view) co_await read_head(id, surely);
+    if (known.view == view) co_await read_head(id);
     if (known.view != view || view->whole) continue;
     if (is_nowhere) {
       scheduler_.log(LogLevel::kWarning, "no disk has the list of what host ID {} held", id);
@@ -198,8 +189,8 @@ Task<> Estates::forget_index_later(std::weak_ptr<View> view) {
 }
 
 Task<std::optional<Estates::Whole>> Estates::read_whole(HostId id) {
-  co_await read_head(id, true);
-  const std::optional<View> view = co_await open(id, true);
+  co_await read_head(id);
+  const std::optional<View> view = co_await open(id);
   co_return view ? std::optional(*view->whole) : std::nullopt;
 }
 
@@ -219,10 +210,10 @@ Task<std::vector<Estates::Found>> Estates::find(std::string lease) {
     if (!may_have(known, name)) continue;
     // The slot of an item that has long had its receipt may be another's by now.
     if (scheduler_.now() > known.read_at + disks_.timers().fence / 2) {
-      co_await read_head(id, false);
+      co_await read_head(id);
       if (!may_have(known, name)) continue;
     }
-    const std::optional<View> view = co_await open(id, false);
+    const std::optional<View> view = co_await open(id);
     const size_t before = found.size();
     for (const Item& item : view ? view->items_of(lease) : std::span<const Item>()) {
       if (view->may_list(item) && !known.receipts.contains({item.receipt, item.generation}))

@@ -34,9 +34,6 @@ class Estates {
 
   // Every item that a grant of the lease must write a receipt for. It rarely reads anything.
   Task<std::vector<Found>> find(std::string lease);
-  // Whether that can have missed none on a disk that had yet to be swept.
-  bool is_sure() const { return unsure_.empty(); }
-  Task<> make_sure();
   // Its receipt is durable.
   void note_receipt(const Found& found);
   // The slots of those items that have one.
@@ -82,7 +79,6 @@ class Estates {
   struct Known {
     Epoch ended = 0;
     Time read_at = kLongAgo;
-    bool is_sure = false;
     std::pair<uint32_t, bool> strays;                // As strays_of() gave them.
     std::shared_ptr<View> view;                      // Null if nothing was ever written.
     std::unordered_set<Names::Hash> cleared;         // Names that need no receipt here.
@@ -101,11 +97,11 @@ class Estates {
   Lane lane() const { return winners_ > 0 ? Lane::kUrgent : Lane::kBallot; }
   Task<> follow_verdicts();
   Task<bool> read_new_heads(bool for_grants);
-  Task<bool> read_wanted_heads(bool surely);
-  Task<> read_heads(std::vector<HostId> ids, bool surely);
-  Task<> read_head(HostId id, bool surely);
+  Task<bool> read_wanted_heads();
+  Task<> read_heads(std::vector<HostId> ids);
+  Task<> read_head(HostId id);
   Task<bool> read_index(HostId id);
-  Task<std::optional<View>> open(HostId id, bool surely);
+  Task<std::optional<View>> open(HostId id);
   Task<> forget_index_later(std::weak_ptr<View> view);
   bool may_have(const Known& known, Names::Hash name) const;
   Task<Checked> check(HostId id, Wanted wanted, bool reads_receipts);
@@ -117,12 +113,10 @@ class Estates {
   WillReader& reader_;
   size_t winners_ = 0;  // Those that are in find(). Other hosts wait for them.
   std::map<HostId, Known> known_;
-  std::set<HostId> unsure_;
-  std::array<std::set<HostId>, 2> wanted_heads_;  // By whether they must be sure.
+  std::set<HostId> wanted_heads_;
   Batcher<bool> refreshes_{scheduler_, [this] { return read_new_heads(false); }};
   Batcher<bool> refreshes_for_grants_{scheduler_, [this] { return read_new_heads(true); }};
-  Batcher<bool> head_reads_{scheduler_, [this] { return read_wanted_heads(false); }};
-  Batcher<bool> sure_head_reads_{scheduler_, [this] { return read_wanted_heads(true); }};
+  Batcher<bool> head_reads_{scheduler_, [this] { return read_wanted_heads(); }};
   Batcher<bool> board_reads_{scheduler_, [this]() -> Task<bool> {
                                co_await roster_.read(disks_.layout().board(), From::kMajority);
                                co_return true;

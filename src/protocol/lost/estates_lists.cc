@@ -17,12 +17,6 @@ bool is_later(const Estates::Lost& one, const Estates::Lost& other) {
 
 }  // namespace
 
-Task<> Estates::make_sure() {
-  co_await refresh();
-  wanted_heads_[1].insert(unsure_.begin(), unsure_.end());
-  if (!wanted_heads_[1].empty()) co_await sure_head_reads_.next();
-}
-
 // Unset while a live host is rescuing it.
 std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Reading* slots) const {
   LostLease lease{.name = item.lease,
@@ -50,7 +44,7 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
 Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_receipts) {
   Checked checked;
   const Time read_at = known_.at(id).read_at;
-  std::optional<View> view = co_await open(id, true);
+  std::optional<View> view = co_await open(id);
   if (!view) co_return checked;
   if (view->has_ended && co_await may_still_run(id, view->head)) view->has_ended = false;
   if (view->has_ended) checked.unlisted = view->head.unlisted;
@@ -63,8 +57,8 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
   if (reads_receipts && !items.empty()) {
     slots = co_await reader_.read_surely(slots_of(items, space), Lane::kBallot);
     if (scheduler_.now() > read_at + kSlotsStandFor) {
-      co_await read_head(id, true);
-      view = co_await open(id, true);
+      co_await read_head(id);
+      view = co_await open(id);
     }
   }
   for (Item& item : items) {
@@ -86,7 +80,7 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
 }
 
 Task<std::optional<Estates::Lost>> Estates::look_up(std::string lease) {
-  co_await make_sure();
+  co_await refresh();
   const Names::Hash name = Names::hash(lease);
   const Wanted named = [&](const View& view) {
     const std::span<const Item> items = view.items_of(lease);
@@ -106,7 +100,7 @@ Task<LostList> Estates::list(LostQuery query) {
   const auto is_unknown = [this](HostId id) { return !known_.contains(id); };
   if (!query.unchecked || query.estates.empty() || std::ranges::any_of(query.estates, is_unknown))
     co_await read_verdicts();
-  co_await make_sure();
+  co_await refresh();
   const std::set<HostId> estates(query.estates.begin(), query.estates.end());
   const std::set<std::string> names(query.names.begin(), query.names.end());
   std::vector<Names::Hash> hashes;
@@ -151,7 +145,7 @@ Task<LostList> Estates::list(LostQuery query) {
 }
 
 Task<Estates::Size> Estates::count(HostId id) {
-  co_await read_head(id, true);
+  co_await read_head(id);
   Size size{known_.at(id).ended};
   const Wanted all = [](const View& view) { return view.whole->index.items; };
   const Checked checked = co_await check(id, all, true);

@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kSlowReceipt = 100ms;
 constexpr Duration kCopyAgainAfter = 1s;
-constexpr size_t kMostUnsureGrants = 4 * kMaxLeasesPerHost;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -137,7 +136,6 @@ Task<> LostLeases::sign(std::string lease, Generation generation) {
   const bool is_made = held(lease) == generation;
   std::vector<Estates::Found> items = co_await estates_.find(lease);
   if (is_made && held(lease) != generation) co_return;
-  if (!estates_.is_sure()) note_unsure_grant(lease, generation);
   if (items.empty() || !scheduler_.defends("grant-writes-a-receipt")) co_return;
   if (!is_made) signing_.insert(lease);
   co_await write_receipts(std::move(items));
@@ -172,24 +170,6 @@ Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation) {
   const Rescue& rescue = rescues_[lease] = {lost, trial};
   note(rescue);
   co_await write_trial(rescue);
-}
-
-void LostLeases::note_unsure_grant(const std::string& lease, Generation generation) {
-  if (unsure_grants_.size() >= kMostUnsureGrants || !scheduler_.defends("unsure-grant-looks-again"))
-    return;
-  unsure_grants_[lease] = generation;
-  second_looks_.start();
-}
-
-// No grant waits for a sweep, so it looks again after one.
-Task<bool> LostLeases::look_again() {
-  while (!estates_.is_sure()) co_await estates_.make_sure();
-  for (const auto& [lease, generation] : std::exchange(unsure_grants_, {})) {
-    std::vector<Estates::Found> items = co_await estates_.find(lease);
-    std::erase_if(items, [&](const auto& found) { return found.item.generation >= generation; });
-    if (!items.empty()) co_await write_receipts(std::move(items));
-  }
-  co_return true;
 }
 
 Task<> LostLeases::write_receipts(std::vector<Estates::Found> items) {

@@ -72,8 +72,6 @@ class LostLeases {
   Task<> resume_rescue(Rescue rescue);
   Task<> await_copy(const Rescue& rescue);
   Task<> look_ahead(std::string lease, bool is_nearly_granted);
-  void note_unsure_grant(const std::string& lease, Generation generation);
-  Task<bool> look_again();
   Task<> write_receipts(std::vector<Estates::Found> items);
   Task<> write_trial(Rescue rescue);
   Rescue* find_rescue(const std::string& lease, Generation generation);
@@ -91,7 +89,6 @@ class LostLeases {
   std::map<std::string, Rescue> rescues_;
   std::set<std::string> preparing_;
   std::set<std::string> signing_;
-  std::map<std::string, Generation> unsure_grants_;
   Signal changed_{scheduler_};
   Signal released_{scheduler_};  // Or offered.
   WillReader reader_;
@@ -100,7 +97,6 @@ class LostLeases {
   Will will_;
   EstateNews news_;
   Sweeper sweeper_;
-  Batcher<bool> second_looks_{scheduler_, [this] { return look_again(); }};
   Tasks tasks_;
 };
 

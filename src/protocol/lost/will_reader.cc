@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "protocol/layout/filler.h"
+#include "protocol/trust/vouching.h"
 
 namespace tenure::wills {
 namespace {
@@ -69,8 +70,33 @@ bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
   if (disks_.is_everything(reading.answered())) return true;
   good &= disks_.trusted();
   if (disks_.scheduler().defends("lost-list-waits-for-a-sweep"))
-    good &= reading.settled() & swept();
+    good &= (reading.settled() | settled_for_peers(reading.started())) & swept();
   return disks_.is_majority(good);
+}
+
+DiskSet WillReader::settled_for_peers(Time by) const {
+  if (!disks_.scheduler().defends("a-peers-connection-settles-wills")) return {};
+  return disks_.where([&](size_t d) {
+    return disks_[d].standing().settled_for_a_peer() <= by && !disks_[d].standing().in_doubt();
+  });
+}
+
+// A voucher usually brings that word. A host that made its own audit has had none.
+void WillReader::ask_peers() {
+  for (const size_t place :
+       places_in(disks_.trusted() & ~disks_.settled(disks_.scheduler().now()))) {
+    const uint64_t session = disks_[place].session();
+    if (std::exchange(asked_in_[place], session) != session)
+      tasks_.spawn(hear_a_peer(place, session));
+  }
+}
+
+Task<> WillReader::hear_a_peer(size_t place, uint64_t session) {
+  Scheduler& scheduler = disks_.scheduler();
+  const auto is_needless = [&] {
+    return disks_[place].session() != session || disks_.settled(scheduler.now())[place];
+  };
+  co_await unless(disks_.changed(), is_needless, await_a_settled_peer(disks_, roster_, place));
 }
 
 Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
@@ -88,6 +114,7 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
   for (From from = From::kWhole;; from = From::kEvery) {
     Reading reading = co_await read(disks_, ranges, {from, lane});
     if (is_all_sure(reading)) co_return reading;
+    if (!disks_.is_everything(disks_.answering()) || from == From::kEvery) ask_peers();
     if (swept() != disks_.all()) co_await read_sweep_note();
     if (from == From::kEvery) co_await disks_.scheduler().sleep(backoff.next());
   }

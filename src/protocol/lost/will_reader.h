@@ -58,9 +58,15 @@ class WillReader {
   Task<std::optional<std::string>> read_body(HostId id, Blob body);
 
  private:
+  DiskSet settled_for_peers(Time by) const;
+  void ask_peers();
+  Task<> hear_a_peer(size_t place, uint64_t session);
+
   Disks& disks_;
   Roster& roster_;
   std::array<uint32_t, kMaxDisks> losses_{};
+  std::array<uint64_t, kMaxDisks> asked_in_{};  // Sessions.
+  Tasks tasks_;
 };
 
 Ranges in_order(std::vector<Range> ranges);

@@ -29,6 +29,32 @@ struct Rises {
   }
 };
 
+// Finds pulses that were sent to one disk after it began to listen.
+//
+// A slot's first rise may be a late write from a connection that broke. But a slot takes new
+// contents only once every earlier write to it has ended, so the second was sent after the first
+// had landed.
+struct LivePulses {
+  Disks& disks;
+  Link& link;
+  Hearing hearing;
+  uint64_t session = link.session();
+  std::map<HostId, Rises> slots{};
+
+  Task<std::vector<Pulse>> listen() {
+    const int needed = disks.scheduler().defends("voucher-rises-twice") ? 2 : 1;
+    std::vector<Pulse> live;
+    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
+      Rises& rises = slots[id];
+      rises.note(pulse.stamp);
+      if (rises.count >= needed && pulse.stamp == rises.seen) live.push_back(pulse);
+    }
+    if (link.session() == session && std::ranges::any_of(live, &Pulse::has_settled))
+      link.standing().note_a_settled_peer();
+    co_return live;
+  }
+};
+
 Task<bool> await_a_peers_word(Disks& disks, Roster& roster, HostId own_id, size_t place) {
   const HostId first = roster.live_ids().front();
   Hearing hearing(disks, roster, place);
@@ -109,24 +135,26 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
     co_await disks.scheduler().sleep(backoff.next());
 }
 
-// The first rise may be a late write from a connection that broke. But a slot takes new contents
-// only once every earlier write to it has ended, so the second was sent after the first had landed.
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
-  Hearing hearing(disks, roster, place);
-  std::map<HostId, Rises> slots;
+  LivePulses live{disks, disks[place], {disks, roster, place}};
   // A disk may be trusted blind for as long as another is away.
   const bool audited = disks[place].standing().audited();
   const Duration rest = disks.timers().refresh() / (audited ? 1 : kLooksPerRenewal);
   for (;; co_await disks.scheduler().sleep(rest)) {
-    bool vouched = false;
-    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
-      Rises& rises = slots[id];
-      rises.note(pulse.stamp);
-      if (rises.count < 2 || pulse.stamp != rises.seen || !pulse.vouches) continue;
-      if (pulse.vouches_fully) co_return true;
-      vouched = true;
-    }
+    const std::vector<Pulse> pulses = co_await live.listen();
+    if (std::ranges::any_of(pulses, &Pulse::vouches_fully)) co_return true;
+    const bool vouched = disks.scheduler().defends("voucher-must-say-so")
+                             ? std::ranges::any_of(pulses, &Pulse::vouches)
+                             : !pulses.empty();
     if (vouched && !audited) co_return false;
+  }
+}
+
+Task<> await_a_settled_peer(Disks& disks, Roster& roster, size_t place) {
+  LivePulses live{disks, disks[place], {disks, roster, place}};
+  for (;; co_await disks.scheduler().sleep(disks.timers().refresh() / kLooksPerRenewal)) {
+    const std::vector<Pulse> pulses = co_await live.listen();
+    if (std::ranges::any_of(pulses, &Pulse::has_settled)) co_return;
   }
 }
 

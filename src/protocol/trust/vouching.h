@@ -46,6 +46,9 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 // it if the session ends.
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place);
 
+// The same for a host whose connection had also lasted a fence time.
+Task<> await_a_settled_peer(Disks& disks, Roster& roster, size_t place);
+
 // While a disk is away, the word on the others would be lost if every daemon reloaded at once. So
 // the first host in rank waits until a peer vouches anew, and the others while it does not vouch.
 // This only saves time, and soon gives up.

@@ -238,10 +238,22 @@ TEST_P(LostOnTwoDisks, AHostThatLacksTheOtherWaitsForTheSweep) {
   EXPECT_THAT(cluster_.names(kWitness), ElementsAre("lost"));
 }
 
-TEST(LostLeases, AGrantThatCameBeforeTheSweepWritesItsReceiptAfterIt) {
+TEST(LostLeases, AGrantWaitsForTheSweepSoThatItsHostMayDie) {
   LostStage cluster;
-  cluster.run_and_stop_before_the_sweep();
+  cluster.ask_before_the_sweep();
+  cluster.kill_host(kRival);
   cluster.wait(10min);
+  EXPECT_THAT(cluster.names(kWitness), IsEmpty());
+}
+
+TEST(LostLeases, AHostThatBootsWithAPathDownWaitsNoFenceTimeToReadWills) {
+  LostStage cluster;
+  cluster.run_guest(kHolder, image_on(kB), "x");
+  cluster.bury(kHolder);
+  cluster.lose_sight(kRival, kA);
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival, 20s));
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 8s), granted());
   EXPECT_THAT(cluster.names(kWitness), IsEmpty());
 }
 

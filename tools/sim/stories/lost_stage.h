@@ -85,8 +85,8 @@ class LostStage : public Stage {
   }
 
   // Only A still has the dead host's will, and no sweep succeeds for five minutes. Meanwhile the
-  // rival, which lacks A, runs the guest and stops it.
-  void run_and_stop_before_the_sweep() {
+  // rival, which lacks A, asks for the lease, and releases it once it has it.
+  void ask_before_the_sweep() {
     wait(1min);
     hide(kHolder, {kC});
     lose_sight(kRival, kA);
@@ -97,7 +97,7 @@ class LostStage : public Stage {
     swap_disk(kB, old);
     kill_daemon(kRival, 1s);
     wait(2min);
-    ASSERT_THAT(await(ask(kRival, {.lease = image_on(kB), .wait = 1min, .hold = 0s})), granted());
+    ASSERT_THAT(await(ask(kRival, {.lease = image_on(kB), .wait = 8min, .hold = 0s})), granted());
     wait(1s);
   }
 };

@@ -209,9 +209,12 @@ TEST(Rescues, AGuestThatRanAndWasStoppedWhileARescuerWaitedIsNotRescued) {
   EXPECT_THAT(cluster.await(rescue), has_outcome(Outcome::kOutdated));
 }
 
-// I51. With a disk away, a new daemon's reads are not sure for a fence time.
+// I51. With a disk away, reads are not sure for a fence time after another has restarted.
 TEST(Rescues, ThoseThatQueueDoNotEachWaitForTheListInTurn) {
   Orphaned cluster;
+  cluster.kill_disk(kB);
+  cluster.start_disk(kB);
+  cluster.wait(5s);
   cluster.kill_disk(kA);
   cluster.kill_daemon(kRival, 10ms);
   cluster.wait(10s);
