@@ -180,13 +180,15 @@ void add_cluster_options(CLI::App& command, GeneratorOptions& options) {
 
 void add_load_options(CLI::App& command, GeneratorOptions& options) {
   command.add_option("--leases", options.leases, "Leases held in the background");
+  command.add_option("--densest", options.densest,
+                     "Spread them unevenly, with so many on one host");
   command.add_option("--settle", options.settle, "Seconds to take them, before the action");
   command.add_option("--length", options.length, "Seconds of action");
   command.add_option("--rate", options.rate, "Acquires a second");
   command.add_option("--names", options.names, "Leases or elections that are fought over");
   command.add_option("--hold", options.hold, "Seconds that each is held");
   command.add_option("--wait", options.wait, "Seconds that each request keeps trying");
-  command.add_option("--skew", options.skew, "Zipf's exponent, for churn");
+  command.add_option("--skew", options.skew, "Zipf's exponent, for churn and starts");
   command.add_flag("--shared", options.shared, "Ask for shares half of the time, for chaos");
   command.add_option("--stall", options.stall, "Seconds that the disks stall, for stall");
   command.add_option("--pause-disk", options.pause_disk, "Stall only this disk");

@@ -4,6 +4,7 @@
     scripts/bench storm lone         those rows
     scripts/bench churn@2000         churn at 2,000 acquires a second
     scripts/bench lone/100           a row on 100 hosts
+    scripts/bench --sim fleet-starts 2,000 hosts with 300,000 leases
     scripts/bench sick               the rows on sick arrays, each against its targets
     scripts/bench --sim --queue all --jobs 8 sick
 
@@ -19,12 +20,12 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import sick, usual
+from . import fleet, sick, usual
 from .daemons import measure_daemons
 from .row import SETTLE, Json, Row, Run
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[3] / "build")) / "bin"
-ROWS = usual.ROWS | sick.ROWS
+ROWS = usual.ROWS | sick.ROWS | fleet.ROWS
 QUEUES = ["fifo", "fair", "random", "two-lane"]
 
 

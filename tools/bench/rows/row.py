@@ -21,10 +21,13 @@ class Run:
         return found
 
     def mib_since(self, start: float, counter: str = "read_bytes") -> float:
+        return self.count_since(start, counter) / MIB
+
+    def count_since(self, start: float, counter: str) -> float:
         """On the busiest disk."""
         all_series = [disk["series"] for disk in self.report["io"]]
         return float(max(sum(count for t, count in zip(series["t"], series[counter]) if t > start)
-                         for series in all_series)) / MIB
+                         for series in all_series))
 
 
 @dataclass

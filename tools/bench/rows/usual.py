@@ -132,6 +132,4 @@ ROWS = {
                      "cold-start --length 100", "lone --leases 0 --settle 100 --length 12"],
                     headline),
     "storm-2000": Row([f"storm {BIG} --victim-leases 1000 --settle 40 --length 64"], failover),
-    "cold-start-2000": Row([f"cold-start {BIG} --length 45"], last_grant("cold-start")),
-    "churn-2000": Row([f"churn {BIG} --settle 40 --length 15"], waits("churn")),
 }

@@ -95,7 +95,7 @@ double boot(Script& script) {
   const uint32_t leases = options.reacquire ? script.usual_leases() : options.leases.value_or(0);
   const double death = script.hold_background(script.all_hosts(), leases);
   const double length = options.length.value_or(2 * script.fence() + 10);
-  const std::vector<Names> shares = deal("vm", leases, script.hosts());
+  const std::vector<Names> shares = script.share_out(leases, script.hosts());
 
   const Hosts victims =
       script.sample(script.all_hosts(), options.victims.value_or(script.hosts() * 5 / 8));
@@ -120,7 +120,7 @@ double boot(Script& script) {
 double cold_start(Script& script) {
   const uint32_t leases = script.usual_leases();
   const double length = script.options().length.value_or(script.settle_time(leases));
-  std::vector<Names> shares = deal("vm", leases, script.hosts());
+  std::vector<Names> shares = script.share_out(leases, script.hosts());
   for (HostNumber host = 0; host < shares.size(); ++host) {
     script.acquire(0, {host}, std::move(shares[host]), script.options().wait.value_or(length),
                    "cold-start");
@@ -134,9 +134,8 @@ double churn(Script& script) {
   const double length = options.length.value_or(30);
   trouble_disks(script, start, length);
 
-  std::vector<double> weights(options.names.value_or(kLeasesPerHost * script.hosts()));
-  for (size_t i = 0; i < weights.size(); ++i)
-    weights[i] = std::pow(i + 1, -options.skew.value_or(0.8));
+  const std::vector<double> weights = zipf_weights(
+      options.names.value_or(kLeasesPerHost * script.hosts()), options.skew.value_or(0.8));
   std::discrete_distribution<uint32_t> zipf(weights.begin(), weights.end());
   for (double at : script.arrivals(start, length, options.rate.value_or(1.25 * script.hosts()))) {
     const HostNumber host = script.below(script.hosts());
@@ -146,6 +145,28 @@ double churn(Script& script) {
         .hold = from_seconds(options.hold.value_or(0.01));
   }
   return start + length + options.wait.value_or(0) + kTail;
+}
+
+// Separate requests for new names. Some hosts start far more guests than others.
+double starts(Script& script) {
+  const GeneratorOptions& options = script.options();
+  const double start = script.hold_usual_background();
+  const double length = options.length.value_or(30);
+  trouble_disks(script, start, length);
+
+  const Hosts hosts = script.sample(script.all_hosts(), script.hosts());
+  const std::vector<double> weights = zipf_weights(hosts.size(), options.skew.value_or(0.8));
+  std::discrete_distribution<uint32_t> zipf(weights.begin(), weights.end());
+  size_t named = 0;
+  for (double at : script.arrivals(start, length, options.rate.value_or(script.hosts() / 2.0))) {
+    Names names(options.names.value_or(1));
+    for (std::string& name : names) name = lease_name("new", named++);
+    script
+        .acquire(at, {hosts[zipf(script.random())]}, std::move(names), options.wait.value_or(60),
+                 "start")
+        .hold = from_seconds(options.hold.value_or(0.01));
+  }
+  return start + length + kTail;
 }
 
 double hot(Script& script) {
@@ -240,7 +261,7 @@ double restart(Script& script) {
   const double end = churn(script);
   const double start = script.settle_time(script.usual_leases());
   const Hosts order = script.sample(script.all_hosts(), script.hosts());
-  const std::vector<Names> shares = deal("vm", script.usual_leases(), script.hosts());
+  const std::vector<Names> shares = script.share_out(script.usual_leases(), script.hosts());
   const double checks = 1 + script.hosts() / 80.0;
   for (size_t i = 0; i < order.size(); ++i) {
     const HostNumber host = order[i];
@@ -310,12 +331,13 @@ struct Generator {
   bool takes_trouble = false;
 };
 
-constexpr std::array<Generator, 17> kGenerators = {{
+constexpr std::array<Generator, 18> kGenerators = {{
     {"stall", stall, 2, true},
     {"storm", storm, 2},
     {"boot", boot, 2, true},
     {"cold-start", cold_start, 1},
     {"churn", churn, 1, true},
+    {"starts", starts, 1, true},
     {"hot", hot, 1, true},
     {"lone", lone, 1, true},
     {"handover", handover, 2, true},
@@ -344,6 +366,16 @@ Result<> check_counts(const GeneratorOptions& options, const Generator& generato
     return failure("names and racers must be above 0");
   if (std::max({options.leases, options.names, options.victim_leases}) > kMostLeases) {
     return failure("there can be at most {} leases", kMostLeases);
+  }
+  if (options.densest) {
+    const uint32_t leases = options.leases.value_or(kLeasesPerHost * options.hosts);
+    if (generator.write == stall || !options.trouble.empty())
+      return failure("stall and troubles need leases that are spread evenly");
+    // Beyond that, some host could be left with none.
+    const uint32_t mean = leases / options.hosts;
+    const uint32_t most = std::max(mean, leases / 10);
+    if (*options.densest < mean || *options.densest > most || mean < 10)
+      return failure("densest must be from {} to {}, with at least 10 leases a host", mean, most);
   }
   if (std::max(options.pause_disk, options.slow_disk) >= options.disks) {
     return failure("disks are numbered from 0 to {}", options.disks - 1);

@@ -24,9 +24,10 @@ struct GeneratorOptions {
   std::optional<double> renew;
   std::optional<double> fence;
 
-  std::optional<uint32_t> leases;  // Held in the background, spread over the hosts.
-  std::optional<double> settle;    // Time to take those, before the action starts.
-  std::optional<double> length;    // Of the action.
+  std::optional<uint32_t> leases;   // Held in the background, spread over the hosts.
+  std::optional<uint32_t> densest;  // Spreads them unevenly, with this many on one host.
+  std::optional<double> settle;     // Time to take those, before the action starts.
+  std::optional<double> length;     // Of the action.
 
   std::optional<double> rate;     // Acquires a second.
   std::optional<uint32_t> names;  // Leases or elections that are fought over.

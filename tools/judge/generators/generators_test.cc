@@ -203,5 +203,16 @@ TEST(Generators, RefuseWhatTheyCannotMake) {
   EXPECT_THAT(generate("chaos", {.without = {"fire"}}).error(), HasSubstr("cannot leave out"));
 }
 
+TEST(Generators, SpreadLeasesUnevenlyWithTheDensestAsAsked) {
+  const Workload workload =
+      generate("cold-start", {.hosts = 200, .leases = 30'000, .densest = 2000}).value();
+  std::vector<size_t> shares;
+  for (const Event& event : workload.events) shares.push_back(event.leases.size());
+  EXPECT_EQ(std::accumulate(shares.begin(), shares.end(), size_t{0}), 30'000);
+  EXPECT_EQ(std::ranges::max(shares), 2000);
+  EXPECT_GT(std::ranges::min(shares), 0);
+  EXPECT_FALSE(generate("cold-start", {.hosts = 200, .leases = 30'000, .densest = 100}));
+}
+
 }  // namespace
 }  // namespace tenure::judge

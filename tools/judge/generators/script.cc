@@ -1,6 +1,7 @@
 #include "judge/generators/script.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace tenure::judge {
@@ -20,6 +21,12 @@ std::vector<Names> deal(std::string_view prefix, size_t count, size_t hands) {
   std::vector<Names> dealt(std::min(hands, count));
   for (size_t i = 0; i < count && hands > 0; ++i) dealt[i % hands].push_back(lease_name(prefix, i));
   return dealt;
+}
+
+std::vector<double> zipf_weights(size_t count, double exponent) {
+  std::vector<double> weights(count);
+  for (size_t i = 0; i < count; ++i) weights[i] = std::pow(i + 1, -exponent);
+  return weights;
 }
 
 Script::Script(const GeneratorOptions& options, Cluster cluster)
@@ -102,9 +109,28 @@ double Script::settle_time(uint32_t leases) const {
   return options_.settle.value_or(std::max(kLeastSettle, leases / kSetupLeasesPerSecond));
 }
 
+std::vector<Names> Script::share_out(size_t count, size_t hands) const {
+  if (!options_.densest || count == 0) return deal("vm", count, hands);
+  // Bisects for the exponent that gives the first hand its share.
+  std::vector<double> sums(hands);
+  for (double low = 0, high = 64; high - low > 1e-9;) {
+    const double middle = (low + high) / 2;
+    const std::vector<double> weights = zipf_weights(hands, middle);
+    std::partial_sum(weights.begin(), weights.end(), sums.begin());
+    (count / sums.back() < *options_.densest ? low : high) = middle;
+  }
+  std::vector<Names> shares(hands);
+  for (size_t hand = 0, dealt = 0; hand < hands; ++hand) {
+    while (dealt < std::round(count * sums[hand] / sums.back()))
+      shares[hand].push_back(lease_name("vm", dealt++));
+  }
+  std::ranges::shuffle(shares, std::mt19937_64(cluster_.seed));
+  return shares;
+}
+
 double Script::hold_background(const Hosts& holders, uint32_t leases) {
   const double settle = settle_time(leases);
-  std::vector<Names> shares = deal("vm", leases, holders.size());
+  std::vector<Names> shares = share_out(leases, holders.size());
   for (size_t i = 0; i < shares.size(); ++i) {
     // Spread over the first half, so that setting up is no overload test.
     const double at = settle / 2 * i / shares.size();

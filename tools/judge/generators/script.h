@@ -23,6 +23,9 @@ std::string lease_name(std::string_view prefix, size_t number);
 // Deals `count` names out in turn.
 std::vector<Names> deal(std::string_view prefix, size_t count, size_t hands);
 
+// The weights of Zipf's law, of which the first is 1.
+std::vector<double> zipf_weights(size_t count, double exponent);
+
 // Times are in seconds.
 class Script {
  public:
@@ -57,7 +60,9 @@ class Script {
 
   // The settle time that suits this many leases, unless the options give one.
   double settle_time(uint32_t leases) const;
-  // Has the holders take "vm-N", dealt out in turn, and returns the time by which they should have.
+  // Deals out "vm-N", in the same way each time. With `densest`, shares follow Zipf's law.
+  std::vector<Names> share_out(size_t count, size_t hands) const;
+  // Has the holders take those, and returns the time by which they should have.
   double hold_background(const Hosts& holders, uint32_t leases);
   uint32_t usual_leases() const { return options_.leases.value_or(kLeasesPerHost * hosts()); }
   double hold_usual_background() { return hold_background(all_hosts(), usual_leases()); }
