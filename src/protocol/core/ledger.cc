@@ -12,7 +12,9 @@ bool Ledger::put(const Entry& entry, size_t sector) {
   if (const auto found = items_.find(entry.lease); found != items_.end()) {
     Item& item = found->second;
     const Slot old = item.slot();
-    supersede(item.entry, entry);
+    // Each ballot announces a page that it has just written, even if the slot was there before.
+    if (entry.is_claim() && !item.entry.is_claim()) unpublished_.rows.set(row_of(item.key));
+    supersede(item, entry);
     item.offers = entry.is_offer() || (item.offers && entry.state == EntryState::kClaiming);
     item.entry = entry;
     item.entry.lease = found->first;
@@ -27,6 +29,7 @@ bool Ledger::put(const Entry& entry, size_t sector) {
     add_item(items_, entry, *room);
   }
   if (entry.is_in_line()) ++in_line_;
+  if (entry.is_claim()) ++claims_[row_of(LeaseKey::of(entry.lease))];
   ++changes_;
   return true;
 }
@@ -65,21 +68,23 @@ DiskSet Ledger::bequeathed(std::string_view lease) const {
 }
 
 bool Ledger::drop(std::string_view lease) {
-  const Entry* entry = find(lease);
-  if (entry == nullptr) return false;
-  supersede(*entry, {.state = EntryState::kSpent});
+  const auto found = items_.find(lease);
+  if (found == items_.end()) return false;
+  supersede(found->second, {.state = EntryState::kSpent});
   remove_item(items_, lease);
   ++changes_;
   return true;
 }
 
-void Ledger::supersede(const Entry& old, const Entry& entry) {
+void Ledger::supersede(const Item& item, const Entry& entry) {
+  const Entry& old = item.entry;
   const bool granted = old.state == EntryState::kHeld || old.is_share();
   // An entry goes back to an ended holder's generation while that holder's writes may land.
   if (granted && (entry.state != old.state || entry.generation < old.generation))
     floor_ = std::max(floor_, old.generation);
   if (entry.state == EntryState::kOffered) floor_ = std::max(floor_, entry.ticket);
   if (old.is_in_line()) --in_line_;
+  if (old.is_claim()) --claims_[row_of(item.key)];
   if (old.has_value && !entry.has_value) remove_item(values_, old.lease);
 }
 
@@ -140,11 +145,16 @@ std::vector<size_t> Ledger::take_changed_sectors() {
 }
 
 void Ledger::set_watching(const std::string& lease, bool watching) {
-  if (watching) {
-    watched_.emplace(lease, LeaseKey::of(lease));
-  } else {
-    watched_.erase(lease);
-  }
+  const LeaseKey key = LeaseKey::of(lease);
+  const Slot slot = Slot::of({.state = EntryState::kWatching}, key, 0);
+  if (watching && watched_.emplace(lease, key).second) add_slot(row_of(key), slot);
+  if (!watching && watched_.erase(lease) > 0) remove_slot(row_of(key), slot);
+}
+
+Rows Ledger::rows_with_claims() const {
+  Rows rows;
+  for (size_t row = 0; row < Layout::kRows; ++row) rows[row] = claims_[row] > 0;
+  return rows;
 }
 
 const Entry* Ledger::find(std::string_view lease) const {

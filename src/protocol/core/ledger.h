@@ -29,7 +29,8 @@ class Ledger {
   bool lists_bequests() const;
   DiskSet bequeathed(std::string_view lease) const;
 
-  // Shows in the filter, or no longer, that this host wants to hear of the lease's next holder.
+  // Shows in the filter and a slot, or no longer, that this host wants to hear of the lease's next
+  // holder.
   void set_watching(const std::string& lease, bool watching);
 
   const Entry* find(std::string_view lease) const;
@@ -40,9 +41,11 @@ class Ledger {
   // How many would fit in all, if the rest were as long as the longest.
   size_t capacity() const;
   bool has_offers() const;
+  Rows rows_with_claims() const;
   size_t in_line() const { return in_line_; }
   // It takes over the generation of each entry that stops being held.
   Generation floor() const { return floor_; }
+  void raise_floor(Generation floor) { floor_ = std::max(floor_, floor); }
   uint32_t changes() const { return changes_; }
 
   // For the Publisher.
@@ -87,13 +90,14 @@ class Ledger {
   void add_slot(size_t row, Slot slot);
   void remove_slot(size_t row, Slot slot);
   void note_change(size_t sector);
-  void supersede(const Entry& old, const Entry& entry);
+  void supersede(const Item& item, const Entry& entry);
 
   Items items_;
   Items values_;
   Items bequests_;
   std::map<std::string, LeaseKey> watched_;
   size_t in_line_ = 0;
+  std::array<uint16_t, Layout::kRows> claims_{};
   std::vector<Sector> sectors_;
   std::vector<size_t> changed_sectors_;
   std::array<std::vector<Slot>, Layout::kRows> slots_;

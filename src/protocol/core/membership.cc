@@ -55,7 +55,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       recovery_(recovery),
       scheduler_(disks.scheduler()),
       id_(id),
-      record_{.stamp = Stamp::of(incarnation), .unpaged = true, .host_name = std::move(host_name)},
+      record_{.stamp = Stamp::of(incarnation), .host_name = std::move(host_name)},
       inherited_(filter_to_inherit(roster, id)),
       ledger_(std::max(roster.floor(), roster.record(id).highest)),
       armed_(armed),
@@ -68,7 +68,11 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
                                disks_[d].has_ended(pages_and_area());
                       },
                       [&recovery](size_t place) { recovery.report_loss(place); },
-                      [this] { commit_progress(); }}),
+                      [this] { commit_progress(); },
+                      [this] {
+                        return publisher_.is_taking_up_pages() ? Rows().set()
+                                                               : ledger_.rows_with_claims();
+                      }}),
       pulses_(disks, id,
               {[this](size_t place) { return may_write(place); }, [this] { return expiry(); },
                [&recovery](size_t place) { recovery.report_loss(place); },
@@ -108,13 +112,16 @@ DiskSet Membership::draining() const {
 }
 
 bool Membership::write(const Entry& entry, size_t sector) {
-  const bool confirms = confirms_claim(ledger_.find(entry.lease), entry);
+  const Entry* old = ledger_.find(entry.lease);
+  const bool confirms = confirms_claim(old, entry);
+  const bool joins_a_line = entry.is_in_line() && (old == nullptr || !old->is_in_line());
   if (!ledger_.put(entry, sector)) return false;
   if (confirms) {
     mirror_.touch_later();
   } else {
     mirror_.touch();
   }
+  if (joins_a_line) announcer_.hint(row_of(LeaseKey::of(entry.lease)));
   return true;
 }
 
@@ -125,6 +132,25 @@ void Membership::erase(std::string_view lease) {
 void Membership::set_watching(const std::string& lease, bool watching) {
   ledger_.set_watching(lease, watching);
   mirror_.touch();
+  if (watching) announcer_.hint(row_of(LeaseKey::of(lease)));
+}
+
+// The record's `highest` comes from the clock, and must cover the floor.
+void Membership::raise_floor(Generation floor) {
+  ledger_.raise_floor(floor);
+  roster_.clock().observe(floor, scheduler_.now());
+}
+
+// An heir's pages drop its predecessor's offers. Whoever passes them must learn from their floor
+// that the giver's deadline is over: see OfferCheck::doubt_about.
+void Membership::begin_pages() {
+  if (!disks_.cluster().layout.has_cache()) return;
+  const bool is_first =
+      roster_.record(id_).stamp == Stamp() && inherited_.empty() && !incarnation().is_blind();
+  if (is_first || !scheduler_.defends("heir-starts-unpaged"))
+    return publisher_.start_with_blank_pages();
+  publisher_.hold_back_pages(scheduler_.defends("heir-flags-before-pages"));
+  if (scheduler_.defends("heir-raises-floor")) raise_floor(roster_.clock().next());
 }
 
 void Membership::vouch() {
@@ -185,6 +211,7 @@ DiskSet Membership::note_drains() {
 
 Task<bool> Membership::establish() {
   limit_drains(note_drains());
+  begin_pages();
   mirror_.start_after(record_.stamp.version);
   roster_.drain_for(id_, disks_.all());
   span_.begin_pulse({}, renewed_ - date_);  // It earns no more than the claim did.

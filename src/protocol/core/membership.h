@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/core/announcer.h"
 #include "protocol/core/own_span.h"
 #include "protocol/core/publisher.h"
 #include "protocol/core/pulses.h"
@@ -49,10 +50,14 @@ class Membership {
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);
   void set_watching(const std::string& lease, bool watching);
+  // Pages and records that are written from now on have it.
+  void raise_floor(Generation floor);
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
   bool may_write(size_t place) const;
   Mirror& mirror() { return mirror_; }
+  Cells& cells() { return cells_; }
+  Announcer& announcer() { return announcer_; }
   const Pulses& pulses() const { return pulses_; }
   // The disks on which its entries cannot change until a write that failed has drained.
   DiskSet draining() const;
@@ -95,6 +100,7 @@ class Membership {
   void unpause();
 
  private:
+  void begin_pages();
   void note_sectors();
   void note_peers();
   void note_progress();
@@ -149,6 +155,8 @@ class Membership {
   Generation saved_before_ = 0;  // What saved() was in the last daemon.
   Mirror mirror_;
   Pulses pulses_;
+  Cells cells_{disks_, roster_.clock(), [this](size_t place) { return may_write(place); }};
+  Announcer announcer_{disks_, mirror_, publisher_, cells_, id_};
   SpanChoice span_choice_{disks_, pulses_, watchdog_.shortest_reset()};
 };
 

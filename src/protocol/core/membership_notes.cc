@@ -71,7 +71,8 @@ void Membership::note_progress() {
                  record_.changes, std::max(record_.highest, roster_.clock().at(now)), now,
                  record_.renewed, record_.vouched, progress.composed, progress.acknowledged,
                  progress.unended, note_drains(), inherited, roster_.board().marks().copies,
-                 roster_.board().marks().admitted, progress.acknowledged_by);
+                 roster_.board().marks().admitted, progress.acknowledged_by,
+                 publisher_.holds_back_pages());
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note());
@@ -85,10 +86,13 @@ void Membership::resume(Notebook& notebook) {
   Time noted = now;
   Marks marks;
   std::string_view inherited;
+  bool holds_back_pages = false;
   notebook.inherited(Kind::kProgress)[""].get(
       armed_, date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-      drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by);
+      drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by,
+      holds_back_pages);
+  publisher_.hold_back_pages(holds_back_pages);
   Duration shortest_reset{};
   bool enrolled = false;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,

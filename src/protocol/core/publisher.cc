@@ -15,6 +15,12 @@ bool can_be_named(const Extent& extent, const Record& record) {
 
 }  // namespace
 
+void Publisher::start_with_blank_pages() {
+  blank_.set();
+  spell_.has_every_page = true;
+  unpaged_ = false;
+}
+
 std::vector<Extent> Publisher::publish(Ledger& ledger, Record& record, size_t most_pages) {
   const Ledger::Edits edits = ledger.take_unpublished();
   record.area_sectors = ledger.sectors_in_use();
@@ -36,14 +42,19 @@ std::vector<Extent> Publisher::publish(Ledger& ledger, Record& record, size_t mo
 
 void Publisher::update_pages(const Ledger& ledger, Rows changed, size_t most, Record& record) {
   // A host that hovers at the threshold must not write all its pages each time that it crosses it.
-  keeps_pages_ = ledger.size() >= kEntriesThatNeedPages * (keeps_pages_ ? 3 : 4) / 4;
+  keeps_pages_ =
+      layout_.has_cache() || ledger.size() >= kEntriesThatNeedPages * (keeps_pages_ ? 3 : 4) / 4;
   // A page must have a slot for each name of its row that the filter stands for.
-  const bool has_pages = keeps_pages_ && (!record.inherited || ledger.lists_bequests());
+  const bool has_pages =
+      !holds_back_ && keeps_pages_ && (!record.inherited || ledger.lists_bequests());
   owes_pages_ = false;
+  blank_ &= ~changed;
+  bool has_every_page = has_pages && layout_.has_cache();
   for (size_t row = 0; row < Layout::kRows; ++row) {
     Extent& page = pages_[row];
     if (!has_pages || changed[row] || !can_be_named(page, record)) page = {};
-    const bool is_due = has_pages && !page.data && ledger.slots(row).size() <= Page::kMostSlots;
+    const bool is_due =
+        has_pages && !page.data && !blank_[row] && ledger.slots(row).size() <= Page::kMostSlots;
     owes_pages_ |= is_due && most == 0;
     if (is_due && most > 0) {
       --most;
@@ -52,7 +63,10 @@ void Publisher::update_pages(const Ledger& ledger, Rows changed, size_t most, Re
       page = out.finish();
     }
     record.page_ages[row] = page.data ? 1 + age_of(page, record) : 0;
+    has_every_page &= page.data || blank_[row];
   }
+  if (has_every_page != spell_.has_every_page) spell_ = {record.stamp.version, has_every_page};
+  record.unpaged = unpaged_ |= !has_every_page;
 }
 
 void Publisher::update_stripes(const Ledger& ledger, const Ledger::Sectors& changed,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/io/reading.h"
+#include "protocol/layout/cell.h"
 
 namespace tenure {
 namespace {
@@ -88,6 +89,22 @@ DiskSet Mirror::holders(Version version) const {
 Task<bool> Mirror::await_majority(Version version, Time deadline) {
   return disks_.changed().until([this, version] { return disks_.is_majority(holders(version)); },
                                 deadline);
+}
+
+bool Mirror::can_deliver(size_t place, uint64_t session) const {
+  return disks_[place].session() == session && may_write(place);
+}
+
+Task<bool> Mirror::await_sent(size_t place, uint64_t session, Version version) {
+  co_await disks_.changed().until(
+      [&] { return sent_[place] >= std::pair(session, version) || !can_deliver(place, session); });
+  co_return can_deliver(place, session);
+}
+
+Task<bool> Mirror::await_on(size_t place, uint64_t session, Version version) {
+  co_await disks_.changed().until(
+      [&] { return has(place, version) || !can_deliver(place, session); });
+  co_return can_deliver(place, session);
 }
 
 Task<> Mirror::await_the_rest(Version version) {
@@ -177,17 +194,22 @@ Task<> Mirror::keep_up(size_t place) {
   }
 }
 
-// A new connection gets the whole area, which is one request. Pages are a request each, and readers
-// can do without them, so they are sent again only once some sector is found lacking.
+// A new connection gets the whole area, which is one request. Pages are a request each. An audit
+// sees to those that were announced, so they are sent again only once some sector is found lacking.
 std::vector<Extent> Mirror::writes_for(size_t place, const Copy& copy) const {
   const Version last = damaged_[place] ? 0 : copies_[place].version;
   const bool is_new_connection = !has(place, last);
+  const Layout& layout = disks_.cluster().layout;
+  const Rows resent = is_new_connection && disks_.scheduler().defends("page-on-each-connection")
+                          ? source_.unannounced()
+                          : Rows();
   std::vector<Extent> pages;
   Ranges area;
   for (const Extent& extent : std::span(copy.extents).subspan(1)) {
     const bool has_changed = extent.stamp().version > last;
-    if (is_page(disks_.layout(), extent)) {
-      if (has_changed) pages.push_back(extent);
+    if (is_page(layout, extent)) {
+      const size_t row = (extent.first - layout.pages().first) / layout.host_ids;
+      if (has_changed || resent[row]) pages.push_back(extent);
     } else if (has_changed || is_new_connection) {
       area.add(range_of(extent));
     }
@@ -195,6 +217,12 @@ std::vector<Extent> Mirror::writes_for(size_t place, const Copy& copy) const {
   std::vector<Extent> writes{copy.extents.front()};
   for (const Range range : area) writes.push_back(join(copy.extents, range));
   writes.insert(writes.end(), pages.begin(), pages.end());
+  const HostId id = writes.front().first - layout.record(1) + 1;
+  if (is_new_connection && layout.has_gate(id) && disks_.scheduler().defends("claim-opens-gate")) {
+    ExtentBuilder gate(disks_.cluster().id, layout.gate(layout.gate_of(id)));
+    encode_open_gate(gate);
+    writes.push_back(gate.finish());
+  }
   return writes;
 }
 
@@ -205,6 +233,8 @@ Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
   progress_.composed = composed_;
   progress_.unended.set(place);
   source_.on_progress();
+  sent_[place] = {copy.session, copy.version};
+  if (disks_.cluster().layout.has_cache()) disks_.changed().notify();
   if (!co_await link.write(writes_for(place, copy), lane(place), contents)) co_return false;
 
   if (mends) damaged_.reset(place);

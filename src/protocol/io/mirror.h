@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/io/roll_call.h"
+#include "protocol/layout/page.h"
 
 namespace tenure {
 
@@ -30,6 +31,8 @@ class Mirror {
     std::function<void(size_t place)> on_loss;
     // progress() has changed. No write is sent between that and this.
     std::function<void()> on_progress = [] {};
+    // The rows whose pages a flag has yet to follow.
+    std::function<Rows()> unannounced = [] { return Rows(); };
   };
 
   // What a successor must know to carry on.
@@ -68,6 +71,10 @@ class Mirror {
   DiskSet holders(Version version) const;
   // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
+  // These return whether that disk has been sent the version, or has acknowledged it, in that
+  // session. They give up once the disk cannot be written.
+  Task<bool> await_sent(size_t place, uint64_t session, Version version);
+  Task<bool> await_on(size_t place, uint64_t session, Version version);
   // Returns once each other disk that keeps up has it too, or has been behind for too long.
   Task<> await_the_rest(Version version);
   RollCall roll_call(Version version);
@@ -83,6 +90,7 @@ class Mirror {
   };
 
   bool has(size_t place, Version version) const;
+  bool can_deliver(size_t place, uint64_t session) const;
   Task<> write_what_is_owed();
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
@@ -106,7 +114,8 @@ class Mirror {
   std::optional<Disks::Hurry> hurry_;
   Signal owes_{disks_.scheduler()};
   std::vector<Extent> extents_;
-  std::array<Copy, kMaxDisks> copies_;  // As last acknowledged.
+  std::array<Copy, kMaxDisks> copies_;                          // As last acknowledged.
+  std::array<std::pair<uint64_t, Version>, kMaxDisks> sent_{};  // With its session.
   Copy saved_;
   DiskSet unchecked_;
   DiskSet damaged_;  // They may lack a sector that they acknowledged.

@@ -237,9 +237,19 @@ void Array::abandon(RequestPtr write) {
   abandoned_.push_back({std::move(write), context_.now()});
 }
 
-bool Array::may_be_a_pulse(const Request& write) {
+Label Array::label_under(const Request& write) {
   Storage& storage = write.diversion ? *write.diversion : storage_;
-  const Label label = decode_headers(*storage.read(Layout::kHeaders.first, Layout::kHeaders.count));
+  return decode_headers(*storage.read(Layout::kHeaders.first, Layout::kHeaders.count));
+}
+
+bool Array::may_be_to_the_cache(const Request& write) {
+  if (write.count != 1 || stamp_of(sector_at(*write.data, 0)).epoch != 0) return false;
+  const Label label = label_under(write);
+  return label.kind != Label::Kind::kTenure || label.cluster.layout.is_cache(write.first);
+}
+
+bool Array::may_be_a_pulse(const Request& write) {
+  const Label label = label_under(write);
   return label.kind != Label::Kind::kTenure || label.cluster.layout.pulses().contains(write.first);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "disk/queue/queue.h"
+#include "protocol/layout/header.h"
 #include "sim/world/alarm.h"
 #include "sim/world/context.h"
 #include "sim/world/request.h"
@@ -84,6 +85,9 @@ class Array {
   // A drain check that began at `since` could pass now. So writes that were abandoned by then must
   // land, unless they are in the queue: if the check has overtaken those, it is at fault.
   void end_writes_abandoned_by(Instant since, Check check, HostNumber checker);
+
+  // Such writes may land in any order.
+  bool may_be_to_the_cache(const Request& write);
 
   // The generation of an abandoned write that could still land among those of a new holder.
   std::optional<Generation> straggler_before(const ImageTag& holder) const;
@@ -182,6 +186,7 @@ class Array {
   void finish(Request& request);
   void reply(RequestPtr request);
   void park(RequestPtr request);
+  Label label_under(const Request& write);
   bool may_be_a_pulse(const Request& write);
   std::deque<Abandoned>& ended_by(Check check, HostNumber checker);
   void end_now(Request& write);

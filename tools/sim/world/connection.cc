@@ -117,7 +117,7 @@ bool Connection::fits(const Request& request) {
 void Connection::check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier) {
   for (const RequestPtr& old : earlier) {
     const std::optional<SectorNo> conflict = first_conflict(*old, write);
-    if (!conflict) continue;
+    if (!conflict || array_.may_be_to_the_cache(write)) continue;
     // A frozen process has run ahead, and the old write may end before this one is sent.
     process_.emit([this, old, sector = *conflict] {
       if (old->ended) return;
