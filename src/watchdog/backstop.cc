@@ -43,7 +43,7 @@ bool Backstop::has_slept() {
   return slept_at_least > std::exchange(slept_at_most_, since_boot - before);
 }
 
-void Backstop::trip(Note note, std::string_view why) {
+void Backstop::trip(ResetNote note, std::string_view why) {
   tripped_ = std::move(note);
   loop_.log(LogLevel::kError, fmt::format("resetting this host: {}", why));
   reset_.set(loop_.now() + kTimeForANote);

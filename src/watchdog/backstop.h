@@ -22,19 +22,19 @@ class Backstop {
   Backstop(EventLoop& loop, Observe observe, std::function<void()> reset = reset_now);
 
   // The reset follows in a moment, which leaves time for this note.
-  const std::optional<Note>& tripped() const { return tripped_; }
+  const std::optional<ResetNote>& tripped() const { return tripped_; }
 
  private:
   [[noreturn]] static void reset_now();
 
   void look();
   bool has_slept();
-  void trip(Note note, std::string_view why);
+  void trip(ResetNote note, std::string_view why);
 
   EventLoop& loop_;
   Observe observe_;
   Duration slept_at_most_ = Duration::max();  // Since boot, at the last look.
-  std::optional<Note> tripped_;
+  std::optional<ResetNote> tripped_;
   Alarm next_look_;
   Alarm reset_;
 };

@@ -28,7 +28,7 @@ struct Options {
   bool test_fire = false;
 };
 
-Note note_on(const FeederServer::Situation& now) {
+ResetNote note_on(const FeederServer::Situation& now) {
   if (!now.armed) return {};
   if (now.daemon_gone) return {Cause::kDaemonGone};
   if (now.trouble == Feeder::kNoRenewal) return {Cause::kNoRenewal};
@@ -38,7 +38,7 @@ Note note_on(const FeederServer::Situation& now) {
 
 // A feeder that has never armed leaves the note alone: an earlier one's reset may be pending.
 Witness::Observe observer_of(const FeederServer& server, const std::optional<Backstop>& backstop) {
-  return [&server, &backstop, has_armed = false]() mutable -> std::optional<Note> {
+  return [&server, &backstop, has_armed = false]() mutable -> std::optional<ResetNote> {
     if (backstop && backstop->tripped()) return backstop->tripped();
     const FeederServer::Situation now = server.situation();
     has_armed |= now.armed;

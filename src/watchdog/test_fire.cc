@@ -38,7 +38,7 @@ std::string test_fire(EventLoop& loop, Device& device,
   std::optional<Witness> witness;
   if (state_dir) {
     witness.emplace(loop, Notes(*state_dir), Author::kFeeder,
-                    [&] { return over ? Note() : Note{Cause::kTest, progress()}; });
+                    [&] { return over ? ResetNote() : ResetNote{Cause::kTest, progress()}; });
   }
   while (loop.now() < fed + 3 * allowed) {
     std::cout << progress() << '\n' << std::flush;

@@ -26,7 +26,7 @@ constexpr std::array<std::string_view, 11> kWords = {
     "none", "armed", "no-renewal",  "daemon-gone", "device-failed", "suspended",
     "test", "disks", "feeder-gone", "verdict",     "order"};
 
-struct DatedNote : Note {
+struct DatedNote : ResetNote {
   std::time_t when = 0;
 };
 
@@ -75,7 +75,7 @@ std::vector<Boot> read_boots(const fs::path& folder, const std::string& except) 
 }
 
 // Either program may have hung, so what one saw of the other comes first.
-std::string explain(const Note& feeder, const Note& daemon) {
+std::string explain(const ResetNote& feeder, const ResetNote& daemon) {
   if (feeder.cause == Cause::kTest) return "the watchdog was tested: " + feeder.detail;
   if (feeder.cause == Cause::kSuspended) {
     return "it woke from a suspend while joined, so its holders may have written without their "
@@ -108,7 +108,7 @@ bool sync_folder(const fs::path& folder) {
 
 std::string Notes::this_boot() { return first_line("/proc/sys/kernel/random/boot_id"); }
 
-Result<> Notes::write(Author author, const Note& note, std::time_t now) const {
+Result<> Notes::write(Author author, const ResetNote& note, std::time_t now) const {
   std::string line = fmt::format("{} {} {}", now, kWords.at(static_cast<size_t>(note.cause)),
                                  printable(note.detail));
   line.resize(cut_to(line, kNoteBytes - 1).size());

@@ -30,11 +30,11 @@ enum class Cause {
   kOrder,
 };
 
-struct Note {
+struct ResetNote {
   Cause cause = Cause::kNone;
   std::string detail;
 
-  bool operator==(const Note&) const = default;
+  bool operator==(const ResetNote&) const = default;
 };
 
 struct Reset {
@@ -54,7 +54,7 @@ class Notes {
   static std::string this_boot();
 
   // Durably replaces this boot's note by that author. A long detail is cut short.
-  Result<> write(Author author, const Note& note, std::time_t now) const;
+  Result<> write(Author author, const ResetNote& note, std::time_t now) const;
   // The latest of the earlier boots that ended with the watchdog armed.
   std::optional<Reset> last_reset() const;
   // Keeps the latest kMostBoots.

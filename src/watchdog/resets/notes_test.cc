@@ -16,11 +16,12 @@ using testing::HasSubstr;
 class ResetNotes : public LoopTest {
  protected:
   Notes boot(const std::string& id) const { return Notes(path("state"), id); }
-  void note(const std::string& id, const Note& feeder, const Note& daemon, std::time_t when = 60) {
+  void note(const std::string& id, const ResetNote& feeder, const ResetNote& daemon,
+            std::time_t when = 60) {
     ASSERT_TRUE(boot(id).write(Author::kFeeder, feeder, when));
     ASSERT_TRUE(boot(id).write(Author::kDaemon, daemon, when));
   }
-  std::string why(const Note& feeder, const Note& daemon) {
+  std::string why(const ResetNote& feeder, const ResetNote& daemon) {
     note("old", feeder, daemon);
     return boot("new").last_reset().value_or(Reset{"no reset"}).sentence;
   }
@@ -70,7 +71,7 @@ TEST_F(ResetNotes, AStalledLocalDiskStopsNothingAndTheLatestNoteFollows) {
   const std::string file = path("state/boots/old.feeder");
   std::filesystem::create_directories(path("state/boots"));
   ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
-  Note note{Cause::kArmed};
+  ResetNote note{Cause::kArmed};
   int looks = 0;
   Witness witness(loop_, boot("old"), Author::kFeeder, [&] { return ++looks, note; });
   ASSERT_TRUE(eventually([&] { return looks > 0; }));

@@ -40,7 +40,7 @@ void Witness::settle() {
 void Witness::look() {
   alarm_.set(loop_.now() + kInterval);
   if (writing_) return;
-  const std::optional<Note> note = observe_();
+  const std::optional<ResetNote> note = observe_();
   if (!note || note == written_) return;
   writing_ = true;
   threads_.run(IoThreads::Turn::kFirst, [this, notes = notes_, author = author_, note = *note] {

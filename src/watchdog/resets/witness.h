@@ -14,7 +14,7 @@ namespace tenure {
 class Witness {
  public:
   // Returns the note as it should be now, or nothing to leave it as it is.
-  using Observe = std::function<std::optional<Note>()>;
+  using Observe = std::function<std::optional<ResetNote>()>;
 
   static constexpr Duration kInterval = 100ms;
 
@@ -32,7 +32,7 @@ class Witness {
   Notes notes_;
   Author author_;
   Observe observe_;
-  std::optional<Note> written_;
+  std::optional<ResetNote> written_;
   bool writing_ = false;
   bool failing_ = false;
   Alarm alarm_;
