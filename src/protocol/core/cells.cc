@@ -1,5 +1,7 @@
 #include "protocol/core/cells.h"
 
+#include "protocol/layout/record.h"
+
 namespace tenure {
 
 Task<bool> Cells::write(size_t place, uint64_t session, std::vector<Extent> extents, Lane lane) {
