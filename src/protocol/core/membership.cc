@@ -64,8 +64,8 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
                       [this](size_t place) { return may_write(place); },
                       [this](size_t d) {
-                        return disks_[d].has_ended({disks_.layout().record(id_)}) &&
-                               disks_[d].has_ended(pages_and_area());
+                        return std::ranges::all_of(
+                            own_sectors(), [&](Range range) { return disks_[d].has_ended(range); });
                       },
                       [&recovery](size_t place) { recovery.report_loss(place); },
                       [this] { commit_progress(); },
@@ -100,14 +100,15 @@ bool Membership::may_write(size_t place) const {
   return !paused_ && !withheld_[place] && live() && (drained_ | roster_.drained(id_))[place];
 }
 
-Range Membership::pages_and_area() const {
-  return Range::between(disks_.layout().page(id_, 0), disks_.layout().area(id_ + 1));
+std::array<Range, 3> Membership::own_sectors() const {
+  const Layout& layout = disks_.layout();
+  return {Range{layout.record(id_)}, layout.pages(), Range{layout.area(id_), Layout::kAreaSectors}};
 }
 
 DiskSet Membership::draining() const {
   return disks_.where([this](size_t d) {
-    return disks_[d].has_abandoned_writes({disks_.layout().record(id_)}) ||
-           disks_[d].has_abandoned_writes(pages_and_area());
+    return std::ranges::any_of(own_sectors(),
+                               [&](Range range) { return disks_[d].has_abandoned_writes(range); });
   });
 }
 

@@ -108,8 +108,8 @@ class Membership {
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();
-  // Its pages and its area, with other hosts' between them.
-  Range pages_and_area() const;
+  // Its record, its pages with other hosts' between them, and its area.
+  std::array<Range, 3> own_sectors() const;
   bool must_renew_at_once() const;
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);

@@ -116,7 +116,7 @@ void Membership::resume(Notebook& notebook) {
   resumed_ = now;
   for (const size_t place : places_in(progress.unended & disks_.all())) {
     scheduler_.reached("resume: drained for a write in flight");
-    disks_[place].assume_unended(pages_and_area());
+    disks_[place].assume_unended(disks_.layout().pages());
   }
   Pulses::Progress pulses;
   DiskSet disowned;

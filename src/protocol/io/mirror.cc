@@ -190,6 +190,9 @@ Task<> Mirror::keep_up(size_t place) {
       failed = std::move(copy);
       failed_after = link.requests_sent();
       link.ping();
+      // No drain check spaces out the tries if only the gate failed.
+      if (sent_[place].first == link.session() && source_.has_ended(place))
+        co_await disks_.scheduler().sleep(kRetryAfter);
     }
   }
 }

@@ -322,6 +322,17 @@ TEST_F(Announcements, AHostWithAFullRowIsListedUntilItHasTakenUpPagesAgain) {
   EXPECT_TRUE(disk.suspects(holder.id, "vm"));
 }
 
+TEST(Cells, OneOnItsWayHoldsUpNoRecord) {
+  Stage cluster({.grouping = kOneGroup});
+  const Onlooker disk{cluster.contents(kA)};
+  cluster.hold_up(kHolder, disk.layout.cells());
+  for (const char* lease : {"vm", "db"}) {
+    cluster.clients(kHolder).watch(lease);
+    cluster.wait(100ms);
+    EXPECT_EQ(disk.page(*cluster.id_of(kHolder), lease).slots_of(LeaseKey::of(lease)).size(), 1);
+  }
+}
+
 class HeirsPages : public testing::Test {
  protected:
   HeirsPages() {
