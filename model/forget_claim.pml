@@ -10,8 +10,12 @@
  * at any step of its claim. It does not wait for a disk that no running host reaches, which is the
  * search without await_unread_disks: see journal/bugs/H15.md.
  *
- * small: HOSTS=2
- * large: HOSTS=3
+ * A host that boots in a crowd claims with no audit. Its look counts if every disk answers it:
+ * io/quorum_read.cc. It may come to trust disk 0, in any way, at any step.
+ *
+ * small: HOSTS=2 UNAUDITED=1
+ * large: HOSTS=2 UNAUDITED=2
+ * large: HOSTS=3 UNAUDITED=0
  *
  * without audit breaks one_owner
  * without keep_what_was_seen breaks one_owner
@@ -25,7 +29,10 @@
  * without board_after_the_pulse breaks one_owner
  * without compare_doors breaks one_owner
  * without door_on_majority breaks one_owner
+ * without untrusted_reads_all breaks one_owner
+ * without bad_copy_is_no_answer breaks one_owner
  *
+ * reach won_with_no_audit
  * reach won_on_an_audited_disk
  * reach won_on_blind_trust
  * reach won_on_a_vouched_disk
@@ -35,8 +42,10 @@
 
 mtype = { audit, keep_what_was_seen, roll_call, session_of_the_look, await_unread_disks,
           leave_after_the_look, voucher_says_blind, compared_since_the_loss, pulse_after_the_posts,
-          board_after_the_pulse, compare_doors, door_on_majority };
-mtype = { one_owner, won_on_an_audited_disk, won_on_blind_trust, won_on_a_vouched_disk };
+          board_after_the_pulse, compare_doors, door_on_majority, untrusted_reads_all,
+          bad_copy_is_no_answer };
+mtype = { one_owner, won_on_an_audited_disk, won_on_blind_trust, won_on_a_vouched_disk,
+          won_with_no_audit };
 mtype = { IDLE, LOOKING, SPLITTING, CALLING, OWNER };
 
 bool closed[DISKS];
@@ -50,6 +59,7 @@ bool vouched;            /* After an audit of every disk. */
 mtype phase[HOSTS] = IDLE;
 bool seen_closed[HOSTS];
 byte answered[HOSTS];
+byte copies[HOSTS];      /* The disks that have answered a look that needs them all. */
 byte usable[HOSTS];      /* The disks that are in the same session as before the look. */
 byte won[HOSTS];         /* In the current session. */
 bool barred[HOSTS];      /* It is blind, and has yet to get leave to claim. */
@@ -61,6 +71,7 @@ hidden byte i;
 #define see(door) raise(seen_closed[h], (door) && (phase[h] == IDLE || phase[h] == LOOKING))
 #define only_for(situation, value, otherwise) (TARGET == situation -> value : otherwise)
 
+#define has_every_copy (copies[h] == ALL || is_majority(copies[h]) && !with(untrusted_reads_all))
 #define closed_on(d) closed[d]
 #define may_go_blind (forgotten && early == 0)
 #define one_has(sector) (forgotten && sector[1] != sector[2])
@@ -81,13 +92,14 @@ proctype host(byte h) {
   do
   :: d_step { phase[h] == IDLE && !barred[h] -> usable[h] = ALL; phase[h] = LOOKING;
        when(!forgotten, add(early, h)) }
-  :: d_step { phase[h] == LOOKING && is_majority(answered[h]) && !seen_closed[h] &&
-              (!barred[h] || !with(leave_after_the_look)) ->
-       answered[h] = 0; phase[h] = SPLITTING }
+  :: d_step { phase[h] == LOOKING && (is_majority(answered[h]) || has_every_copy) &&
+              !seen_closed[h] && (!barred[h] || !with(leave_after_the_look)) ->
+       answered[h] = 0; copies[h] = 0; phase[h] = SPLITTING }
   :: d_step { phase[h] == SPLITTING && is_majority(won[h]) -> phase[h] = CALLING }
   :: d_step { phase[h] == CALLING && roll_call_passed(won[h]) ->
        for (i : 0 .. HOSTS - 1) { check(one_owner, phase[i] != OWNER) }
        reach(won_on_an_audited_disk, session[h] == TRUSTED && has(won[h], 0));
+       reach(won_with_no_audit, session[h] == NEW && has(won[h], 0));
        reach(won_on_blind_trust, blind[h] && has(won[h], 0));
        reach(won_on_a_vouched_disk, session[h] == VOUCHED && has(won[h], 0));
        phase[h] = OWNER; remove(early, h) }
@@ -115,6 +127,9 @@ proctype link(byte h; byte d) {
   do
   :: d_step { phase[h] == LOOKING && trusted ->
        see(closed[d]); add(answered[h], d) }
+  :: d_step { phase[h] == LOOKING && h < UNAUDITED && connected ->
+       see(closed[d]); add(copies[h], d) }
+  :: d_step { phase[h] == LOOKING && d == 1 && !with(bad_copy_is_no_answer) -> add(copies[h], d) }
   :: d_step { phase[h] == SPLITTING && connected && !closed[d] &&
               (has(usable[h], d) || !with(session_of_the_look)) ->
        closed[d] = true; add(won[h], d) }
