@@ -1,30 +1,42 @@
 # Q1. Three or five disks are restored together under running hosts, and a rival does not wait for them
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/open_bugs/restored_majorities_test.cc`
+- **Test:** `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`
 - **Found by:** a second reader of [S1](S1.md) and [H19](H19.md)
-- **Known issue:** If a majority of the disks is restored at once, a host that starts just then, or one that finds them back within seconds, can be granted a held lease or too low a generation. Stop every host first, and run `tenure maintain` before they start again.
+- **Known issue:** If a majority of the disks is restored at once under running hosts, a host can be granted a held lease if the disks are back within 5 s and the copies have its own last pulse. One that starts just then can take an ID that was claimed after the copies. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
 
-In the simulator, all three disks are restored to before a grant, while its holder is cut off for 8 s. A rival that starts then is granted the lease. So is one that runs, if the disks
-are back within 5 s and the copies have its own last pulse. If every host has died, one that starts on a free ID takes the copies' pulses for those of running hosts, and gets a lower generation.
+In the simulator, all three disks are restored to before a grant, while its holder is cut off for 8 s. A rival that starts then was granted the lease. So is one that runs, if the disks
+are back within 5 s and the copies have its own last pulse. If every host had died, one that started on a free ID took the copies' pulses for those of running hosts, and got a lower generation.
 
 This breaks the Minority assumption. With one disk, [K6](K6.md) closes all three.
 
-## Cause
+## What is fixed
 
-With several disks, hosts check in only after a sign that the disks are old, and these runs give none.
+A host that has just started is [on probation](../../docs/dev/safety.md#probation). It joins at once, but casts no ballot until a peer that votes has renewed twice, or it has outlasted the hosts that the disks showed.
+In that case it also follows the wall clock. That closes the first and third runs.
 
-## What could be tried
-
-Waiting tells each run from an honest one, and no promise forbids it. A6 allows 55 s for a join after a power loss, and none gives a time for a grant after every array has restarted.
-
-| Fix | Cost |
+| Tried | Outcome |
 | --- | --- |
-| A joiner waits for some peer's next pulse, or else has every host check in | 1 s for each join, and a fence time for the first after a power loss. It was built once, and 16 stories that join sooner failed. |
-| Hosts check in whenever a majority reconnects | That was dropped at 20.3 s, with renewals 10 s apart. It should now take 2 to 3 s, or a fence time if a host has just died, so [U20](U20.md) would grow. |
-| A joiner joins at once, but holds back its ballots until a host that the disks showed has renewed twice, or all have verdicts | Up to 2 s before its first grant. Not built. |
+| The join itself waits | It mended only the first run, and about 40 stories failed. |
+| Any host that the disks showed will do, once it has renewed twice | On paper, a second newcomer takes the first one's word. So pulses say whether their host votes. |
 
-The first was built again with 1 s pulses. It mended only the first of the three tests, and about 40 stories failed, since it delays every join that finds no host running.
+## Why no fix exists for the rest
+
+As in [G6b](G6b.md), each case has a twin with honest disks, in which the rival R reads the same and a promise says that it must act. `tools/sim/stories/honest_twins_test.cc` has both.
+
+**A running rival.** The copies have all that R has written or read, and the holder H is cut off from the restore on. In the twin, the connections break for as long, nothing is lost, and H died as the copies were taken.
+R reads the same in both until H returns. H keeps its lease through a cut of 30 s (R2), and may write until it is reset, 36 s after its last renewal. In the twin every disk is up, so an attempt at a free lease must succeed (A1), and within 30 s (C7).
+So R is granted the lease in both runs, while H has it. After a longer outage R does wait, and that breaks A1: see [U20](U20.md).
+
+**A free ID.** H took its ID after the copies were made. In the twin, every host lost power at that moment instead. R reads the same until H returns, and must join on a free ID within 5 s (A6).
+Whichever ID it picks, there is a first run in which H has that one. Unless both are given the same `host_id`, the chance is that of a random pick among the free IDs.
+
+No second reader has checked these two arguments yet.
+
+## Cost
+
+A host's first grant comes up to two renewals after its start: 2 s, or 20 s with renewals 10 s apart. If every host has died, no lease is granted for a fence time and a drain after the first one boots, where a new name was granted at once.
+That is the 38 s that A2 allows when every host restarts. A request that does not wait so long is refused after 12 s, with that reason.

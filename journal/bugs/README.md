@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-476 fixed, 42 open, 13 no fix possible.
+477 fixed, 40 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -156,7 +156,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
-| [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/open_bugs/restored_majorities_test.cc` |
+| [Q1](Q1.md) | 2 | no fix possible | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc` |
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
@@ -186,7 +186,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T113](T113.md) | 2 | fixed | A start empties or removes an image in use, as a character device's file or socket | `test_a_consoles_log_is_no_image_in_use` in `tests/test_libvirt_devices.py`; `test_a_refused_start_removes_no_image_at_the_path_of_a_socket` in `tests/libvirt/overwrite_stories.py` |
 | [T120](T120.md) | 2 | fixed | `disk repair` takes a host's silence for proof that it has left the old array | `Repair.IsRefusedWhileTheOldArrayHangsForTheOtherHosts`, `Repair.IsRefusedIfTheHostThatUsedTheOldArrayHasDied` in `tools/sim/stories/repairs_test.cc` |
 | [T121](T121.md) | 2 | fixed | After `disk gone`, a copy of the old LUN on another array needs no `--vacated` | `Repair.IsRefusedOnACopyOfADiskThatWasDeclaredGone` in `tools/sim/stories/repairs_test.cc` |
-| [T202](T202.md) | 2 | open | A joiner that freezes on young snapshots grants through them once they are old | `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/open_bugs/frozen_joiners_test.cc` |
+| [T202](T202.md) | 2 | fixed | A joiner that freezes on young snapshots grants through them once they are old | `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/stories/probation_test.cc` |
 | [T230](T230.md) | 2 | fixed | A rescued command puts its old definition back after 10 s | `test_a_rescued_command_undoes_no_change_of_its_definition` in `tests/test_lost.py` |
 | [T290](T290.md) | 2 | fixed | After a restore to different moments, a joiner grants too low a generation | `WallClocks.DoSoAfterARestoreToDifferentMoments` in `tools/sim/stories/wall_clocks_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |

@@ -1,10 +1,9 @@
 # T202. A joiner that freezes on young snapshots grants through them once they are old
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/open_bugs/frozen_joiners_test.cc`
+- **Test:** `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/stories/probation_test.cc`
 - **Found by:** a tester of [Y3](Y3.md)'s fix
-- **Known issue:** In a cluster that allows disks with no WWID, a host that boots on fresh snapshots of a majority and then freezes for seconds can be granted a lease together with a peer, if its real disks are the slower ones. Use LUNs that have a WWID.
 
 ## How it showed
 
@@ -14,3 +13,12 @@ That was in 7 of 1,300 random runs, and in 5 of 1,200 before ballots passed over
 ## Cause
 
 Nothing makes it compare the disks again. Its 5 s wait for the peers' leave to end counts from its connections, and runs out while it is frozen.
+
+## Fix
+
+Before its first ballot on disks with no WWID, a host [compares its peers' pulses once more](../../docs/dev/safety.md#probation). That read begins after its join, and two renewals after its last connection, when any snapshot shows.
+So the wait ends with a read, which a freeze cannot use up. The test fails without the switch `newcomers-compare-the-disks-again`.
+
+## Cost
+
+None beyond [Q1](Q1.md)'s.

@@ -16,7 +16,7 @@ It took the copies' last pulses for those of a running host, so it did not follo
 
 ## Fix
 
-A joiner that has seen the disks disagree first waits for a new pulse, or until every host has been silent for its fence time. One that has seen no such sign still joins at once, which is [Q1](Q1.md).
+A joiner that has seen the disks disagree first waits for a new pulse, or until every host has been silent for its fence time. One that has seen no such sign joins at once, and follows the wall clock after its probation ([Q1](Q1.md)).
 
 ## Cost
 

@@ -37,7 +37,8 @@ NodeEvents Host::node_events() {
           .expired = expire,
           .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); },
           .renewed = [this](const Renewal& renewal) { monitor_.renewed(renewal); },
-          .resumed = [this](HostId id) { events_.write("resumed", id); }};
+          .resumed = [this](HostId id) { events_.write("resumed", id); },
+          .voting = [this] { events_.write("voting"); }};
 }
 
 // No client was ever told of these grants, so nothing has been written under them.

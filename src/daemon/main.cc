@@ -62,7 +62,7 @@ void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
       ->check(CLI::IsMember(log_levels()))
       ->capture_default_str();
   app.add_option("--events", options.events,
-                 "Append listening, joined, resumed, expired and left as JSON");
+                 "Append listening, joined, voting, resumed, expired and left as JSON");
   app.add_option(std::string(kVetOption), options.vetting)->group("");
   // For the package's scripts. As a version, it is printed whatever the settings are.
   app.add_flag_callback("--notebook-name",

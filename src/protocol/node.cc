@@ -17,6 +17,7 @@
 #include "protocol/requests/status.h"
 #include "protocol/trust/admission.h"
 #include "protocol/trust/laggards.h"
+#include "protocol/trust/probation.h"
 
 namespace tenure {
 namespace {
@@ -97,6 +98,7 @@ class Node::Impl {
       vitals.disks[place].pulse = is_retired || disks_[place].unshared() ? 0 : noted.acknowledged();
       vitals.disks[place].pulse_copy = noted.copy;
     }
+    vitals.on_probation = roster_->is_on_probation();
     vitals.found_dead = member_->has_verdict();
     vitals.obeys_an_order = member_->obeys_an_order();
     vitals.id = member_->id();
@@ -172,13 +174,14 @@ class Node::Impl {
     scheduler_.log(LogLevel::kInfo, "{} as host ID {}, epoch {}", resuming ? "resuming" : "joined",
                    member_->id(), member_->epoch());
     roster_->board().note_joined();
+    roster_->changed().notify();
     recovery_->set_own_id(member_->id());
     detector_.emplace(disks_, *roster_, member_->id());
     laggards_.emplace(disks_, *roster_);
     retimer_.emplace(disks_, *roster_, *member_);
     Tasks listening;
     listening.spawn(obey_reset_orders(disks_, *roster_, *member_));
-    if (!resuming) events_.joined(member_->id());
+    if (!resuming) listening.spawn(announce_join());
 
     co_await member_->keep_renewing([&](const Renewal& renewal) {
       if (std::exchange(resuming, false)) events_.resumed(member_->id());
@@ -216,6 +219,12 @@ class Node::Impl {
     co_return {};
   }
 
+  Task<> announce_join() {
+    events_.joined(member_->id());
+    co_await disks_.changed().until([this] { return !roster_->is_on_probation(); });
+    events_.voting();
+  }
+
   void warn_of_long_queues() {
     const Result<> within = check_queue_bound(disks_);
     if (within || scheduler_.now() < warned_of_queues_ + kRepeatWarningsEvery) return;
@@ -227,6 +236,7 @@ class Node::Impl {
     roster_.emplace(disks_);
     areas_.emplace(disks_, *roster_);
     recovery_.emplace(disks_, *roster_);
+    errands_.spawn(serve_probation(disks_, *roster_, recovery_->await_first_audit()));
     if (!config_.follows_cordons) return;
     leases_.set_cordoned(std::nullopt);
     const std::optional<Membership::Identity> kept = Membership::identity_in(notebook_);

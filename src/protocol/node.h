@@ -44,6 +44,8 @@ struct NodeEvents {
   std::function<void(const Renewal&)> renewed = [](const Renewal&) {};
   // In the place of `joined`: the node has carried on for an earlier daemon, and has renewed.
   std::function<void(HostId)> resumed = [](HostId) {};
+  // After `joined`, once the host's probation is over: see trust/probation.h.
+  std::function<void()> voting = [] {};
 };
 
 // One host's part in the protocol. When constructed it starts to join, or has resumed.

@@ -46,6 +46,7 @@ struct Vitals {
   std::optional<Time> renewed;
   bool found_dead = false;      // It has read another host's verdict on itself.
   bool obeys_an_order = false;  // To be reset.
+  bool on_probation = false;    // It has joined, but casts no ballot yet.
   HostId id = 0;
   Epoch epoch = 0;
   size_t entries = 0;                       // How much of its room for leases this host is using.

@@ -93,7 +93,10 @@ class Replayer {
       for (const HostNumber host : hosts) {
         if (world_.boot(host) == nullptr && joining++ < kMostJoining) world_.start(host);
       }
-      return world_.members().size() == hosts.size();
+      const auto votes = [this](HostNumber host) {
+        return !world_.boot(host)->daemon().node().vitals().on_probation;
+      };
+      return world_.members().size() == hosts.size() && std::ranges::all_of(hosts, votes);
     };
     const Duration limit = 20 * cluster.timers.fence;
     if (world_.run_until(all_joined, limit, 100ms)) return {};

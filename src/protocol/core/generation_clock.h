@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/scheduler.h"
 #include "protocol/types.h"
@@ -20,6 +21,12 @@ class GenerationClock {
     set_at_ = std::max(now, set_at_);
   }
 
+  // Moves towards `floor`, by at most that much. Only the first call does anything.
+  void leap_once(Generation floor, Generation most) {
+    const Time now = scheduler_.now();
+    if (!std::exchange(has_leapt_, true)) observe(std::min(floor, at(now) + most), now);
+  }
+
   Generation at(Time time) const { return value_ + (time - set_at_).count(); }
 
   // Above every value that it has returned or observed.
@@ -32,6 +39,7 @@ class GenerationClock {
   Scheduler& scheduler_;
   Generation value_ = 0;
   Time set_at_;
+  bool has_leapt_ = false;
 };
 
 }  // namespace tenure

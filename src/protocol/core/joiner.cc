@@ -8,8 +8,8 @@
 #include "protocol/core/predecessor.h"
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/io/identify.h"
+#include "protocol/trust/probation.h"
 
 namespace tenure {
 namespace {
@@ -134,19 +134,13 @@ Task<> Joiner::learn_whether_any_host_runs() {
 // If no host runs, the disks that answer may have forgotten the last generations. A running host
 // remembers them, and its peers would seem silent if the clock that dates their pulses leapt.
 Task<> Joiner::follow_wall_clock() {
-  if (followed_wall_clock_ || !scheduler_.defends("generations-follow-the-wall-clock")) co_return;
   // A host that has waited for its ID has watched no other.
   if (!any_runs() && !roster_.live_ids().empty() &&
       scheduler_.defends("joiners-look-before-they-leap")) {
     Ranges ranges;
     co_await roster_.read(add_rings(ranges, disks_.layout(), roster_.live_ids()), From::kMajority);
   }
-  if (any_runs()) co_return;
-  followed_wall_clock_ = true;
-  const Time now = scheduler_.now();
-  const Generation most = roster_.clock().at(now) + kLongestWallLeap;
-  roster_.clock().observe(std::min(wall_floor(disks_.cluster(), scheduler_.wall_time()), most),
-                          now);
+  if (!any_runs()) tenure::follow_wall_clock(disks_, roster_);
 }
 
 bool Joiner::needs_a_later_release() const { return roster_.board().marks().level > kFeatureLevel; }

@@ -56,7 +56,6 @@ class Joiner {
   Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
   bool armed_ = false;
-  bool followed_wall_clock_ = false;
 };
 
 // Lets go of every write, and only then disarms. For `spared`, see Disks::let_go_of_writes.

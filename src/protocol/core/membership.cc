@@ -195,7 +195,8 @@ void Membership::send_pulse() {
        .span = scheduler_.defends("pulse-states-the-last-span") ? span_.stated() : span_.newest,
        .setting = disks_.setting(),
        .needs = hastened_ ? Tenths() : in_tenths(span_choice_.needed()),
-       .has_its_span = span_.stated() == span_choice_.wanted()},
+       .has_its_span = span_.stated() == span_choice_.wanted(),
+       .votes = !roster_.is_on_probation() && disks_.is_majority(disks_.trusted())},
       span_.newest.fence);
 }
 

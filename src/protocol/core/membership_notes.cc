@@ -77,7 +77,7 @@ void Membership::note_progress() {
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
-                 hastened_, roster_.is_enrolled());
+                 hastened_, roster_.is_enrolled(), roster_.is_on_probation());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -95,9 +95,11 @@ void Membership::resume(Notebook& notebook) {
   publisher_.hold_back_pages(holds_back_pages);
   Duration shortest_reset{};
   bool enrolled = false;
+  bool on_probation = false;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
-                                           enrolled);
+                                           enrolled, on_probation);
   if (enrolled) roster_.note_enrolled();
+  if (!on_probation) roster_.end_probation();
   vouches_ = !hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.

@@ -106,6 +106,11 @@ bool Roster::knows_the_longest_span() const {
   return enrolled_ || (disks_.usable() & disks_.where(is_newer)).none();
 }
 
+void Roster::end_probation() {
+  on_probation_ = false;
+  disks_.changed().notify();
+}
+
 void Roster::hear_of(const TimerSetting& setting) {
   if (setting > disks_.setting()) board_.learn(Marks{.setting = setting});
 }

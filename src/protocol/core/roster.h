@@ -124,6 +124,10 @@ class Roster {
   // Whether Disks::longest_span covers every span that was earned before its connections began.
   bool knows_the_longest_span() const;
 
+  // Until then this host casts no ballot: see trust/probation.h.
+  bool is_on_probation() const { return on_probation_; }
+  void end_probation();
+
   // The ID whose bad record holds up a read, for as long as it does.
   std::weak_ptr<const HostId>& awaited_record() { return awaited_record_; }
 
@@ -173,6 +177,7 @@ class Roster {
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
   bool enrolled_ = false;
+  bool on_probation_ = true;
   Time table_read_ = kLongAgo;
   std::map<HostId, Time> takeovers_;  // Those that this host hurries, and until when at most.
   HiddenRecords hidden_{disks_, *this};

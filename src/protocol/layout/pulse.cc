@@ -42,7 +42,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put(pulse.deepest_queue).put_disks(pulse.skips).put_disks(pulse.had_the_last);
   out.put(in_tenths(pulse.span.expiry).count()).put(in_tenths(pulse.span.fence).count());
   encode_setting(pulse.setting, out);
-  out.put(pulse.needs.count()).put<uint8_t>(pulse.has_its_span);
+  out.put(pulse.needs.count()).put<uint8_t>((pulse.has_its_span ? 1 : 0) | (pulse.votes ? 2 : 0));
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -73,7 +73,8 @@ Pulse decode_pulse(SectorView sector) {
           .span = {decode_tenths(fields), decode_tenths(fields)},
           .setting = decode_setting(fields),
           .needs = decode_tenths(fields),
-          .has_its_span = fields.get<uint8_t>() != 0};
+          .has_its_span = (FieldReader(fields).get<uint8_t>() & 1) != 0,
+          .votes = (fields.get<uint8_t>() & 2) != 0};
 }
 
 }  // namespace tenure

@@ -63,6 +63,7 @@ struct Pulse {
   // The longest fence time that its host may want under that, or 0 once it obeys a ResetOrder.
   Tenths needs{};
   bool has_its_span = false;  // Its host's span is just what it wants under that setting.
+  bool votes = false;         // Its host is past its probation, and trusts a majority.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -29,7 +29,7 @@ Task<> BallotPacer::await_turn_to_claim(const Bid& bid) {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };
   while (!can_write() || !voting_.can_vote() || must_outlast_leave(disks_, roster_, began_) ||
-         (!bid.urgent && way_.must_withdraw()))
+         roster_.is_on_probation() || (!bid.urgent && way_.must_withdraw()))
     co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
 }
 
@@ -45,7 +45,7 @@ DiskSet BallotPacer::writable() const {
 bool BallotPacer::may_stand_in_line() const {
   const Ledger& ledger = member_.ledger();
   return (ledger.size() < kRoomForQueues || ledger.in_line() < kLeastPlacesInLine) &&
-         voting_.can_vote();
+         voting_.can_vote() && !roster_.is_on_probation();
 }
 
 Task<Time> BallotPacer::run_first_round(Bid& bid, Task<Time> round) {

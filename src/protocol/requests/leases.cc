@@ -35,7 +35,7 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   silences_.emplace(disks_, roster);
   watches_.open(roster, areas, member, contention_->poller());
   newest_terms_.keep_in(member.notebook());
-  clock_ = &roster.clock();
+  roster_ = &roster;
   member_ = &member;
   if (disks_.layout().will_sectors > 0)
     lost_ = std::make_unique<wills::LostLeases>(disks_, roster, member);
@@ -155,7 +155,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
       !shares_->may_present(name, asked.user))
     co_return withdraw(id)(explain({Kind::kForbidden}, asked));
   Generation& ticket = requests_.at(id).ticket;
-  if (ticket == 0) ticket = clock_->next();
+  if (ticket == 0) ticket = roster_->clock().next();
   Bid bid(name, asked, image_disks_of(id), ticket);
   std::optional<Outcome> end;
   lease.refusal.reset();

@@ -206,7 +206,7 @@ class Leases {
   std::unique_ptr<wills::LostLeases> lost_;
   Watches watches_{disks_};
   NewestTerms newest_terms_{Notebook::Kind::kReported};
-  GenerationClock* clock_ = nullptr;
+  Roster* roster_ = nullptr;
   Membership* member_ = nullptr;
   std::optional<std::string> shut_;
   std::optional<bool> cordoned_ = false;

@@ -181,7 +181,7 @@ Result<> Leases::publish(const std::string& name, const std::string& value,
   if (!member_->write({.lease = name,
                        .state = EntryState::kValue,
                        .generation = entry.generation,
-                       .ticket = clock_->next(),
+                       .ticket = roster_->clock().next(),
                        .value = value}))
     return failure("this host has no room for the value");
   entry.has_value = true;

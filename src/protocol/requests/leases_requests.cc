@@ -142,6 +142,14 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return unavailable("no majority of disks: they answer, but could not be compared in time",
                        missing);
   }
+  // A running peer ends it within two renewals.
+  const Duration probation =
+      std::clamp(3 * disks_.timers().renew, kPatienceWithAudits, 2 * kPatienceWithAudits);
+  if (roster_ != nullptr && roster_->is_on_probation() && now >= request.deadline + probation) {
+    return unavailable(
+        "this host has just started, and none of the hosts that the disks show has answered: it "
+        "grants nothing until one does, or for a fence time");
+  }
   const DiskSet draining = member_ != nullptr ? member_->draining() : DiskSet();
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
       now >= request.deadline + kPatienceWithAudits)

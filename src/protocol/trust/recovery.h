@@ -37,6 +37,9 @@ class Recovery {
 
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }
+  Task<> await_first_audit() {
+    co_await disks_.changed().until([this] { return first_audit_ != kNever; });
+  }
   // Whether the last comparison of the disks found a bad door or record of that ID.
   bool is_damaged(HostId id) const { return damaged_[id]; }
 

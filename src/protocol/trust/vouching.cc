@@ -6,6 +6,7 @@
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
 #include "protocol/trust/hearing.h"
+#include "protocol/trust/rises.h"
 
 namespace tenure {
 namespace {
@@ -16,18 +17,6 @@ constexpr int kLooksPerRenewal = 8;
 constexpr Duration kLookForATurnEvery = 250ms;
 // Time for a peer to take a voucher, and to give one.
 constexpr Duration kLongestWaitToReload = 12s;
-
-// How often one slot has been seen to rise, within one incarnation.
-struct Rises {
-  Stamp seen;
-  int count = 0;
-
-  void note(Stamp stamp) {
-    if (stamp <= seen) return;
-    count = stamp.incarnation() == seen.incarnation() ? count + 1 : 0;
-    seen = stamp;
-  }
-};
 
 // Finds pulses that were sent to one disk after it began to listen.
 //

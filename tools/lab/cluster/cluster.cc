@@ -56,15 +56,17 @@ void Cluster::boot_hosts(Done joined) {
 void Cluster::await_joins(size_t seen, Duration seen_at, Done joined) {
   if (shut_down_) return;
   size_t started = 0;
+  bool all_vote = true;
   for (HostNumber number = 0; number < description_.hosts; ++number) {
     if (boots_[number].empty()) continue;
     if (host(number) == nullptr) {
       throw std::runtime_error(fmt::format("host {} was reset before time 0", number));
     }
     ++started;
+    all_vote = all_vote && host(number)->votes();
   }
   const size_t count = hosts_joined();
-  if (count == started) {
+  if (count == started && all_vote) {
     bench_.say("{} hosts have joined", count);
     return joined();
   }

@@ -171,6 +171,7 @@ void Host::on_output(std::string_view line) {
   const std::string kind = event.at("ev");
   if (kind == "listening" && orders_) orders_->send(encode({.kind = Order::Kind::kConnect}));
   if (kind == "expired") bench_.say("host {} has expired, and stops its holders", options_.number);
+  if (kind == "voting") votes_ = true;
   if (kind == "resumed") {
     host_id_ = event.at("host_id").get<uint32_t>();
     bench_.records.write(

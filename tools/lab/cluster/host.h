@@ -37,6 +37,7 @@ class Host {
   bool has_power() const { return phase_ < Phase::kDying; }
   bool bound_to_go_down() const { return !up() || doomed_; }
   bool joined() const { return up() && host_id_ && daemon_->running(); }
+  bool votes() const { return votes_; }
   bool frozen() const { return freezes_[kDaemon] > 0; }
   nlohmann::ordered_json describe() const;
   // What a program needs to run on this host, as NAME=VALUE.
@@ -103,6 +104,7 @@ class Host {
   bool daemon_killed_ = false;  // The last one that was started.
   bool clients_released_ = false;
   std::optional<uint32_t> host_id_;
+  bool votes_ = false;
   std::optional<judge::Why> why_;
   std::vector<Done> once_down_;
 

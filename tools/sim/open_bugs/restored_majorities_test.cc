@@ -9,17 +9,6 @@ class RestoredMajority : public RestoredTogether {};
 INSTANTIATE_TEST_SUITE_P(Disks, RestoredMajority, testing::Values(3));
 
 // With one disk these are in stories/restored_together_test.cc, and pass.
-TEST_P(RestoredMajority, ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow) {
-  cluster.kill_host(kRival);
-  cluster.wait(1min);
-  take_copies();
-  cluster.wait(1min);
-  ASSERT_THAT(ask(kHolder, {}), granted());
-  restore();
-  cluster.world.start(kRival);
-  EXPECT_THAT(ask(kRival, {.wait = 3min}), testing::Not(granted()));
-}
-
 TEST_P(RestoredMajority, ARivalWaitsThoughTheDisksAreBackAtOnce) {
   cluster.wait_for_renewal(kRival);
   cluster.wait(50ms);
@@ -29,18 +18,18 @@ TEST_P(RestoredMajority, ARivalWaitsThoughTheDisksAreBackAtOnce) {
   EXPECT_THAT(ask(kRival, {.wait = 3min}), testing::Not(granted()));
 }
 
-// The wall clocks are right.
-TEST_P(RestoredMajority, GenerationsRiseThoughTheCopiesShowHostsThatRan) {
+// The copies show only the holder's last life, and its new ID as free.
+TEST_P(RestoredMajority, AnIdThatTheCopiesShowAsFreeIsNotTakenTwice) {
+  cluster.kill_host(kRival);
   cluster.wait(1min);
   take_copies();
-  cluster.wait(10min);
-  const Generation first = ask(kHolder, {}).generation;
   const HostId id = cluster.unused_id();
-  for (const HostNumber host : {kHolder, kRival}) cluster.kill_host(host);
+  cluster.reboot(kHolder, {.host_id = id});
+  ASSERT_TRUE(cluster.joins(kHolder));
   cluster.wait(1min);
-  restore(0s);
+  restore();
   cluster.world.start(kRival, {.host_id = id});
-  EXPECT_GT(ask(kRival, {.wait = 3min}).generation, first);
+  EXPECT_FALSE(cluster.joins(kRival, 3min));
 }
 
 }  // namespace

@@ -144,6 +144,8 @@ std::string Recovery::unsettled_host(Instant healed) {
     if (!renewed || !boot->fence().feeder().alive()) {
       return fmt::format("host {} has neither renewed nor been reset", host);
     }
+    if (boot->daemon().process().alive() && boot->daemon().node().vitals().on_probation)
+      return fmt::format("host {} is still on probation", host);
   }
   return "";
 }

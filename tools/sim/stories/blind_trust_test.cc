@@ -86,7 +86,7 @@ void expect_no_blind_grant(Flaw flaw) {
   cluster.fail_sectors({kHolder}, {kA, kB, kC}, notice_pages(cluster), kLong);
   if (flaw != Flaw::kDoorAndSlot) cluster.fail_sectors({kHolder}, {kC}, layout.doors(id), kLong);
   cluster.world.start(kHolder, {.host_id = id});
-  ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", kFailover), granted());
   const Epoch epoch = cluster.holder_of("vm", kHolder).value().epoch;
   cluster.hide(kHolder, {kB}, kLong);
   cluster.swap_disk(kB, old_b);

@@ -54,6 +54,7 @@ TEST(LateWrites, AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk) {
     const Buffer replayed = cluster.contents(kB).read(sector, 1);
     for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
     cluster.reboot(kHolder, {.host_id = 1});
+    ASSERT_TRUE(cluster.joins(kHolder));
     ASSERT_TRUE(cluster.start_all());
     cluster.hide(kHolder, {kC});
     ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());

@@ -60,8 +60,8 @@ TEST(Verdicts, AnObserverWithAFastClockWaitsOutAHolderWithASlowOne) {
   cluster.reboot(kHolder, {.clock_rate = 0.9995});
   cluster.reboot(kRival, {.clock_rate = 1.0005});
   ASSERT_TRUE(cluster.start_all(2h));
+  ASSERT_THAT(cluster.await(cluster.campaign(kHolder, "manager")), granted());
   cluster.kill_host(kWitness);
-  cluster.await(cluster.campaign(kHolder, "manager"));
   const Story::Call& successor = cluster.ask(kRival, {"manager", 2h, {}, {}, /*election=*/true});
   cluster.wait_for_renewal(kHolder);
   cluster.wait(10ms);
@@ -119,15 +119,21 @@ TEST(Verdicts, SilenceOnOneDiskProvesNothingWhileTheOtherReadsFail) {
 TEST(Verdicts, ANewcomerNeitherShowsNorWaitsForALongDeadHolder) {
   Stage cluster;
   cluster.acquire(kHolder, "vm");
+  cluster.acquire(kHolder, "other");
   cluster.kill_host(kHolder);
   cluster.wait(1min);
-  cluster.kill_host(kWitness);
 
   cluster.reboot(kRival);
   ASSERT_TRUE(cluster.joins(kRival, 1s));
-
   EXPECT_FALSE(cluster.holder_of("vm", kRival));
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+
+  // With no peer left, it waits only for its own probation.
+  cluster.kill_host(kWitness);
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival, 1s));
+  EXPECT_FALSE(cluster.holder_of("other", kRival));
+  EXPECT_THAT(cluster.acquire(kRival, "other", kFailover), granted());
 }
 
 TEST(Verdicts, ALateRequestDoesNotRestartTheWaitAndALiveHolderCausesNone) {

@@ -26,7 +26,10 @@ void Clients::expect_answer(Call call, Instant wait_ends) {
                                   ran = daemon.process().running()] {
       const auto pending = pending_.find(call);
       if (pending == pending_.end() || !daemon.process().alive()) return;
-      bool excused = !ran || time_lost() != lost;
+      // A host that has just joined may wait out two renewals.
+      const Vitals vitals = daemon.node().vitals();
+      bool excused = !ran || time_lost() != lost ||
+                     (vitals.on_probation && 3 * vitals.timers.renew >= kLastAttempt);
       for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
         excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
       if (excused) return expect_answer(call, daemon.process().now());
