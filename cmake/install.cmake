@@ -109,7 +109,10 @@ string(CONFIGURE [[
   endforeach()
 ]] code @ONLY)
 install(CODE "${code}" COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
-add_dependencies(product sanlock_client tenure-libvirt-hook tenure-libvirt-preload)
+install(TARGETS tenure-lvm-sweep DESTINATION lib/tenure COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+install(FILES packaging/systemd/lvmlockd.conf RENAME tenure.conf
+  DESTINATION lib/systemd/system/lvmlockd.service.d COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+add_dependencies(product sanlock_client tenure-libvirt-hook tenure-libvirt-preload tenure-lvm-sweep)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)
 install(TARGETS tenure-lab-clock DESTINATION lib/tenure COMPONENT tenure-lab)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "client/account.h"
 #include "client/conversation.h"
 #include "client/errors.h"
 #include "client/locations.h"
@@ -83,6 +84,13 @@ Expected<> release_picks(const std::string& socket_path, pid_t pid, const Picks&
   return change(socket_path, std::move(request));
 }
 
+std::vector<LeaseRequest> named(const std::vector<std::string>& names) {
+  std::vector<LeaseRequest> leases;
+  leases.reserve(names.size());
+  for (const std::string& name : names) leases.push_back({.name = name});
+  return leases;
+}
+
 }  // namespace
 
 Expected<std::vector<Holding>> Proxy::list() const {
@@ -134,6 +142,36 @@ Expected<> Proxy::release(const std::vector<std::string>& leases) const {
 Expected<> Proxy::release(const std::vector<std::string>& leases,
                           const Generations& generations) const {
   return release_picks(socket_path_, pid_, {views_of(leases), generations});
+}
+
+Expected<std::vector<std::string>> Account::all_in_use(const std::string& socket_path) {
+  return Account("", socket_path).list().map([](const std::vector<Holding>& listed) {
+    std::vector<std::string> names;
+    std::ranges::transform(listed, std::back_inserter(names), &Holding::name);
+    return names;
+  });
+}
+
+Expected<std::vector<Holding>> Account::list() const {
+  return call<wire::ProcessHoldings>(socket_path_, {.action = Action::kList, .account = name_})
+      .map([](auto&& reply) { return std::move(reply.holdings); });
+}
+
+Expected<> Account::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  return change(socket_path_, {.action = Action::kHold,
+                               .leases = std::move(leases),
+                               .wait_us = on_wire(wait),
+                               .account = name_});
+}
+
+Expected<> Account::release(const std::vector<std::string>& leases) const {
+  return change(socket_path_,
+                {.action = Action::kRelease, .leases = named(leases), .account = name_});
+}
+
+Expected<> Account::give_back(const std::vector<std::string>& leases) const {
+  return change(socket_path_,
+                {.action = Action::kGiveBack, .leases = named(leases), .account = name_});
 }
 
 }  // namespace tenure

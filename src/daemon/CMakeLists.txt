@@ -9,7 +9,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc
-  wards/failure_counts.cc wards/open_images.cc wards/write_watch.cc)
+  wards/open_images.cc wards/write_watch.cc)
 target_link_libraries(clients PUBLIC config images platform protocol wire
   PRIVATE PkgConfig::devmapper PkgConfig::mnl PkgConfig::xxhash)
 
@@ -28,4 +28,4 @@ target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/device_arrays_test.cc holders/late_writes_test.cc
-  holders/mounts_test.cc wards/failure_counts_test.cc LIBRARIES clients)
+  holders/mounts_test.cc LIBRARIES clients)

@@ -137,16 +137,6 @@ fs::path folder_of_number(dev_t number, const fs::path& root) {
   return root / "sys/dev/block" / fmt::format("{}:{}", major(number), minor(number));
 }
 
-// Any other path could be on a file server, which may be down.
-NamedDrives named_drives(const ImageNames& names, const fs::path& root) {
-  NamedDrives drives;
-  for (const auto& [path, name] : names) {
-    const fs::path device = path.starts_with("/dev/") ? folder_of_device(path, root) : "";
-    if (!device.empty()) drives[resolved(device)] = name;
-  }
-  return drives;
-}
-
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
 bool lies_in(const fs::path& device, const fs::path& whole) {
   const fs::path own = resolved(device);
@@ -255,6 +245,16 @@ std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& r
     if (is_from_server(mount.kind)) return storage_on_server(mount, *next, 0).arrays;
   }
   return storage_of(path, root, {}).arrays;
+}
+
+// Any other path could be on a file server, which may be down.
+NamedDrives named_drives(const ImageNames& names, const fs::path& root) {
+  NamedDrives drives;
+  for (const auto& [path, name] : names) {
+    const fs::path device = path.starts_with("/dev/") ? folder_of_device(path, root) : "";
+    if (!device.empty()) drives[resolved(device)] = name;
+  }
+  return drives;
 }
 
 Storage storage_of_device(const fs::path& device, const NamedDrives& named) {

@@ -34,6 +34,7 @@ struct Storage {
 // As in ImageMap, and the same for drives, by their folders in sysfs.
 using ImageNames = std::map<std::string, std::string>;
 using NamedDrives = std::map<std::filesystem::path, std::string>;
+NamedDrives named_drives(const ImageNames& names, const std::filesystem::path& root);
 
 // /proc and /sys are looked for under `root`. An address shows only its identity.
 Storage storage_of(const std::string& path, const std::filesystem::path& root,

@@ -10,14 +10,8 @@ add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc gu
 target_link_libraries(guests PUBLIC config images libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
-# It has a folder of its own, so that no other program's search path finds it in sanlock's place.
-add_library(sanlock_client SHARED
-  acquire.cc failure.cc leases.cc lockspaces.cc registration.cc unsupported.cc)
-target_link_libraries(sanlock_client PRIVATE guests wire)
-target_link_options(sanlock_client PRIVATE
-  -Wl,--as-needed -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports)
-set_target_properties(sanlock_client PROPERTIES
-  SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/libvirt)
+add_library(libvirt_calls OBJECT acquire.cc failure.cc leases.cc lockspaces.cc registration.cc)
+target_link_libraries(libvirt_calls PUBLIC guests wire)
 
 add_executable(tenure-libvirt-hook hook_main.cc)
 target_link_libraries(tenure-libvirt-hook PRIVATE guests platform)

@@ -40,9 +40,10 @@ int refuse(std::string_view why) { return fail({ErrorCode::kRefused, std::string
 
 int unsupported(std::string_view what) { return refuse(fmt::format("{} is not supported", what)); }
 
-int only_for_libvirt(const char* call) {
-  std::fprintf(stderr, "%s is not supported: this libsanlock_client is Tenure's, for libvirt\n",
-               call);
+int not_for_this_program(const char* call) {
+  std::fprintf(
+      stderr, "%s is not supported: this libsanlock_client is Tenure's, for libvirt and lvmlockd\n",
+      call);
   return unsupported(call);
 }
 

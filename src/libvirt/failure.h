@@ -12,7 +12,8 @@ namespace tenure::libvirt {
 int fail(const Error& error, std::string_view prefix = "");
 int refuse(std::string_view why);
 int unsupported(std::string_view what);
-// For a call that libvirt's driver never makes. It also says so on stderr: few callers ask why.
-int only_for_libvirt(const char* call);
+// For a call that neither libvirt nor lvmlockd makes. It also says so on stderr: few callers ask
+// why.
+int not_for_this_program(const char* call);
 
 }  // namespace tenure::libvirt

@@ -24,6 +24,7 @@
 
 #include "images/storage.h"
 #include "libvirt/acquire.h"
+#include "libvirt/calls.h"
 #include "libvirt/failure.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/patience.h"
@@ -126,8 +127,8 @@ sanlk_resource** copy_out(const std::vector<sanlk_resource>& resources) {
 using namespace tenure;
 using namespace tenure::libvirt;
 
-int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[],
-                    sanlk_options* /*opt_in*/) {
+int libvirt::acquire_resources(int sock, int pid, uint32_t flags, int res_count,
+                               sanlk_resource* res_args[]) {
   const std::optional<State> parsed = std::exchange(earlier, {}).parsed;
   if (flags != 0) return unsupported("sanlock_acquire with flags");
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
@@ -139,7 +140,8 @@ int sanlock_acquire(int sock, int pid, uint32_t flags, int res_count, sanlk_reso
   return finish(acquire(subject(sock, pid), std::move(*leases), parsed, path, named));
 }
 
-int sanlock_release(int sock, int pid, uint32_t flags, int res_count, sanlk_resource* res_args[]) {
+int libvirt::release_resources(int sock, int pid, uint32_t flags, int res_count,
+                               sanlk_resource* res_args[]) {
   pid = subject(sock, pid);
   const bool pausing = std::exchange(earlier, {}).inquired == std::pair(pid, res_count);
   const Proxy proxy(pid);

@@ -9,6 +9,7 @@
 
 #include <cerrno>
 
+#include "libvirt/calls.h"
 #include "libvirt/failure.h"
 #include "libvirt/resource.h"
 
@@ -24,7 +25,7 @@ int check_file(const sanlk_disk& disk) {
 
 int check_lockspace(const char* call, const sanlk_lockspace* lockspace) {
   if (lockspace == nullptr || text_of(lockspace->name) != kAutomaticLockspace)
-    return only_for_libvirt(call);
+    return not_for_this_program(call);
   return check_file(lockspace->host_id_disk);
 }
 
@@ -39,17 +40,15 @@ int sanlock_align(sanlk_disk* disk) {
 int sanlock_init(sanlk_lockspace* ls, sanlk_resource* res, int /*max_hosts*/, int /*num_hosts*/) {
   if (res == nullptr) return check_lockspace(__func__, ls);
   if (ls != nullptr || res->num_disks != 1 || !is_automatic(lease_name(*res)))
-    return only_for_libvirt(__func__);
+    return not_for_this_program(__func__);
   return check_file(res->disks[0]);
 }
 
-int sanlock_write_lockspace(sanlk_lockspace* ls, int /*max_hosts*/, uint32_t flags,
-                            uint32_t /*io_timeout*/) {
-  return flags == 0 ? check_lockspace(__func__, ls)
+int tenure::libvirt::write_lockspace(const sanlk_lockspace* lockspace, uint32_t flags) {
+  return flags == 0 ? check_lockspace("sanlock_write_lockspace", lockspace)
                     : unsupported("sanlock_write_lockspace with flags");
 }
 
-int sanlock_add_lockspace_timeout(sanlk_lockspace* ls, uint32_t /*flags*/,
-                                  uint32_t /*io_timeout*/) {
-  return check_lockspace(__func__, ls);
+int tenure::libvirt::add_lockspace(const sanlk_lockspace* lockspace) {
+  return check_lockspace("sanlock_add_lockspace_timeout", lockspace);
 }

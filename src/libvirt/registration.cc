@@ -15,6 +15,7 @@
 #include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/calls.h"
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/devices.h"
 #include "libvirt/failure.h"
@@ -153,13 +154,13 @@ int sanlock_register() {
   return token >= 0 ? token : -errno;
 }
 
-int sanlock_restrict(int /*sock*/, uint32_t flags) {
+int libvirt::restrict_holder(uint32_t flags) {
   constexpr uint32_t kAlwaysSo = SANLK_RESTRICT_ALL | SANLK_RESTRICT_SIGTERM;
   return (flags & ~kAlwaysSo) == 0 ? 0 : unsupported("keeping SIGKILL from a holder");
 }
 
 // libvirt's helper would do what the last word says. Powering off is what happens anyway.
-int sanlock_killpath(int /*sock*/, uint32_t /*flags*/, const char* /*path*/, char* args) {
+int libvirt::set_killpath(const char* args) {
   if (args != nullptr && std::string_view(args).ends_with(" poweroff")) return 0;
   return refuse("on_lockfailure can only be poweroff: a host that loses its leases is reset");
 }

@@ -79,7 +79,7 @@ auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
 auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value, v.once); }
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
-  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images);
+  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
@@ -150,7 +150,7 @@ constexpr size_t kOptionalFields<LeaseRequest> = 5;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 2;
 template <>
-constexpr size_t kOptionalFields<ForProcess> = 1;
+constexpr size_t kOptionalFields<ForProcess> = 2;
 
 }  // namespace
 }  // namespace tenure::wire

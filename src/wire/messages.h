@@ -180,7 +180,8 @@ struct ForProcess {
     kAdd,
     kTakeBack,
     kPrepareToLeave,
-    kTakeOver
+    kTakeOver,
+    kGiveBack
   };
 
   Id id = 0;
@@ -190,6 +191,7 @@ struct ForProcess {
   std::vector<LeaseRequest> leases;  // For kRelease, `presents` is the generation, or 0 for any.
   uint64_t wait_us = 0;
   std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
+  std::optional<std::string> account;  // If set, it stands in for the process.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.

@@ -182,7 +182,7 @@ class Rig:
         for guest in self.guests():
             guest.stop()
 
-    def _watch_image(self, file: Path, offset: int) -> None:
+    def watch_image(self, file: Path, offset: int) -> None:
         threading.Thread(target=self._record_writes, args=(file, offset), daemon=True).start()
 
     def _record_writes(self, file: Path, offset: int) -> None:
@@ -207,7 +207,7 @@ class Cluster(Rig):
         for number in range(len(DISKS)):
             with open(folder / f"disk{number}", "wb") as disk:
                 disk.truncate(DISK_BYTES)
-        self._watch_image(folder / "disk0", IMAGE_SECTOR * 512)
+        self.watch_image(folder / "disk0", IMAGE_SECTOR * 512)
 
     def boot(self, *watchdogs: Sequence[str], most_hosts: int = 4) -> list[Host]:
         """Boots a host for each, installs the package, and formats the disks."""
@@ -216,7 +216,7 @@ class Cluster(Rig):
             options += ["-drive", f"file={self._folder}/disk{number},format=raw,if=none,id={name},"
                                   "cache=unsafe,file.locking=off",
                         "-device", f"{device},drive={name},share-rw=on"]
-        for name, watchdog in zip(["alpha", "beta"], watchdogs):
+        for name, watchdog in zip(["alpha", "beta", "gamma"], watchdogs):
             self.hosts.append(Host(name, self._image, self._folder, self._share,
                                    [*watchdog, *options]))
         with ThreadPoolExecutor() as pool:

@@ -135,7 +135,7 @@ class San(Rig):
         self.array.wait_until_up()
         self.array.run(f"bash /share/array {transport.name}")
         offset = int(self.array.run("bash /share/nfs-server")) if nfs else 0
-        self._watch_image(self._folder / (FILES if nfs else "image"), offset)
+        self.watch_image(self._folder / (FILES if nfs else "image"), offset)
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda host: self._attach(host, nfs), self.hosts))
         self.hosts[0].run(f"tenure format --hosts 4 {formatting} " + " ".join(self.disks))

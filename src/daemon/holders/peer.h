@@ -154,6 +154,8 @@ class Peers {
   Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
   // Any process. It counts as root's, so only a privileged client may name one.
   Result<std::unique_ptr<Peer>> of_process(pid_t pid) { return open(pid, 0); }
+  // It has no process, and is root's.
+  std::unique_ptr<Peer> nobody() { return std::unique_ptr<Peer>(new Peer(*this, {}, nullptr)); }
   // A holder of an earlier daemon in this boot, even one that has exited since.
   Result<std::unique_ptr<Peer>> adopt(const HolderId& id);
 

@@ -24,8 +24,14 @@ constexpr Duration kUnopenedOffersOutliveWard = 25s;
 }  // namespace
 
 Ward::Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
-           std::function<void()> idle)
-    : loop_(loop), host_(host), threads_(threads), peer_(std::move(peer)), idle_(std::move(idle)) {
+           std::function<void()> idle, std::string account)
+    : loop_(loop),
+      host_(host),
+      threads_(threads),
+      peer_(std::move(peer)),
+      idle_(std::move(idle)),
+      account_(std::move(account)) {
+  if (!account_.empty()) return;
   peer_->on_exit([this] { log_crash(); });
   peer_->on_all_gone([this] { on_gone(); }, [this] { return only_images(); });
 }
@@ -54,6 +60,7 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation, bool
   if (request.presents != 0 && lease.generation == 0 && !(clean && hold_->believes_clean_offers))
     note_handover(lease);
   lease.generation = generation;
+  lease.granted_at = loop_.now();
   lease.awaited_until = kLongAgo;
   lease.image_disks = request.image_disks;
   lease.shared = request.shared;
@@ -108,6 +115,20 @@ void Ward::release(const std::vector<LeaseRequest>& leases, Answer answer) {
     const bool another_grant = lease.presents != 0 && found != leases_.end() &&
                                found->second.generation != lease.presents && !found->second.closing;
     another_grant ? step_done() : give_up(lease.name, step_done);
+  }
+  step_done();
+}
+
+void Ward::release_now(const std::vector<LeaseRequest>& leases, bool unused, const Answer& answer) {
+  const auto step_done = after(leases.size() + 1, [answer] { answer({}); });
+  for (const LeaseRequest& lease : leases) {
+    const auto found = leases_.find(lease.name);
+    if (found == leases_.end()) {
+      host_.await_written(lease.name, step_done);
+      continue;
+    }
+    const bool clean = unused || peer_->last_failed_request() < found->second.granted_at;
+    release_held(lease.name, clean ? ImageWrites::kEnded : ImageWrites::kAborted, step_done);
   }
   step_done();
 }
@@ -228,7 +249,7 @@ void Ward::give_up_what_is_due() {
 }
 
 void Ward::stop() {
-  if (leases_.empty()) return;
+  if (leases_.empty() || !account_.empty()) return;
   peer_->kill_all();
   loop_.scheduler().log(LogLevel::kError, "killing process {}, which has {} leases", peer_->pid(),
                         leases_.size());

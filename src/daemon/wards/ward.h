@@ -21,6 +21,8 @@ namespace tenure {
 // stopped before its writes have ended, and runs block jobs while paused. Nor can it vouch that
 // none of them has failed, so its handovers are drained for, unless a Departure shows that there
 // is no need: see ward_drains.cc.
+//
+// A ward may be an *account* in place of a process: see client/account.h. That never ends.
 class Ward {
  public:
   using Answer = std::function<void(Expected<>)>;
@@ -34,7 +36,7 @@ class Ward {
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
   Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
-       std::function<void()> idle);
+       std::function<void()> idle, std::string account = "");
 
   Peer& peer() { return *peer_; }
   bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
@@ -48,6 +50,8 @@ class Ward {
   void offer_all(Answer answer);
   void take_back(uint64_t token, Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
+  // An account's release. `unused` is the caller's word that no write under them has failed.
+  void release_now(const std::vector<LeaseRequest>& leases, bool unused, const Answer& answer);
 
   // Takes up one of an earlier daemon's leases, from the rest of its note.
   void restore(const std::string& name, Notebook::Note rest);
@@ -83,6 +87,7 @@ class Ward {
     // Whoever waited for an offer that never opened may present this generation until then.
     Time awaited_until = kLongAgo;
     Time offered_at = kLongAgo;
+    Time granted_at = kLongAgo;
     Guarded guarded;
 
     bool is_offering() const { return offer_after != kNever; }
@@ -120,6 +125,7 @@ class Ward {
 
   // Call it after each change to one of `leases_`.
   void note(const std::string& name);
+  std::string name_in_notes() const;
   std::string key_of(const std::string& name) const;
   void note_release(const std::string& name, Generation generation);
   void note_grant(const AcquireRequest& request, Generation generation, bool clean = false);
@@ -156,6 +162,7 @@ class Ward {
   IoThreads& threads_;
   std::unique_ptr<Peer> peer_;
   std::function<void()> idle_;
+  std::string account_;
   std::map<std::string, Lease> leases_;
   // The last grant of each lease that it released, and nobody took over. A manager still presents
   // one for a device that was unplugged and plugged in again during a pause.

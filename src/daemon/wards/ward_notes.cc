@@ -3,13 +3,20 @@
 #include "daemon/wards/wards.h"
 
 namespace tenure {
+namespace {
 
-std::string Ward::key_of(const std::string& name) const {
-  return peer_->id().to_string() + '\n' + name;
+constexpr std::string_view kAccount = "account ";
+
+}  // namespace
+
+std::string Ward::name_in_notes() const {
+  return account_.empty() ? peer_->id().to_string() : std::string(kAccount) + account_;
 }
 
+std::string Ward::key_of(const std::string& name) const { return name_in_notes() + '\n' + name; }
+
 void Ward::note(const std::string& name) {
-  const std::string holder = peer_->id().to_string();
+  const std::string holder = name_in_notes();
   const std::string key = key_of(name);
   const auto found = leases_.find(name);
   if (found == leases_.end()) return host_.notebook().erase(Notebook::Kind::kWard, key);
@@ -62,6 +69,7 @@ Result<> Wards::restore() {
       std::string name;
       note.get(holder, name);
       Ward*& ward = restored[holder];
+      if (holder.starts_with(kAccount)) ward = &account(holder.substr(kAccount.size()));
       if (ward == nullptr) {
         const std::optional<HolderId> id = HolderId::parse(holder);
         auto peer = id ? peers_.adopt(*id) : failure("the notebook's \"{}\" is no process", holder);

@@ -29,6 +29,8 @@ std::vector<Location> images_in(const wire::ForProcess& request) {
 void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
             const Ward::Answer& answer) {
   const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
+  if (request.account && request.action != Action::kHold)
+    return ward.release_now(request.leases, request.action == Action::kGiveBack, answer);
   switch (request.action) {
     case Action::kHold:
     case Action::kAdd:
@@ -52,6 +54,12 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
   }
 }
 
+bool suits_an_account(const wire::ForProcess& request) {
+  using enum wire::ForProcess::Action;
+  return std::set{kList, kHold, kRelease, kGiveBack}.contains(request.action) &&
+         std::ranges::none_of(request.leases, &LeaseRequest::presents);
+}
+
 }  // namespace
 
 void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
@@ -60,14 +68,20 @@ void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
     reply(outcome ? wire::Done{id} : wire::Done{id, outcome.error()});
   };
   if (host_.expired()) return answer(tl::make_unexpected(expired_error()));
+  if (asker.privileged() && request.account == "")
+    return reply(wire::ProcessHoldings{request.id, accounts_in_use()});
   const Result<Ward*> ward = admit(asker, request);
   if (!ward) return answer(refusal(ward.error()));
   sweep(request.pid);
 
-  if (request.action == Action::kList)
-    return reply(wire::ProcessHoldings{request.id, (*ward)->holdings()});
+  const auto list = [reply, ward = *ward, id = request.id] {
+    reply(wire::ProcessHoldings{id, ward->holdings()});
+  };
+  // An account's list waits its turn, so that no earlier call can change what it has shown.
+  if (request.action == Action::kList && !request.account) return list();
   const bool queued =
-      (*ward)->in_turn([this, ward = *ward, token, request = std::move(request), answer] {
+      (*ward)->in_turn([this, ward = *ward, token, request = std::move(request), answer, list] {
+        if (request.action == Action::kList) return list();
         host_.expired() ? answer(tl::make_unexpected(expired_error()))
                         : change(*ward, request, token, answer);
       });
@@ -77,6 +91,10 @@ void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
 Result<Ward*> Wards::admit(const Peer& asker, const wire::ForProcess& request) {
   if (!asker.privileged())
     return failure("only root and the user that runs tenured may act for a process");
+  if (request.account) {
+    if (!suits_an_account(request)) return failure("an account takes no part in handovers");
+    return &account(*request.account);
+  }
   if (request.asker != asker.pid())
     return failure("the caller is not in tenured's PID namespace, so it cannot name a process");
   if (request.pid <= 0) return failure("{} is not a process ID", request.pid);
@@ -95,6 +113,21 @@ Ward& Wards::add(std::unique_ptr<Peer> peer) {
       .emplace(std::piecewise_construct, std::tuple(pid),
                std::forward_as_tuple(loop_, host_, threads_, std::move(peer), idle))
       ->second;
+}
+
+Ward& Wards::account(const std::string& name) {
+  if (const auto found = accounts_.find(name); found != accounts_.end()) return found->second;
+  return accounts_.try_emplace(
+                      name, loop_, host_, threads_, peers_.nobody(), [] {}, name)
+      .first->second;
+}
+
+std::vector<Holding> Wards::accounts_in_use() const {
+  std::vector<Holding> names;
+  for (const auto& [name, ward] : accounts_) {
+    if (!ward.is_idle()) names.push_back({name});
+  }
+  return names;
 }
 
 // Forgets that process in a later turn, if it then has nothing.

@@ -8,7 +8,7 @@
 
 namespace tenure {
 
-// Every process that has leases through a proxy.
+// Every process that has leases through a proxy, and every account.
 class Wards {
  public:
   Wards(EventLoop& loop, Host& host, Turns& turns, Peers& peers)
@@ -25,6 +25,8 @@ class Wards {
  private:
   Result<Ward*> admit(const Peer& asker, const wire::ForProcess& request);
   Ward& add(std::unique_ptr<Peer> peer);
+  Ward& account(const std::string& name);
+  std::vector<Holding> accounts_in_use() const;
   void sweep(pid_t pid);
 
   EventLoop& loop_;
@@ -34,6 +36,7 @@ class Wards {
   IoThreads threads_{loop_.io(), {.threads = 8, .later = 4}};
   // A number can be reused while its last process's leases are still being released.
   std::multimap<pid_t, Ward> wards_;
+  std::map<std::string, Ward> accounts_;
 };
 
 }  // namespace tenure

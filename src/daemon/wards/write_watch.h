@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "daemon/wards/failure_counts.h"
+#include "images/failure_counts.h"
 #include "images/location.h"
 
 namespace tenure {

@@ -1,4 +1,4 @@
-#include "daemon/wards/failure_counts.h"
+#include "images/failure_counts.h"
 
 #include <gmock/gmock.h>
 

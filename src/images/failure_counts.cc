@@ -1,4 +1,4 @@
-#include "daemon/wards/failure_counts.h"
+#include "images/failure_counts.h"
 
 #include "images/storage.h"
 #include "platform/disks/block_paths.h"

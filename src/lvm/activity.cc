@@ -1,0 +1,83 @@
+#include "lvm/activity.h"
+
+#include <atomic>
+#include <sstream>
+
+#include "images/location.h"
+#include "platform/small_files.h"
+
+namespace tenure::lvm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// In ticks since the boot. Unset for a process that has ended.
+std::optional<uint64_t> start_of(const fs::path& process) {
+  constexpr int kFieldsFromStateToStart = 19;
+  const std::string line = first_line(process / "stat");
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  for (int i = 0; i < kFieldsFromStateToStart && fields >> field; ++i) {
+    if (i == 0 && field == "Z") return std::nullopt;
+  }
+  uint64_t start = 0;
+  return fields >> start ? std::optional(start) : std::nullopt;
+}
+
+// Every command is a link to one program. dmeventd runs them inside itself, with a lock file open.
+bool is_a_command(const fs::path& process) {
+  std::error_code gone;
+  const std::string program = read_symlink(process / "exe", gone).filename();
+  if (!program.starts_with("dmeventd")) return program == "lvm" || program == "lvm (deleted)";
+  return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
+    return read_symlink(descriptor, gone).native().starts_with("/run/lock/lvm/");
+  });
+}
+
+}  // namespace
+
+// A device's UUID is "LVM-", the group's, the volume's, and perhaps the name of a layer.
+std::optional<ActiveVolumes> ActiveVolumes::now() {
+  constexpr size_t kUuid = 32;
+  constexpr size_t kBefore = 4 + kUuid;
+  const std::vector<fs::path> devices = entries_of(system_root() / "sys/block");
+  if (devices.empty()) return std::nullopt;
+  ActiveVolumes active;
+  for (const fs::path& device : devices) {
+    if (!device.filename().native().starts_with("dm-")) continue;
+    std::string uuid;
+    std::error_code unknown;
+    if (!std::getline(std::ifstream(device / "dm/uuid"), uuid) &&
+        (exists(device / "dm/uuid", unknown) || unknown))
+      return std::nullopt;
+    if (uuid.starts_with("LVM-") && uuid.size() >= kBefore + kUuid)
+      active.folders_[uuid.substr(kBefore, kUuid)].push_back(device);
+  }
+  return active;
+}
+
+std::vector<std::string> ActiveVolumes::devices_of(std::string uuid) const {
+  std::erase(uuid, '-');
+  const auto found = folders_.find(uuid);
+  if (found == folders_.end()) return {};
+  std::vector<std::string> devices = found->second;
+  for (std::string& device : devices)
+    device = "/dev/mapper/" + first_line(fs::path(device) / "dm/name");
+  return devices;
+}
+
+bool earlier_commands_run() {
+  static std::atomic<bool> have_ended = false;
+  if (have_ended) return false;
+  const std::optional<uint64_t> own = start_of("/proc/self");
+  const std::vector<fs::path> processes = entries_of(system_root() / "proc");
+  const auto is_earlier = [&](const fs::path& process) {
+    const auto start = is_a_command(process) ? start_of(process) : std::nullopt;
+    return start && start <= own;
+  };
+  if (!own || processes.empty() || std::ranges::any_of(processes, is_earlier)) return true;
+  have_ended = true;
+  return false;
+}
+
+}  // namespace tenure::lvm

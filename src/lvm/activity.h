@@ -1,0 +1,28 @@
+#pragma once
+
+// What may be using a lock on this host without lvmlockd's knowledge.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tenure::lvm {
+
+class ActiveVolumes {
+ public:
+  // Unset if sysfs cannot be read.
+  static std::optional<ActiveVolumes> now();
+
+  // As in "/dev/mapper/vg-lv". A thin pool has several.
+  std::vector<std::string> devices_of(std::string uuid) const;
+
+ private:
+  std::map<std::string, std::vector<std::string>> folders_;  // In sysfs, by UUID with no dashes.
+};
+
+// Whether an LVM command that is older than this process may still run, with locks that an earlier
+// lvmlockd gave it.
+bool earlier_commands_run();
+
+}  // namespace tenure::lvm

@@ -1,0 +1,224 @@
+#include "lvm/group.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "images/leases.h"
+#include "libvirt/patience.h"
+#include "lvm/activity.h"
+
+namespace tenure::lvm {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Lock::Kind;
+
+constexpr auto kWaitForDaemon = 10s;
+// At boot, tenured is ready before it has joined.
+constexpr auto kWaitForJoin = 120s;
+
+tl::unexpected<Error> refusal(std::string why) {
+  return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
+}
+
+// Repeats the call for that long while it fails in one of those ways.
+auto insist(std::chrono::seconds patience, const std::set<ErrorCode>& passing, const auto& call) {
+  const auto end = std::chrono::steady_clock::now() + patience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    auto outcome = call();
+    if (outcome || !passing.contains(outcome.error().code) ||
+        std::chrono::steady_clock::now() > end)
+      return outcome;
+  }
+}
+
+bool may_be_active(const std::string& uuid) {
+  const std::optional<ActiveVolumes> active = ActiveVolumes::now();
+  return !active || !active->devices_of(uuid).empty();
+}
+
+}  // namespace
+
+Group::Group(const std::string& name, const std::string& socket)
+    : name_(name),
+      membership_("tenure: LVM group " + name),
+      account_(std::string(kAccounts) + name, socket) {}
+
+Expected<Held> Group::list() const {
+  return insist(kWaitForDaemon, {ErrorCode::kDisconnected}, [this] { return account_.list(); })
+      .map([](const std::vector<Holding>& holdings) {
+        Held held;
+        for (const Holding& each : holdings)
+          held.emplace_hint(held.end(), each.name, each.shared ? Mode::kShared : Mode::kExclusive);
+        return held;
+      });
+}
+
+bool Group::is_started() {
+  const std::scoped_lock alone(mutex_);
+  return !lock_volume_.empty();
+}
+
+Expected<> Group::start(const std::string& lock_volume, const std::string& cluster,
+                        uint64_t host_id) {
+  const std::scoped_lock alone(mutex_);
+  settled_ = false;
+  const LeaseRequest share{.name = membership_, .image_disks = ImageDisks::none(), .shared = true};
+  Expected<> joined = insist(kWaitForJoin, {ErrorCode::kUnavailable, ErrorCode::kTimeout},
+                             [&] { return account_.hold({share}, kWaitForDaemon); });
+  if (!joined) return joined;
+  const std::optional<Status> status = libvirt::look_up(membership_, account_.socket_path());
+  if (!status) return refusal("tenured does not answer");
+  if (status->cluster != cluster) {
+    return refusal(fmt::format("its locks are in cluster {}, and this host is in {}", cluster,
+                               status->cluster));
+  }
+  lock_volume_ = lock_volume;
+  host_id_ = host_id;
+  return {};
+}
+
+Expected<> Group::stop() {
+  const std::scoped_lock alone(mutex_);
+  lock_volume_.clear();
+  wanted_.clear();
+  return settle().map([](auto&&) {});
+}
+
+Expected<std::optional<Mode>> Group::mode_of(const std::string& lock) {
+  const std::scoped_lock alone(mutex_);
+  return list().map([&](const Held& held) { return Lock(name_, lock).mode_in(held); });
+}
+
+Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
+  if (lock.is_settled(held, mode)) return {};
+  // The global lock guards devices that are in no group, on any array.
+  if (lock.kind == Kind::kGlobal) {
+    const ImageDisks disks = mode == Mode::kShared ? ImageDisks::none() : ImageDisks();
+    return lock.become(mode, account_, held, {.image_disks = disks}, {});
+  }
+  storage_ = PhysicalVolumes::of(name_, lock_volume_);
+  std::vector<std::string> wholes;
+  for (const std::string& whole : storage_.leases) {
+    if (lock.kind == Kind::kVolume && !held.contains(whole)) wholes.push_back(whole);
+  }
+  return lock.become(mode, account_, held,
+                     {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"}, wholes);
+}
+
+Expected<> Group::become(const Lock& lock, Mode mode) {
+  return list().and_then([&](const Held& held) { return become(lock, mode, held); });
+}
+
+Expected<> Group::lock(const std::string& name, Mode mode) {
+  const std::scoped_lock alone(mutex_);
+  const Lock lock(name_, name);
+  if (Lock::name_in(lock.lease) != name) return refusal("no lock can have that name");
+  const Expected<Held> held = list();
+  if (!held) return tl::make_unexpected(held.error());
+  const std::optional<Mode> before = lock.mode_in(*held);
+  const bool converts = wanted_.contains(name);
+
+  if (!converts && before == Mode::kExclusive && mode == Mode::kShared && earlier_commands_run()) {
+    settled_ = false;
+  } else if (Expected<> taken = become(lock, mode, *held); !taken) {
+    settled_ = false;
+    if (before) (void)become(lock, *before);
+    return taken;
+  }
+  if (converts) {
+    wanted_[name] = {mode};
+  } else {
+    wanted_[name] = {mode, before,
+                     before || lock.kind == Kind::kGlobal ? std::nullopt : storage_.failures()};
+  }
+  return {};
+}
+
+// Otherwise the daemon goes by the kernel's log, in which any array's trouble counts.
+bool Group::has_written_cleanly(const Lock& lock, const Wanted& wanted) const {
+  if (lock.kind == Kind::kGlobal) return true;
+  if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kShared) return !wanted.as_leftover;
+  return wanted.failures && wanted.failures == storage_.failures();
+}
+
+// Adds the leases that nothing needs once those have gone.
+std::vector<std::string> Group::with_unneeded(std::vector<std::string> leases, Held held) const {
+  for (const std::string& lease : leases) held.erase(lease);
+  bool has_locks = false;
+  for (const auto& [lease, mode] : held) {
+    const std::optional<std::string> name = Lock::name_in(lease);
+    if (name && Lock(name_, *name).kind == Kind::kVolume) return leases;
+    has_locks |= name.has_value();
+  }
+  for (const auto& [lease, mode] : held) {
+    if (is_identity(lease) || (lease == membership_ && !has_locks && lock_volume_.empty()))
+      leases.push_back(lease);
+  }
+  return leases;
+}
+
+Expected<> Group::unlock(const std::string& name) {
+  const std::scoped_lock alone(mutex_);
+  const auto entry = wanted_.extract(name);
+  if (!entry) return refusal("this process does not have that lock");
+  const Wanted& wanted = entry.mapped();
+  const Lock lock(name_, name);
+  const bool was_settled = std::exchange(settled_, false);
+  if (wanted.as_leftover && earlier_commands_run()) return {};
+  if (lock.kind == Kind::kVolume && may_be_active(name))
+    return wanted.as_leftover == Mode::kShared ? become(lock, Mode::kShared) : Expected<>();
+  return list()
+      .and_then([&](Held held) {
+        const auto leases = with_unneeded({lock.lease, lock.gate}, std::move(held));
+        return has_written_cleanly(lock, wanted) ? account_.give_back(leases)
+                                                 : account_.release(leases);
+      })
+      .map([&] { settled_ = was_settled; });
+}
+
+Expected<std::vector<std::string>> Group::sweep() {
+  const std::scoped_lock alone(mutex_);
+  return settled_ ? std::vector<std::string>() : settle();
+}
+
+Expected<std::vector<std::string>> Group::settle() {
+  settled_ = false;
+  // In this order: such a command may be just about to activate a volume.
+  if (earlier_commands_run()) return {};
+  const std::optional<ActiveVolumes> active = ActiveVolumes::now();
+  if (!active) return refusal("sysfs does not show which volumes are active");
+  Expected<Held> held = list();
+  if (!held) return tl::make_unexpected(held.error());
+
+  std::set<std::string> leftovers;
+  for (const auto& [lease, mode] : *held) {
+    if (const auto name = Lock::name_in(lease); name && !wanted_.contains(*name))
+      leftovers.insert(*name);
+  }
+  bool finished = true;
+  for (const auto& [name, wanted] : wanted_)
+    finished &= become(Lock(name_, name), wanted.mode, *held).has_value();
+  std::vector<std::string> keepers;
+  std::vector<std::string> due;
+  for (const std::string& name : leftovers) {
+    const Lock lock(name_, name);
+    const std::vector<std::string> devices = active->devices_of(name);
+    if (devices.empty()) {
+      due.insert(due.end(), {lock.lease, lock.gate});
+    } else if (lock.mode_in(*held) == Mode::kShared) {
+      (void)become(lock, Mode::kShared, *held);
+    }
+    keepers.insert(keepers.end(), devices.begin(), devices.end());
+  }
+  due = with_unneeded(std::move(due), std::move(*held));
+  return (due.empty() ? Expected<>() : account_.release(due)).map([&] {
+    settled_ = finished && keepers.empty();
+    return keepers;
+  });
+}
+
+}  // namespace tenure::lvm

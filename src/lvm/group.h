@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lvm/lock.h"
+#include "lvm/physical_volumes.h"
+
+namespace tenure::lvm {
+
+// This host's locks in one volume group. Their leases are in an account of the daemon's, so they
+// outlive lvmlockd. Any thread may call it.
+//
+// A lock that lvmlockd does not want, or does not know of, is a *leftover*. It stays for as long as
+// its volume is active here, or a command runs that may have got it from an earlier lvmlockd.
+class Group {
+ public:
+  static constexpr std::string_view kAccounts = "lvm/";
+
+  Group(const std::string& name, const std::string& socket);
+
+  // Each host that has started the group shares this lease.
+  const std::string& membership() const { return membership_; }
+  bool is_started();
+  // `cluster` is the one that the group belongs to. `host_id` is lvmlockd's, which needs it only to
+  // find itself among the group's hosts.
+  Expected<> start(const std::string& lock_volume, const std::string& cluster, uint64_t host_id);
+  uint64_t host_id() const { return host_id_; }
+  Expected<> stop();
+
+  Expected<std::optional<Mode>> mode_of(const std::string& lock);
+  // Takes it, or converts it. After a failure it has the mode that it had.
+  Expected<> lock(const std::string& name, Mode mode);
+  // Whatever the result, the lock is a leftover from then on.
+  Expected<> unlock(const std::string& name);
+  // Frees the leftovers that can go, and finishes what a failed call left half-way. Returns the
+  // devices that keep the other leftovers. It does nothing if there can be none.
+  Expected<std::vector<std::string>> sweep();
+
+ private:
+  struct Wanted {
+    Mode mode = Mode::kShared;
+    std::optional<Mode> as_leftover;      // If it was one when lvmlockd asked for it.
+    std::optional<std::string> failures;  // As in PhysicalVolumes, from before the grant.
+  };
+
+  Expected<Held> list() const;
+  Expected<> become(const Lock& lock, Mode mode, const Held& held);
+  Expected<> become(const Lock& lock, Mode mode);
+  bool has_written_cleanly(const Lock& lock, const Wanted& wanted) const;
+  std::vector<std::string> with_unneeded(std::vector<std::string> leases, Held held) const;
+  Expected<std::vector<std::string>> settle();
+
+  const std::string name_;
+  const std::string membership_;
+  const Account account_;
+  std::atomic<uint64_t> host_id_ = 0;
+  std::mutex mutex_;
+  std::string lock_volume_;  // Empty unless it is started.
+  PhysicalVolumes storage_;  // As it was for the last grant.
+  std::map<std::string, Wanted> wanted_;
+  bool settled_ = false;  // The account has just what is wanted.
+};
+
+}  // namespace tenure::lvm

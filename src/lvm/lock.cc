@@ -1,0 +1,125 @@
+#include "lvm/lock.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "libvirt/patience.h"
+
+namespace tenure::lvm {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kGate = "-gate";
+
+// One thread of lvmlockd serves a whole group, and releases nothing while it waits. LVM tries a few
+// times more by itself.
+constexpr auto kWaitForCommand = 5s;
+constexpr auto kWaitForGate = 1s;
+// Longer than a rival keeps the lease while it waits for the gate, and than a drain.
+constexpr auto kLongWait = 15s;
+
+std::optional<Mode> mode_of(const std::string& lease, const Held& held) {
+  const auto found = held.find(lease);
+  return found != held.end() ? std::optional(found->second) : std::nullopt;
+}
+
+// A volume that is active elsewhere stays so, and is refused at once.
+Expected<> take_afresh(const Lock& lock, const Account& account,
+                       const std::vector<LeaseRequest>& leases) {
+  if (lock.kind != Lock::Kind::kVolume) return account.hold(leases, kWaitForCommand);
+  Expected<> held = account.hold(leases, kNoWait);
+  if (held) return held;
+  const Error& error = held.error();
+  if (error.code == ErrorCode::kUnavailable) return account.hold(leases, kLongWait);
+  const bool may_pass =
+      error.code == ErrorCode::kBusy && (error.lease == lock.gate || !error.holder);
+  return may_pass ? account.hold(leases, kWaitForGate) : held;
+}
+
+// It only spares a conversion that is bound to fail the release of its lease. The ballot decides.
+Expected<> check_can_convert(const std::string& lease, const Account& account) {
+  const auto refuse = [&](ErrorCode code, std::string why) {
+    return tl::make_unexpected(Error{.code = code, .message = std::move(why), .lease = lease});
+  };
+  const std::optional<Status> seen = libvirt::look_up(lease, account.socket_path());
+  if (!seen || !seen->problem.empty() || seen->leases.empty())
+    return refuse(ErrorCode::kUnavailable, "its holders cannot be read");
+  for (const LeaseHolder& reader : seen->leases.front().readers) {
+    if (reader.host_id != seen->host_id)
+      return refuse(ErrorCode::kBusy, "it is shared by host " + reader.host_name);
+  }
+  for (const Status::Host& host : seen->hosts) {
+    if (host.id == seen->host_id && host.cordoned && !lease.starts_with("tenure: "))
+      return refuse(ErrorCode::kRefused, "this host is cordoned");
+  }
+  return {};
+}
+
+Lock::Kind kind_of(const std::string& name) {
+  if (name == "GLLK") return Lock::Kind::kGlobal;
+  return name == "VGLK" ? Lock::Kind::kMetadata : Lock::Kind::kVolume;
+}
+
+}  // namespace
+
+// Names that start with "tenure: " pass a cordon, and are never lost. The cluster has one global
+// lock, whichever group each host believes to have it. The daemon waits for leases in the order of
+// their names, so one who waits for a lock does not keep its gate.
+Lock::Lock(const std::string& group, const std::string& name) : kind(kind_of(name)) {
+  const std::string path =
+      kind == Kind::kGlobal ? "lvm/" + name : fmt::format("lvm/{}/{}", group, name);
+  lease = kind == Kind::kVolume ? path : "tenure: " + path;
+  gate = fmt::format("tenure: {}{}", path, kGate);
+}
+
+std::optional<std::string> Lock::name_in(std::string_view lease) {
+  if (!lease.starts_with("lvm/") && !lease.starts_with("tenure: lvm/")) return std::nullopt;
+  if (lease.ends_with(kGate)) lease.remove_suffix(kGate.size());
+  return std::string(lease.substr(lease.rfind('/') + 1));
+}
+
+std::optional<Mode> Lock::mode_in(const Held& held) const {
+  return held.contains(lease) ? mode_of(lease, held) : mode_of(gate, held);
+}
+
+bool Lock::is_settled(const Held& held, Mode mode) const {
+  return mode_of(lease, held) == mode &&
+         (mode == Mode::kShared ? !held.contains(gate) : mode_of(gate, held) == mode);
+}
+
+Expected<> Lock::become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
+                        const std::vector<std::string>& wholes) const {
+  const auto request = [&](const std::string& name, Mode as) {
+    like.name = name;
+    like.shared = as == Mode::kShared;
+    return like;
+  };
+  const auto open_gate = [&] { return account.give_back({gate}); };
+  const auto finish = [&] { return mode == Mode::kShared ? open_gate() : Expected<>(); };
+
+  if (!mode_in(held)) {
+    std::vector leases{request(lease, mode), request(gate, mode)};
+    for (const std::string& whole : wholes) leases.push_back(request(whole, Mode::kShared));
+    return take_afresh(*this, account, leases).and_then(finish);
+  }
+  const std::optional<Mode> before = mode_of(lease, held);
+  if (before == mode && mode == Mode::kShared) return open_gate();
+
+  Expected<> step = mode_of(gate, held) == Mode::kShared ? open_gate() : Expected<>();
+  if (step && mode_of(gate, held) != Mode::kExclusive)
+    step = account.hold({request(gate, Mode::kExclusive)}, kWaitForGate);
+  if (!step || before == mode) return step;
+  if (before) {
+    step = check_can_convert(lease, account).and_then([&] {
+      const bool has_written =
+          kind == Kind::kVolume || (kind == Kind::kMetadata && before == Mode::kExclusive);
+      return has_written ? account.release({lease}) : account.give_back({lease});
+    });
+  }
+  return step.and_then([&] { return account.hold({request(lease, mode)}, kLongWait); })
+      .and_then(finish);
+}
+
+}  // namespace tenure::lvm

@@ -1,0 +1,45 @@
+#pragma once
+
+// One of lvmlockd's locks, as two leases: its own, and a *gate*.
+//
+//     exclusive   holds both alone
+//     shared      takes a share of both, and gives the gate back
+//
+// A lease changes its mode only by a release. A conversion holds the gate alone meanwhile, so
+// nobody else gets the lock in either mode, and a conversion that fails can go back.
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/account.h"
+
+namespace tenure::lvm {
+
+enum class Mode : uint8_t { kShared, kExclusive };
+using Held = std::map<std::string, Mode>;  // An account's leases.
+
+struct Lock {
+  enum class Kind : uint8_t { kGlobal, kMetadata, kVolume };
+
+  // `name` is lvmlockd's: a volume's UUID, or a fixed word.
+  Lock(const std::string& group, const std::string& name);
+  // The name of the lock that has that lease or gate, if any has.
+  static std::optional<std::string> name_in(std::string_view lease);
+
+  // A conversion that was cut short counts as exclusive once it has given up its share.
+  std::optional<Mode> mode_in(const Held& held) const;
+  bool is_settled(const Held& held, Mode mode) const;
+  // From any state, even one that an earlier call left half-way. `like` has the image and its
+  // disks. A fresh lock also takes a share of each of `wholes`.
+  Expected<> become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
+                    const std::vector<std::string>& wholes) const;
+
+  Kind kind;
+  std::string lease;
+  std::string gate;
+};
+
+}  // namespace tenure::lvm
