@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from onlooker import (HEADER, IDS, SECTOR, area_sector, door_sector, holders, outside, overwrite,
-                      pulse_sector, record_sector, take)
+                      page_sector, pulse_sector, record_sector, take)
 from small_cluster import RawClient, eventually
 from test_paths import make_files, needs_loop_devices, size_needed
 
@@ -220,3 +220,14 @@ def test_a_dense_host_has_pages_and_every_command_finds_its_leases(cluster):
         pages = sectors(dump(cluster, *cluster.disks, "--host", "alpha"), "page")
         return sum(page["copies"][0]["fields"]["slots"] for page in pages if page["agreed"])
     eventually(lambda: slots() == len(names))
+
+
+def test_a_damaged_cell_is_named_by_its_group_and_row(cluster):
+    cluster.format("--grouping=2,2,0")
+    cells = page_sector(1, 48)
+    for sector in (cells, cells + 6 * 7 + 4, cells + 6 * 48 + 5):
+        overwrite(cluster.folder / "disk1", sector)
+    found = sectors(dump(cluster, *cluster.disks, "--disagree"))
+    assert [(sector["part"], sector["group"], sector.get("row")) for sector in found] == [
+        ("note", 2, 0), ("flag", 1, 7), ("reply", 2, None)]
+    assert "! group 1 row 7 flag at" in cluster.tenure("dump", *cluster.disks).stdout

@@ -5,6 +5,7 @@
 
 #include "inspect/disk_table.h"
 #include "inspect/fields.h"
+#include "protocol/layout/cell.h"
 #include "protocol/layout/entry.h"
 #include "protocol/layout/filler.h"
 
@@ -48,6 +49,8 @@ class Lister {
       add_host(id);
       if (!options_.hosts.empty() && options_.leases.empty()) co_await add_pages(id);
     }
+    if (whole && layout().has_cache()) co_await add_cells_and_calls();
+    co_await add_cells_of_leases();
     if (whole && !options_.only_disagreements) co_await add_bells();
     co_return std::move(sectors_);
   }
@@ -76,6 +79,7 @@ class Lister {
       for (SectorNo sector = area.first; sector < area.end(); ++sector)
         wanted = wanted || may_have_lease(sector);
       if (!wanted) return;
+      groups_with_leases_.insert(layout().group_of(id));
     } else {
       add(layout().nonce(id));
       add(layout().doors(id).first);
@@ -97,8 +101,30 @@ class Lister {
     for (size_t row = 0; row < Layout::kRows; ++row) {
       if (record.page_stamp(row)) pages.push_back({layout().page(id, row)});
     }
-    co_await group_.read(pages);
-    for (const Range page : pages) add(page.first);
+    return add_all(std::move(pages));
+  }
+
+  Task<> add_cells_and_calls() {
+    return add_all({Range::between(layout().cells().first, layout().calls().end())});
+  }
+
+  // Those by which a ballot finds the hosts that have the named leases.
+  Task<> add_cells_of_leases() {
+    std::set<size_t> rows;
+    for (const std::string& lease : options_.leases) rows.insert(row_of(LeaseKey::of(lease)));
+    std::vector<Range> cells;
+    for (const size_t row : rows) {
+      for (const uint32_t group : groups_with_leases_)
+        cells.insert(cells.end(), {{layout().flag(row, group)}, {layout().note(row, group)}});
+    }
+    if (layout().has_cache()) co_await add_all(std::move(cells));
+  }
+
+  Task<> add_all(std::vector<Range> ranges) {
+    co_await group_.read(ranges);
+    for (const Range range : ranges) {
+      for (SectorNo sector = range.first; sector < range.end(); ++sector) add(sector);
+    }
   }
 
   // They are only hints, and a format leaves them as they were, so no state of one is damage.
@@ -127,17 +153,27 @@ class Lister {
     return {.state = is_unused(*bytes) ? "blank" : "bad", .bytes = bytes};
   }
 
+  bool is_fresh(SectorView note, const Part& part, const DiskCopy& disk) const {
+    const Copy flag =
+        copy_on(disk, part.row ? layout().flag(*part.row, *part.group) : layout().table_flag());
+    return flag.state == "ok" && nonce_of(*flag.bytes) == nonce_of(note);
+  }
+
   // Disks that agree share one.
   std::vector<Copy> copies_of(const Part& part, SectorNo sector) const {
     std::vector<Copy> copies;
+    const bool is_note = part.kind == Part::Kind::kNote || part.kind == Part::Kind::kTableNote;
     for (const Group::Member& member : group_.members) {
       if (!member.copy->problem().empty() && !member.copy->sector(sector)) continue;
       Copy copy = copy_on(*member.copy, sector);
       auto same = std::ranges::find_if(copies, [&](const Copy& other) {
-        return copy.bytes && other.bytes && std::ranges::equal(*copy.bytes, *other.bytes);
+        return !is_note && copy.bytes && other.bytes &&
+               std::ranges::equal(*copy.bytes, *other.bytes);
       });
       if (same == copies.end()) {
         if (copy.state == "ok") copy.fields = fields_of(part, sector, *copy.bytes);
+        if (is_note && !copy.fields.is_null())
+          copy.fields["fresh"] = is_fresh(*copy.bytes, part, *member.copy);
         if (copy.state == "bad") copy.fields = {{"first_bytes", first_bytes(*copy.bytes)}};
         same = std::ranges::find_if(copies, [&](const Copy& other) {
           return copy.state == other.state && copy.fields == other.fields;
@@ -149,7 +185,8 @@ class Lister {
     return copies;
   }
 
-  // A claim need not reach every disk, and a host picks a pulse's slot for each disk by itself.
+  // A claim need not reach every disk, and a host picks a pulse's slot, and a flag's nonce, for
+  // each disk by itself.
   bool may_differ(const Part& part) const {
     const auto lacks = [&](const Group::Member& member) {
       return group_.lacks_renewals(*member.copy, part.id);
@@ -175,6 +212,8 @@ class Lister {
               {"host_id", part.id != 0 ? Json(part.id) : Json()},
               {"agreed", agreed},
               {"copies", Json::array()}};
+    if (part.group) json["group"] = *part.group;
+    if (part.row) json["row"] = *part.row;
     for (Copy& copy : copies) json["copies"].push_back(as_json(std::move(copy), part, sector));
     sectors_.push_back(std::move(json));
   }
@@ -195,6 +234,7 @@ class Lister {
 
   Group& group_;
   const DumpOptions& options_;
+  std::set<uint32_t> groups_with_leases_;
   Json sectors_ = Json::array();
 };
 

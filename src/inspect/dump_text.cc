@@ -42,6 +42,9 @@ std::string copy_text(const Json& copy) {
 std::string sector_text(const Json& sector) {
   std::string text = fmt::format("{} at {}", text_of(sector["part"]), sector["sector"].dump());
   if (!sector["host_id"].is_null()) text.insert(0, fmt::format("ID {} ", sector["host_id"].dump()));
+  for (const char* place : {"row", "group"}) {
+    if (sector.contains(place)) text.insert(0, fmt::format("{} {} ", place, sector[place].dump()));
+  }
   if (sector["agreed"]) return fmt::format("  {}:{}", text, copy_text(sector["copies"][0]));
   text = fmt::format("! {}:\n", text);
   for (const Json& copy : sector["copies"]) {

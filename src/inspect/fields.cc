@@ -238,6 +238,7 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
     case Part::Kind::kArea:
       return area(sector);
     case Part::Kind::kFlag:
+    case Part::Kind::kReply:
     case Part::Kind::kCall:
       return {{"nonce", fmt::format("{:016x}", stamp.version)}, {"date", decode_flag(sector).date}};
     case Part::Kind::kNote:

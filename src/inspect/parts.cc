@@ -24,9 +24,15 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (layout.pages().contains(sector))
     return {Kind::kPage,
             static_cast<HostId>((sector - layout.pages().first) % layout.host_ids + 1)};
-  if (layout.cells().contains(sector))
-    return {(sector - layout.cells().first) / layout.groups() % 2 == 0 ? Kind::kNote : Kind::kFlag};
-  if (layout.calls().contains(sector)) return {Kind::kCall};
+  if (layout.cells().contains(sector)) {
+    const size_t row = (sector - layout.cells().first) / layout.groups() / 2;
+    if (sector >= layout.flag(row, 0)) return {Kind::kFlag, 0, sector - layout.flag(row, 0), row};
+    return {Kind::kNote, 0, layout.note(row, 0) - sector, row};
+  }
+  if (layout.calls().contains(sector)) {
+    const uint32_t group = (sector - layout.calls().first) / 2;
+    return {sector == layout.call(group) ? Kind::kCall : Kind::kReply, 0, group};
+  }
   if (sector >= layout.bells().first) return {Kind::kBell};
   return {Kind::kArea, id(layout.area(1), Layout::kAreaSectors)};
 }
@@ -34,11 +40,12 @@ Part Part::at(const Layout& layout, SectorNo sector) {
 std::string_view Part::name() const {
   constexpr std::array kNames{"header",     "nonce", "door", "notices", "marks", "record",
                               "pulse",      "page",  "area", "bell",    "flag",  "note",
-                              "table note", "gate",  "call", "other"};
+                              "table note", "reply", "call", "gate",    "other"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
 std::string Part::phrase() const {
+  if (group) return fmt::format("{} of group {}", name(), *group);
   return id == 0 ? std::string(name()) : fmt::format("{} of ID {}", name(), id);
 }
 

@@ -2,6 +2,7 @@
 
 // Which part of the format a sector is.
 
+#include <optional>
 #include <set>
 #include <string>
 
@@ -25,6 +26,7 @@ struct Part {
     kFlag,
     kNote,
     kTableNote,
+    kReply,
     kCall,
     kGate,
     kOther
@@ -41,7 +43,9 @@ struct Part {
   }
 
   Kind kind = Kind::kHeader;
-  HostId id = 0;  // Whose it is, if it is one ID's.
+  HostId id = 0;                  // Whose it is, if it is one ID's.
+  std::optional<uint32_t> group;  // Of a row's flag or note, or of a call or its reply.
+  std::optional<size_t> row;
 };
 
 // As is_intact, but for headers too.
