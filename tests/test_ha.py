@@ -177,6 +177,11 @@ def test_a_guest_whose_hosts_keep_dying_is_given_up(fleet):
     fleet.await_log('giving up on "vm": 2 hosts died')
     assert fleet.notes("tried") == [("vm", 1)]
 
+    def story():
+        history = json.loads(fleet.lab.run(2, "tenure", "events", "--json").stdout)
+        return [(event["kind"], event["host"]) for event in history["events"] if event["lease"]]
+    wait_until(lambda: story() == [("restart", "host-1"), ("give-up", "host-1")], "both events")
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T234")
 def test_no_guest_is_blamed_for_a_power_cut(fleet):

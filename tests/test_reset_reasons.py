@@ -106,3 +106,14 @@ def test_the_programs_lock_their_memory_or_say_that_they_cannot(cluster, state):
 
     eventually(lambda: "joined" in host.log())
     assert locked(host.daemon) == locked(host.feeder) == ("not locked" not in host.log())
+
+
+def test_the_reason_is_an_event_once_the_host_has_joined(cluster, state):
+    [host] = cluster.join("alpha")
+    host.daemon.kill()
+    wait_for_note(state, "feeder", "daemon-gone")
+    host = reboot(cluster, state, host)
+    eventually(lambda: "tenured died" in host.tenure("events", "--kind", "reset").stdout)
+    assert host.tenure("restart").returncode == 0
+    eventually(lambda: "carried on" in host.tenure("events").stdout)
+    assert host.tenure("events").stdout.count("tenured died") == 1

@@ -246,3 +246,31 @@ def test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use(clu
                           cluster.folder / "only", "rdelay=1900ms")
     status = json.loads(cluster.tenure("status", "--json", f"--disk={slow}").stdout)
     assert status["disks"][0]["state"] != "unreachable", status["disks"][0]["detail"]
+
+
+def test_it_shows_each_hosts_release(cluster, hosts):
+    release = cluster.tenure("--version").stdout.strip()
+    for status in (hosts[0].status(), outside(cluster)):
+        assert [host["release"] for host in status["hosts"]] == [release] * 2
+    assert f"{release:<7}  beta" in hosts[0].tenure("status").stdout
+
+
+def test_a_guests_leases_are_found_by_its_name(hosts):
+    clients = [take(hosts[0], f"__LIBVIRT__DISKS__/{guest}", value=f"\0{guest}\0/images/{guest}")
+               for guest in ("web", "db")]
+    shown = eventually(lambda: "/images/" in (
+        text := hosts[1].tenure("status", "--guest", "db").stdout) and text)
+    assert 'of guest "db"' in shown and "web" not in shown
+    assert "No lease matches" in hosts[1].tenure("status", "--guest", "mail").stdout
+    for client in clients:
+        client.close()
+
+
+def test_a_large_fleets_leases_are_counted_by_its_hosts_unless_they_are_asked_for(cluster, hosts):
+    hosts += cluster.join("gamma")
+    for host in hosts:
+        host.hold("--wait=30", *(f"{host.name}-{number}" for number in range(3400)))
+    eventually(lambda: "about 10200 held" in hosts[0].tenure("status").stdout)
+    assert hosts[0].tenure("status").stdout.count("  3400  ") == 3
+    eventually(lambda: "Leases:    10200 held" in hosts[0].tenure("status", "--all").stdout)
+    assert len(hosts[0].status()["leases"]) == 10200

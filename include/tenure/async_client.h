@@ -144,6 +144,8 @@ class AsyncClient {
   Expected<> leave(OnDone done);
   // A cordoned host keeps what it holds, and its other requests fail as kUnavailable.
   Expected<> set_cordon(std::string host, bool cordoned, OnDone done);
+  // Adds to `tenure events` that a lost guest runs on this host, or else that it is given up.
+  Expected<> record_rescue(LostLease guest, bool runs, OnDone done);
   // Adopts an empty disk in the place of a lost one.
   Expected<> repair_disk(uint32_t disk, OnDone done);
   // The same, if no image is left on the old disk's array, or the new disk is on it too.

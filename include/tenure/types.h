@@ -155,6 +155,8 @@ struct Status {
     bool cordoned = false;
     double expiry_s = 0;  // Its own, from that renewal. Both are 0 if they are not known.
     double fence_s = 0;
+    std::string release;  // Of its daemon, as in "0.4.0". Empty if that is not known.
+    uint32_t leases = 0;  // How many it held, claimed or was giving up at that renewal.
   };
   struct Lease {
     std::string name;
@@ -202,6 +204,8 @@ struct Status {
   std::vector<std::string> unapplied;  // A sentence on each setting that a reload could not apply.
   // False for a look at the disks in which no host has renewed. Each age is then only a least one.
   bool ages_are_known = true;
+  // Only for `tenure status`: there were too many leases to show, so only the hosts count them.
+  bool leases_are_left_out = false;
 };
 
 }  // namespace tenure

@@ -55,13 +55,15 @@ Expected<Answer> ask(const std::string& socket, const wire::Request& request, in
 
 }  // namespace
 
-Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases) {
+Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases,
+                            uint32_t most_listed) {
   if (leases.size() > wire::kMaxLeasesPerCall) {
     return tl::make_unexpected(
         Error{ErrorCode::kRefused, fmt::format("name at most {} leases", wire::kMaxLeasesPerCall)});
   }
   const DistinctNames distinct(std::move(leases));
-  return ask<wire::StatusReply>(socket, wire::AskStatus{1, distinct.names()}, kStatusSeconds)
+  const wire::AskStatus question{.id = 1, .leases = distinct.names(), .most_listed = most_listed};
+  return ask<wire::StatusReply>(socket, question, kStatusSeconds)
       .map([&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); });
 }
 
@@ -70,6 +72,11 @@ Expected<Status> ask_for_hosts(const std::string& socket) {
   Expected<Status> status = ask_status(socket, {"tenure: no lease"});
   if (status) status->leases.clear();
   return status;
+}
+
+Expected<wire::EventBatch> ask_for_events(const std::string& socket,
+                                          const wire::AskEvents& question) {
+  return ask<wire::EventBatch>(socket, question, kStatusSeconds);
 }
 
 Expected<> ask_to_restart(const std::string& socket) {

@@ -12,10 +12,14 @@
 
 namespace tenure::cli {
 
-Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases);
+// `most_listed` is as in wire::AskStatus.
+Expected<Status> ask_status(const std::string& socket, std::vector<std::string> leases,
+                            uint32_t most_listed = 0);
 // A status with no leases, which is far cheaper than one with all.
 Expected<Status> ask_for_hosts(const std::string& socket);
 Expected<std::string> ask_metrics(const std::string& socket);
+Expected<wire::EventBatch> ask_for_events(const std::string& socket,
+                                          const wire::AskEvents& question);
 // Returns once the successor has renewed.
 Expected<> ask_to_restart(const std::string& socket);
 

@@ -21,6 +21,7 @@ struct Arguments {
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
   bool forget_lost = false;
+  bool add_disks = false;
   std::vector<size_t> without;
   bool take_over = false;
 };
@@ -34,6 +35,9 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
   text += fmt::format("\nA host may have {} requests in flight to one array.", cluster.queue_bound);
   text += describe_wills(cluster.layout);
   if (done.upgraded) text += "\nThe disks now have format 3, which earlier releases cannot use.";
+  if (done.disks_added > 0)
+    text += fmt::format("\nThe cluster now has {} disks. List them on every host, in that order.",
+                        cluster.disks);
   if (done.ids_given_up > 0) {
     text +=
         fmt::format("\nSpare host IDs given up, so that it fits on them: {}.", done.ids_given_up);
@@ -64,6 +68,7 @@ int maintain_disks(const Arguments& arguments) {
                              .queue_bound = arguments.queue_bound,
                              .will_sectors = arguments.will_sectors,
                              .forget_lost = arguments.forget_lost,
+                             .add_disks = arguments.add_disks,
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
@@ -104,7 +109,7 @@ int maintain_disks(const Arguments& arguments) {
 void add_maintain(CLI::App& app, Invocation& invocation) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand(
-      "maintain", "Upgrade the disks, or change the timers or hosts, once every host has left");
+      "maintain", "Upgrade or add disks, or change the timers or hosts, once every host has left");
   add_config_option(command, arguments->config);
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
@@ -117,6 +122,9 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   // would start those guests again. Give it if they are not wanted. See journal/lost-leases.md.
   command.add_flag("--forget-lost", arguments->forget_lost,
                    "Let --hosts or --will-size take lost guests off the list");
+  // Off, so that a longer list never changes the cluster by mistake. See journal/more-disks.md.
+  command.add_flag("--add-disks", arguments->add_disks,
+                   "Add the blank disks that end the list, to make 3 or 5");
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))
@@ -134,6 +142,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
       "sectors are mended. If it is interrupted, run it again.\n\n"
       "Examples:\n"
       "  tenure maintain --timers patient\n"
+      "  tenure maintain --add-disks /dev/mapper/array-{a,b,c,d,e}\n"
       "  tenure maintain --hosts 1200 /dev/mapper/array-{a,b,c}\n\n"
       "Exit status: 0 done, 2 refused, 69 a disk is unavailable,\n"
       "75 a host or another run may be running.");

@@ -167,6 +167,10 @@ Expected<> AsyncClient::set_cordon(std::string host, bool cordoned, OnDone done)
   return impl_->call(wire::Cordon{0, std::move(host), cordoned}, std::move(done));
 }
 
+Expected<> AsyncClient::record_rescue(LostLease guest, bool runs, OnDone done) {
+  return impl_->call(wire::RecordRescue{0, std::move(guest), runs}, std::move(done));
+}
+
 Expected<> AsyncClient::fence(std::string host, OnDone done) {
   return impl_->call(wire::Fence{0, std::move(host)}, std::move(done));
 }

@@ -25,7 +25,8 @@ void Daemon::explain_resets(const std::string& state_dir) {
   witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this] {
     return reset_note(host_.vitals(), restarting_.feeder.lost(), loop_.now());
   });
-  witness_->recall([this](std::string sentence) { host_.set_last_reset(std::move(sentence)); });
+  witness_->recall(
+      [this](const Reset& reset) { host_.set_last_reset(reset.sentence, reset.last_boot); });
 }
 
 Result<> Daemon::run() {

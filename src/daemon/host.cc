@@ -4,6 +4,7 @@
 
 #include "base/in_quotes.h"
 #include "images/leases.h"
+#include "monitor/event_wording.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -106,7 +107,8 @@ Result<> Host::open_report() {
   return {};
 }
 
-Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done) {
+Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done,
+                      size_t most_listed) {
   std::unordered_set<std::string_view> seen;
   for (const std::string& lease : leases) {
     if (Result<> checked = check_lease_name(lease); !checked) return checked;
@@ -115,7 +117,7 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
   }
   return open_report().map([&] {
     if (leases.empty()) monitor_.check_sectors();
-    node_.status(std::move(leases), [this, done = std::move(done)](ClusterStatus cluster) {
+    auto finish = [this, done = std::move(done)](ClusterStatus cluster) {
       Status status = to_client(std::move(cluster));
       status.host_name = name_;
       status.state = state();
@@ -125,8 +127,29 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
         --open_reports_;
         done(std::move(complete));
       });
+    };
+    node_.status(std::move(leases), std::move(finish), most_listed);
+  });
+}
+
+Result<> Host::read_events(const wire::AskEvents& question, monitor::Monitor::OnEvents done) {
+  return open_report().map([&] {
+    monitor_.read_events(question, [this, done = std::move(done)](Result<wire::EventBatch> batch) {
+      --open_reports_;
+      done(std::move(batch));
     });
   });
+}
+
+Result<> Host::record_rescue(const LostLease& guest, bool runs) {
+  return check_lease_name(guest.name).map([&] {
+    node_.record(runs ? monitor::restart_event(guest, name_) : monitor::give_up_event(guest));
+  });
+}
+
+void Host::set_last_reset(std::string sentence, bool is_news) {
+  if (is_news) node_.record(monitor::reset_event(sentence, name_));
+  last_reset_ = std::move(sentence);
 }
 
 std::optional<Duration> Host::drain() {

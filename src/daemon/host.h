@@ -123,7 +123,8 @@ class Host {
   WatchedNames& watched_names() { return watched_names_; }
 
   Vitals vitals() const { return node_.vitals(); }
-  void set_last_reset(std::string sentence) { last_reset_ = std::move(sentence); }
+  // It `is_news` unless an earlier boot has told of it.
+  void set_last_reset(std::string sentence, bool is_news);
   // As in Status.
   void set_unapplied(std::vector<std::string> settings) { unapplied_ = std::move(settings); }
 
@@ -134,7 +135,11 @@ class Host {
   Duration time_left();
 
   Result<> leave(std::function<void()> done);
-  Result<> status(std::vector<std::string> leases, std::function<void(Status)> done);
+  Result<> status(std::vector<std::string> leases, std::function<void(Status)> done,
+                  size_t most_listed = 0);
+  Result<> read_events(const wire::AskEvents& question, monitor::Monitor::OnEvents done);
+  // As in AsyncClient.
+  Result<> record_rescue(const LostLease& guest, bool runs);
   Result<> set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
   // Such as Node::repair_disk.
   using Errand = std::function<void(Node&, Wanted, std::function<void(Chore<>)>)>;

@@ -174,6 +174,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   NodeConfig node{.host_name = options.host_name()};
   node.host_id = options.host_id;
   node.follows_cordons = true;
+  node.keeps_events = true;
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;

@@ -39,4 +39,8 @@ Task<Expected<std::vector<OpenRescue>>> DaemonClient::open_rescues() {
   return client_.ask<std::vector<OpenRescue>>(&AsyncClient::open_rescues);
 }
 
+Task<Expected<>> DaemonClient::record_rescue(LostLease guest, bool runs) {
+  return client_.ask<void>(&AsyncClient::record_rescue, std::move(guest), runs);
+}
+
 }  // namespace tenure::ha

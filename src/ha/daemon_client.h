@@ -19,6 +19,7 @@ class DaemonClient final : public LocalDaemon {
   Task<Expected<>> settle(std::string lease, uint64_t generation) override;
   Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
   Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
+  Task<Expected<>> record_rescue(LostLease guest, bool runs) override;
 
  private:
   AwaitedClient& client_;

@@ -26,6 +26,7 @@ class LocalDaemon {
   virtual Task<Expected<>> settle(std::string lease, uint64_t generation) = 0;
   virtual Task<Expected<>> give_back(std::string lease, uint64_t generation) = 0;
   virtual Task<Expected<std::vector<OpenRescue>>> open_rescues() = 0;
+  virtual Task<Expected<>> record_rescue(LostLease guest, bool runs) = 0;
 };
 
 class Hypervisor {

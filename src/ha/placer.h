@@ -23,6 +23,7 @@ struct Plan {
   std::vector<LostLease> claims;  // The most important first.
   LostQuery check;                // If it has names, ask whether those are still lost.
   std::vector<std::string> warnings;
+  std::vector<LostLease> given_up;  // Each has one of those.
   // How old the view may get. It is shorter while some guest waits for it to change.
   Duration view_lasts = Duration::max();
   Time next = kNever;  // When to plan again, if nothing happens first.

@@ -160,6 +160,8 @@ void Placer::report(Obstacle obstacle, Guest& guest, const Means& means, Time no
     ask_about(guest.lost, plan.check);
   } else {
     plan.warnings.push_back(describe(obstacle, guest, means));
+    if (obstacle == Obstacle::kStale || obstacle == Obstacle::kKiller)
+      plan.given_up.push_back(guest.lost);
     guest.reported = now;
   }
 }

@@ -35,6 +35,11 @@ Rescues::Rescues(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervis
 
 void Rescues::begin(LostLease guest) { tasks_.spawn(rescue(std::move(guest))); }
 
+void Rescues::record(LostLease guest, bool runs) {
+  const auto ignoring = [](Task<Expected<>> call) -> Task<> { std::ignore = co_await call; };
+  tasks_.spawn(ignoring(daemon_.record_rescue(std::move(guest), runs)));
+}
+
 size_t Rescues::starting() const {
   return std::ranges::count_if(rescues_, [now = scheduler_.now()](const auto& entry) {
     return entry.second.started != kNever && now < entry.second.started + kSlowStart;
@@ -70,6 +75,7 @@ Task<> Rescues::rescue(LostLease guest) {
       scheduler_.log(LogLevel::kWarning, "failed to start {}: {}", title, started.error());
     runs = co_await conclude(guest.name, *won, started ? Duration() : kProofOfLife);
     if (runs) scheduler_.log(LogLevel::kInfo, "started {}", title);
+    if (runs) record(guest, true);
     if (started && !runs)
       scheduler_.log(LogLevel::kWarning, "failed to start {}: it ended at once", title);
     if (runs && placer_.is_on_its_last_chance(guest))
@@ -180,8 +186,9 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Duration do
 // An earlier copy of this program was starting these when it ended.
 Task<> Rescues::adopt_open_rescues() {
   const auto adopt = [](Rescues& self, OpenRescue open) -> Task<> {
-    if (co_await self.conclude(open.name, open.generation, kProofOfLife))
-      self.scheduler_.log(LogLevel::kInfo, "found that {} has started", in_quotes(open.name));
+    if (!co_await self.conclude(open.name, open.generation, kProofOfLife)) co_return;
+    self.scheduler_.log(LogLevel::kInfo, "found that {} has started", in_quotes(open.name));
+    self.record({.name = open.name, .generation = open.generation}, true);
   };
   const std::vector<OpenRescue> open = co_await insist(scheduler_, "list this host's rescues",
                                                        [&] { return daemon_.open_rescues(); });

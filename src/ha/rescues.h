@@ -20,6 +20,8 @@ class Rescues {
           const HaConfig& config, std::function<void()> on_change);
 
   void begin(LostLease guest);
+  // Adds to `tenure events` that it runs here, or is given up. Nothing waits for that.
+  void record(LostLease guest, bool runs);
   // `here` are the guests whose leases this host has.
   Means means(const std::vector<LostLease>& here) const;
   // Whether the daemon has refused a lease since the last call, as it does once it is cordoned.

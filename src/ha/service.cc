@@ -70,6 +70,7 @@ Task<Time> Service::take_a_step(bool is_needed) {
   Plan plan = placer_.plan(rescues_.means(here), now);
   for (const std::string& warning : plan.warnings)
     scheduler_.log(LogLevel::kWarning, "{}", warning);
+  for (LostLease& guest : plan.given_up) rescues_.record(std::move(guest), false);
   for (LostLease& guest : plan.claims) rescues_.begin(std::move(guest));
   view_lasts_ = plan.view_lasts;
   if (plan.check.names.empty())

@@ -40,6 +40,7 @@ class TestFleet {
     Task<Expected<>> settle(std::string lease, uint64_t generation) override;
     Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
     Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
+    Task<Expected<>> record_rescue(LostLease /*guest*/, bool /*runs*/) override { co_return {}; }
 
     bool can_start(const std::string& /*kind*/) const override { return true; }
     uint64_t room(uint64_t promised, uint64_t unclaimed) const override;

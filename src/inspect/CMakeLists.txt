@@ -1,5 +1,5 @@
-add_library(sector_parts STATIC parts.cc stray_writes.cc)
-target_link_libraries(sector_parts PUBLIC protocol)
+add_library(sector_parts STATIC event_logs.cc parts.cc stray_writes.cc)
+target_link_libraries(sector_parts PUBLIC protocol wire)
 
 add_library(inspection STATIC
   disk_copy.cc disk_table.cc dump.cc dump_text.cc fields.cc observer.cc snapshot.cc)

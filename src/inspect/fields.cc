@@ -127,8 +127,8 @@ Json page(const Page& page) {
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_settled, disowned,
                reach, heard, comparison, sees, word, seen_on, watches, lately_used, lacks, level,
-               deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes] =
-      pulse;
+               deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes,
+               release, leases] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -144,6 +144,8 @@ Json pulse(const Pulse& pulse) {
           {"needs", to_seconds(needs)},
           {"has_its_span", has_its_span},
           {"votes", votes},
+          {"release", release_as_text(release)},
+          {"leases", leases},
           {"lags", lags},
           {"had_the_last", places_in(had_the_last)},
           {"vouches", vouches},

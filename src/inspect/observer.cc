@@ -148,7 +148,12 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     found.problem = "no disk that answers has a Tenure header";
   } else if (auto hosts = list_hosts(*group)) {
     found.hosts = std::move(*hosts);
-    for (HostStatus& host : found.hosts) host.span = group->pulse(host.id).span;
+    for (HostStatus& host : found.hosts) {
+      const Pulse pulse = group->pulse(host.id);
+      host.span = pulse.span;
+      host.release = pulse.release;
+      host.leases = pulse.leases;
+    }
     const std::vector<HostId> ids = ids_to_read(*group, found.hosts, leases);
     co_await group->read_areas(ids);
     co_await note_cordons(*group, found.hosts);

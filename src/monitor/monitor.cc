@@ -1,5 +1,6 @@
 #include "monitor/monitor.h"
 
+#include "inspect/event_logs.h"
 #include "inspect/parts.h"
 #include "wire/translate.h"
 
@@ -97,6 +98,27 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
     }
   }
   done(std::move(status));
+}
+
+void Monitor::read_events(const wire::AskEvents& question, OnEvents done) {
+  tasks_.spawn(answer(question, std::move(done)));
+}
+
+Task<> Monitor::answer(wire::AskEvents question, OnEvents done) {
+  const std::optional<Cluster> cluster = node_.vitals().cluster;
+  if (!cluster) co_return done(failure("this host has not found a majority of its disks open"));
+  const inspect::ReadDisk read = std::bind_front(&Monitor::read_if_it_answers, this);
+  const WallTime since{Duration(question.since_us)};
+  done(co_await inspect::read_event_logs(scheduler_, *cluster, read, since, question.first));
+}
+
+Task<Buffer> Monitor::read_if_it_answers(size_t place, Range range) {
+  using enum DiskStatus::State;
+  const DiskStatus::State state = node_.vitals().disks[place].status.state;
+  if (state == kUnreachable || state == kEmpty || state == kForeign) co_return nullptr;
+  const Time deadline = scheduler_.now() + inspect::kPatienceWithEvents;
+  co_return (co_await with_deadline(scheduler_, deadline, node_.read(place, range)))
+      .value_or(nullptr);
 }
 
 std::string Monitor::metrics(const HostFacts& host) {

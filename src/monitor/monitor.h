@@ -10,6 +10,7 @@
 #include "monitor/sector_check.h"
 #include "protocol/node.h"
 #include "tenure/types.h"
+#include "wire/messages.h"
 
 namespace tenure::monitor {
 
@@ -28,6 +29,9 @@ class Monitor {
   // Waits a little for that look, adds what only this host knows, and passes the status on.
   void complete(Status status, std::function<void(Status)> done);
 
+  using OnEvents = std::function<void(Result<wire::EventBatch>)>;
+  void read_events(const wire::AskEvents& question, OnEvents done);
+
   // It waits for nothing, so it answers while the disks do not.
   std::string metrics(const HostFacts& host);
 
@@ -35,6 +39,8 @@ class Monitor {
   Task<> keep_looking();
   void check_sectors(const Vitals& vitals, Duration rest);
   Task<> complete_later(Status status, std::function<void(Status)> done);
+  Task<> answer(wire::AskEvents question, OnEvents done);
+  Task<Buffer> read_if_it_answers(size_t place, Range range);
 
   Scheduler& scheduler_;
   Node& node_;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "base/time.h"
 #include "protocol/timers.h"
 #include "protocol/types.h"
@@ -141,7 +142,9 @@ struct HostStatus {
   Duration silence{};  // An estimate of how long ago it last renewed. No verdict rests on it.
   DiskSet lacks;       // As in its last pulse.
   bool cordoned = false;
-  Span span;  // The same.
+  Span span;  // The same, as are the rest.
+  ReleaseNumber release{};
+  uint32_t leases = 0;
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.
@@ -188,7 +191,8 @@ struct ClusterStatus {
   std::vector<DiskStatus> disks;
   std::vector<HostStatus> hosts;
   std::vector<LeaseStatus> leases;
-  std::string problem;  // Why hosts and leases could not be read, if so.
+  std::string problem;               // Why hosts and leases could not be read, if so.
+  bool leases_are_left_out = false;  // There were more than the caller wanted listed.
 };
 
 }  // namespace tenure

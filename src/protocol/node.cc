@@ -8,6 +8,7 @@
 #include "protocol/admin/retimer.h"
 #include "protocol/core/departure.h"
 #include "protocol/core/joiner.h"
+#include "protocol/events/chronicle.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
 #include "protocol/io/queue_bound.h"
@@ -23,6 +24,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLeavePatience = 2s;
+constexpr Duration kPatienceWithLastEvent = 1s;
 constexpr Duration kStatusPatience = 3s;
 // While slow disks keep answering. The command gives up on the daemon after 15 s.
 constexpr Duration kStatusPatienceWithSlowDisks = 14s;
@@ -60,6 +62,7 @@ class Node::Impl {
   Leases& leases() { return leases_; }
   LostCalls& lost() { return lost_; }
   Disks& disks() { return disks_; }
+  events::Chronicle& chronicle() { return chronicle_; }
   Time expiry() const {
     return member_ && !ended_ && member_->live() ? member_->expiry() : kLongAgo;
   }
@@ -77,8 +80,9 @@ class Node::Impl {
     return {};
   }
 
-  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
-    errands_.spawn(report(std::move(leases), std::move(done)));
+  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
+              size_t most_listed) {
+    errands_.spawn(report(std::move(leases), std::move(done), most_listed));
   }
 
   Vitals vitals() const {
@@ -125,12 +129,12 @@ class Node::Impl {
     errands_.spawn(change_cordon(std::move(host), cordoned, std::move(done)));
   }
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
-    errands_.spawn(as_a_member([=, this] { return retimer_->set(ride_out); }, std::move(wanted),
-                               std::move(done)));
+    const auto set = [=, this] { return retimer_->set(ride_out, chronicle_); };
+    errands_.spawn(as_a_member(set, std::move(wanted), std::move(done)));
   }
   void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done) {
     const auto order = [this, host = std::move(host)] {
-      return order_reset(disks_, *roster_, member_->id(), host);
+      return order_reset(disks_, *roster_, chronicle_, member_->id(), host);
     };
     errands_.spawn(as_a_member(order, std::move(wanted), std::move(done)));
   }
@@ -173,6 +177,11 @@ class Node::Impl {
     }
     scheduler_.log(LogLevel::kInfo, "{} as host ID {}, epoch {}", resuming ? "resuming" : "joined",
                    member_->id(), member_->epoch());
+    chronicle_.record({"join", config_.host_name,
+                       fmt::format("{} as ID {}, with release {}",
+                                   resuming ? "its daemon was replaced, and carried on" : "joined",
+                                   member_->id(), release_as_text(this_release()))});
+    if (config_.keeps_events) chronicle_.open(*member_);
     roster_->board().note_joined();
     roster_->changed().notify();
     recovery_->set_own_id(member_->id());
@@ -234,6 +243,8 @@ class Node::Impl {
 
   void make_parts() {
     roster_.emplace(disks_);
+    if (config_.keeps_events)
+      roster_->on_verdict([this](HostId id) { chronicle_.record_verdict(*roster_, id); });
     areas_.emplace(disks_, *roster_);
     recovery_.emplace(disks_, *roster_);
     errands_.spawn(serve_probation(disks_, *roster_, recovery_->await_first_audit()));
@@ -281,7 +292,10 @@ class Node::Impl {
     detector_.reset();
     laggards_.reset();
     if (member_) {
-      co_await leases_.await_idle(scheduler_.now() + kLeavePatience);
+      const Time began = scheduler_.now();
+      chronicle_.record({"leave", config_.host_name, "left the cluster"});
+      co_await leases_.await_idle(began + kLeavePatience);
+      co_await chronicle_.await_saved(began + kPatienceWithLastEvent);
       co_await sign_off_and_end_writes(disks_, *roster_, *member_);
     }
     life_.cancel();
@@ -318,7 +332,8 @@ class Node::Impl {
     return disks_.is_majority(disks_.answering()) && (disks_.slow() & disks_.answering()).any();
   }
 
-  Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
+  Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
+                size_t most_listed) {
     co_await scheduler_.yield();
     ClusterStatus status;
     // Only one at a time may take long, or their reads would crowd out the ballots.
@@ -332,7 +347,7 @@ class Node::Impl {
     };
     bool read = false;
     const auto reading = [&]() -> Task<Chore<>> {
-      read = co_await read_status(leases, status);
+      read = co_await read_status(leases, most_listed, status);
       co_return {};
     };
     Tasks meanwhile;
@@ -365,13 +380,15 @@ class Node::Impl {
     done(std::move(status));
   }
 
-  Task<bool> read_status(const std::vector<std::string>& leases, ClusterStatus& status) {
+  Task<bool> read_status(const std::vector<std::string>& leases, size_t most_listed,
+                         ClusterStatus& status) {
     // What this host has just been granted should show.
     if (member_ && !ended_)
       co_await member_->mirror().await_majority(member_->mirror().touch(),
                                                 scheduler_.now() + kStatusPatience / 3);
     for (;;) {
-      const bool read = co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, status);
+      const bool read =
+          co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, most_listed, status);
       if ((read && status.problem.empty()) || scheduler_.now() >= reconnects_until_) co_return read;
       co_await scheduler_.sleep(kRestWhileReconnecting);
       status = {};
@@ -419,6 +436,8 @@ class Node::Impl {
     if (cordons_->has(host) || std::ranges::count(hosts(), host, &HostStatus::name) > 0)
       result = co_await cordons_->set(host, cordoned, turn.generation);
     leases_.release(lease, ImageWrites::kEnded, [] {});
+    if (result && cordoned) chronicle_.record({"cordon", host, "takes no new lease"});
+    if (result && !cordoned) chronicle_.record({"uncordon", host, "can take leases again"});
     if (result) co_await scheduler_.sleep(Cordons::kTimeToHear);
     done(std::move(result));
   }
@@ -432,7 +451,9 @@ class Node::Impl {
 
   Task<> give_up_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
     const Change declare = [&] { return declare_gone(disks_, *roster_, disk, wanted); };
-    done(co_await change_disk(disk, declare, "the command"));
+    Chore<> result = co_await change_disk(disk, declare, "the command");
+    if (result) chronicle_.record({"disk", "", fmt::format("disk {} was declared gone", disk)});
+    done(std::move(result));
   }
 
   Task<> repair(size_t disk, bool vacated, Wanted wanted, std::function<void(Chore<>)> done) {
@@ -441,6 +462,8 @@ class Node::Impl {
     };
     Chore<> result = co_await change_disk(disk, adopt, "the repair");
     if (result) {
+      chronicle_.record({"disk", "", fmt::format("disk {} was replaced or repaired", disk)});
+      chronicle_.copy_idle_logs_to(disk, *roster_);
       errands_.spawn(admit_early(disks_, *roster_, disk));
       const auto admitted = [&] { return disks_.usable()[disk] && disks_[disk].admitted(); };
       co_await disks_.changed().until(admitted, scheduler_.now() + kAdmissionPatience);
@@ -468,6 +491,7 @@ class Node::Impl {
   std::optional<Recovery> recovery_;
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
+  events::Chronicle chronicle_{disks_, config_.host_name};
   std::optional<FailureDetector> detector_;
   std::optional<Laggards> laggards_;
   std::optional<Retimer> retimer_;
@@ -559,9 +583,12 @@ Time Node::expiry() const { return impl_->expiry(); }
 
 Result<> Node::leave(std::function<void()> done) { return impl_->leave(std::move(done)); }
 
-void Node::status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done) {
-  impl_->status(std::move(leases), std::move(done));
+void Node::status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
+                  size_t most_listed) {
+  impl_->status(std::move(leases), std::move(done), most_listed);
 }
+
+void Node::record(events::Event event) { impl_->chronicle().record(std::move(event)); }
 
 Vitals Node::vitals() const { return impl_->vitals(); }
 

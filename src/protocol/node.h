@@ -11,6 +11,7 @@
 #include "protocol/admin/chore.h"
 #include "protocol/api.h"
 #include "protocol/disk.h"
+#include "protocol/events/event_page.h"
 #include "protocol/notebook.h"
 #include "protocol/vitals.h"
 #include "protocol/watchdog.h"
@@ -33,6 +34,8 @@ struct NodeConfig {
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.
   bool follows_cordons = false;
+  // Whether it writes its events to the disks. Every daemon does.
+  bool keeps_events = false;
 };
 
 struct NodeEvents {
@@ -130,8 +133,12 @@ class Node {
   // Waiting requests end as unavailable.
   Result<> leave(std::function<void()> done);
 
-  // Reports on the named leases, or on all that can be listed if there are none.
-  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done);
+  // Reports on the named leases, or on all that can be listed if there are none. It lists none
+  // if the hosts count more than `most_listed`, unless that is 0.
+  void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
+              size_t most_listed = 0);
+  // Adds it to this host's log of events, in the background.
+  void record(events::Event event);
 
   // These two read nothing. The hosts are as this one last saw them.
   Vitals vitals() const;

@@ -30,7 +30,7 @@ auto fields(OneOf<Status::Disk> auto& v) {
 }
 auto fields(OneOf<Status::Host> auto& v) {
   return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned, v.expiry_s,
-                  v.fence_s);
+                  v.fence_s, v.release, v.leases);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
@@ -41,7 +41,8 @@ auto fields(OneOf<Status::Timing> auto& v) {
 }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
-                  v.problem, v.cluster, v.renewed_ago_s, v.last_reset, v.unapplied);
+                  v.problem, v.cluster, v.renewed_ago_s, v.last_reset, v.unapplied,
+                  v.leases_are_left_out);
 }
 auto fields(OneOf<Hello> auto& v) {
   return std::tie(v.version, v.token, v.socket, v.resent, v.holds, v.door);
@@ -68,7 +69,14 @@ auto fields(OneOf<Release> auto& v) {
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
-auto fields(OneOf<AskStatus> auto& v) { return std::tie(v.id, v.leases, v.images, v.only_images); }
+auto fields(OneOf<AskStatus> auto& v) {
+  return std::tie(v.id, v.leases, v.images, v.only_images, v.most_listed);
+}
+auto fields(OneOf<AskEvents> auto& v) { return std::tie(v.id, v.since_us, v.first); }
+auto fields(OneOf<RecordRescue> auto& v) { return std::tie(v.id, v.guest, v.runs); }
+auto fields(OneOf<EventBatch> auto& v) {
+  return std::tie(v.id, v.pages, v.next, v.dropped_until_us, v.damaged, v.disks, v.unread);
+}
 auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
@@ -136,7 +144,9 @@ constexpr size_t kOptionalFields<Abandon> = 2;
 template <>
 constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
-constexpr size_t kOptionalFields<Status::Host> = 3;
+constexpr size_t kOptionalFields<Status> = 1;
+template <>
+constexpr size_t kOptionalFields<Status::Host> = 5;
 template <>
 constexpr size_t kOptionalFields<Status::Timing> = 2;
 template <>
@@ -148,7 +158,7 @@ constexpr size_t kOptionalFields<Acquire> = 3;
 template <>
 constexpr size_t kOptionalFields<LeaseRequest> = 5;
 template <>
-constexpr size_t kOptionalFields<AskStatus> = 2;
+constexpr size_t kOptionalFields<AskStatus> = 3;
 template <>
 constexpr size_t kOptionalFields<ForProcess> = 2;
 

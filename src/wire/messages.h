@@ -106,9 +106,21 @@ struct AskStatus {
   std::vector<std::string> leases;
   std::vector<Located> images;
   bool only_images = false;  // `leases` are their paths, and no leases' names.
+  uint32_t most_listed = 0;  // Unless it is 0, no lease is listed if the hosts have more than this.
 };
 struct AskMetrics {
   Id id = 0;
+};
+struct AskEvents {
+  Id id = 0;
+  int64_t since_us = 0;  // By the wall clock.
+  uint32_t first = 0;    // 0, and then each EventBatch::next.
+};
+// As in AsyncClient::record_rescue.
+struct RecordRescue {
+  Id id = 0;
+  LostLease guest;
+  bool runs = false;
 };
 struct Leave {
   Id id = 0;
@@ -266,6 +278,16 @@ struct MetricsReply {
   Id id = 0;
   std::string text;  // In Prometheus's format.
 };
+// Some host IDs' logs of events.
+struct EventBatch {
+  Id id = 0;
+  std::string pages;  // Whole sectors, as in protocol/events/event_page.h. Events may repeat.
+  uint32_t next = 0;  // The host ID to go on from, or 0 at the end.
+  int64_t dropped_until_us = 0;  // The time of the last event that is wanted and gone, or 0.
+  uint32_t damaged = 0;          // How many of the logs have no good head.
+  uint32_t disks = 0;
+  std::vector<uint32_t> unread;  // Of those.
+};
 // The daemon serves this connection no more. Its leases stay held.
 struct Goodbye {
   std::string reason;
@@ -275,11 +297,12 @@ struct Goodbye {
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.
-using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
-                             Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
-                             DeclareDiskGone, Cordon, AboutLost, SetTimers, Fence>;
+using Request =
+    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon,
+                 Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush, DeclareDiskGone,
+                 Cordon, AboutLost, SetTimers, Fence, AskEvents, RecordRescue>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
-                           MetricsReply, LeaderReply, LostReply>;
+                           MetricsReply, LeaderReply, LostReply, EventBatch>;
 
 // 0 for a message that has none.
 template <typename... Messages>

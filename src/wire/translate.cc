@@ -173,11 +173,13 @@ Status to_client(ClusterStatus cluster) {
   for (HostStatus& host : cluster.hosts) {
     status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state),
                             to_seconds(host.silence), places_in(host.lacks), host.cordoned,
-                            to_seconds(host.span.expiry), to_seconds(host.span.fence)});
+                            to_seconds(host.span.expiry), to_seconds(host.span.fence),
+                            release_as_text(host.release), host.leases});
   }
   for (LeaseStatus& lease : cluster.leases)
     note_silences(status.leases.emplace_back(to_client(std::move(lease))), silent);
   status.problem = std::move(cluster.problem);
+  status.leases_are_left_out = cluster.leases_are_left_out;
   return status;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/names.h"
 #include "cli/ask_daemon.h"
+#include "cli/events/history.h"
 #include "cli/metrics.h"
 #include "cli/status/status_json.h"
 #include "tenure/client.h"
@@ -108,6 +109,35 @@ Expected<Json> lost(const std::string& socket, const Names& names) {
   });
 }
 
+Result<EventQuery> event_query_in(const Api::Request& request) {
+  EventQuery query;
+  std::string since = kDefaultSince;
+  for (const auto& [key, value] : request.query) {
+    Result<> valid;
+    if (key == "since") {
+      since = value;
+    } else if (key == "host") {
+      valid = check_host_name(query.hosts.emplace_back(value));
+    } else if (key == "kind") {
+      valid = check_event_kind(query.kinds.emplace_back(value));
+    } else {
+      valid = failure("{} takes no {}", request.path, in_quotes(key));
+    }
+    if (!valid) return tl::unexpected(valid.error());
+  }
+  const Result<WallTime> time = parse_since(since);
+  if (!time) return failure("since {}", time.error());
+  query.since = *time;
+  return query;
+}
+
+Expected<Json> history(const std::string& socket, const EventQuery& query) {
+  const auto found = collect_events(query, std::bind_front(ask_for_events, socket));
+  if (found && !found->has_a_majority())
+    return error(ErrorCode::kUnavailable, "too few of the disks could be read");
+  return found.map(history_as_json);
+}
+
 }  // namespace
 
 Api::Api(const std::string& socket)
@@ -136,6 +166,11 @@ Api::Response Api::answer(const Request& request) {
     Expected<Json> (*by_name)(const std::string& socket, const Names& names);
   };
   if (request.path == "/metrics") return metrics_.get();
+  if (request.path == "/v1/events") {
+    const Result<EventQuery> query = event_query_in(request);
+    if (!query) return error_response(kBad, {ErrorCode::kRefused, query.error()});
+    return as_response(in_turn([&] { return history(socket_, *query); }));
+  }
   for (const Route& route :
        {Route{"/v1/hosts", &hosts_, nullptr}, Route{"/v1/leases", &leases_, leases},
         Route{"/v1/lost", &lost_, lost}, Route{"/v1/leaders", nullptr, leaders}}) {
@@ -146,8 +181,9 @@ Api::Response Api::answer(const Request& request) {
     return as_response(in_turn([&] { return route.by_name(socket_, *names); }));
   }
   return error_response(
-      kNoSuchPage, {ErrorCode::kRefused,
-                    "the pages are /v1/hosts, /v1/leases, /v1/lost, /v1/leaders and /metrics"});
+      kNoSuchPage,
+      {ErrorCode::kRefused,
+       "the pages are /v1/hosts, /v1/leases, /v1/lost, /v1/leaders, /v1/events and /metrics"});
 }
 
 }  // namespace tenure::cli

@@ -20,11 +20,14 @@ namespace tenure::cli {
 namespace {
 
 constexpr Duration kShortestInterval = 100ms;
+// Past this, the leases are not read just to be counted.
+constexpr uint32_t kMostLeasesToCount = 10'000;
 
 struct Arguments {
   Config config;
   std::vector<std::string> leases;
   std::vector<std::string> hosts;
+  std::vector<std::string> guests;
   bool from_disks = false;
   bool all = false;
   bool watch = false;
@@ -44,7 +47,10 @@ class Source {
   Look look() {
     Look look;
     if (!arguments_.from_disks) {
-      Expected<Status> status = ask_status(arguments_.config.socket, arguments_.leases);
+      const bool only_counts = !arguments_.all && arguments_.hosts.empty() &&
+                               arguments_.guests.empty() && !speaks_json();
+      Expected<Status> status = ask_status(arguments_.config.socket, arguments_.leases,
+                                           only_counts ? kMostLeasesToCount : 0);
       if (status) return {std::move(*status)};
       look.error = status.error();
       if (look.error->code != ErrorCode::kDisconnected || arguments_.config.disks.empty())
@@ -86,14 +92,15 @@ class Source {
 std::string render(Status status, const Arguments& arguments, size_t most_rows) {
   const Health health = health_of(status);
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
+  if (!arguments.guests.empty()) narrow_to_guests(status, arguments.guests);
   if (speaks_json()) {
     const Json json = status_as_json(status, health);
     return arguments.watch ? as_line(json) : as_page(json);
   }
   const bool all = arguments.all || !arguments.hosts.empty();
-  return status_as_text(
-      status, health,
-      {all ? SIZE_MAX : most_rows, !arguments.leases.empty(), !arguments.hosts.empty()});
+  const bool named = !arguments.leases.empty() || !arguments.guests.empty();
+  return status_as_text(status, health,
+                        {all ? SIZE_MAX : most_rows, named, !arguments.hosts.empty()});
 }
 
 int show_once(const Arguments& arguments) {
@@ -160,6 +167,8 @@ void add_status(CLI::App& app, Invocation& invocation) {
   allow_lease_names(command, "[LEASE...]");
   const CLI::Option* hosts =
       add_repeatable(command, "--host", "NAME|ID", "Only this host and its leases");
+  const CLI::Option* guests =
+      add_repeatable(command, "--guest", "NAME", "Only this guest's leases");
   command.add_flag("--all", arguments->all, "List every host and lease, however many");
   add_json_flag(command, "Print one JSON object, with every host and lease");
   CLI::Option* watching = command.add_flag("--watch", arguments->watch, "Look again and again");
@@ -179,9 +188,10 @@ void add_status(CLI::App& app, Invocation& invocation) {
       "  tenure status vm-1 --disk=/dev/mapper/array-{a,b,c}\n\n"
       "Exit status: 0 whatever the cluster's health. If the daemon does not answer it is 69, and\n"
       "the configured disks are read instead.");
-  command.callback([&, arguments, hosts, disks] {
+  command.callback([&, arguments, hosts, guests, disks] {
     arguments->leases = lease_names(command, invocation.after_dashes);
     arguments->hosts = hosts->results();
+    arguments->guests = guests->results();
     if (*disks) {
       refuse_stray_disks(command);
       arguments->config.disks = disks->results();

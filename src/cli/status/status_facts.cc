@@ -105,6 +105,9 @@ double expires_in(const Status& status, double renewed_ago_s, double expiry_s) {
 
 std::map<uint32_t, size_t> leases_by_host(const Status& status) {
   std::map<uint32_t, size_t> counts;
+  for (const Status::Host& host : status.hosts) {
+    if (status.leases_are_left_out && has_id(host)) counts[host.id] = host.leases;
+  }
   for (const Status::Lease& lease : status.leases) {
     for (const uint32_t id : holders_of(lease)) ++counts[id];
   }
@@ -121,6 +124,13 @@ void narrow_to_hosts(Status& status, const std::vector<std::string>& hosts) {
   };
   std::erase_if(status.leases, [&](const Status::Lease& lease) {
     return std::ranges::none_of(holders_of(lease), is_kept);
+  });
+}
+
+// A guest of `tenure run` goes by its lease.
+void narrow_to_guests(Status& status, const std::vector<std::string>& guests) {
+  std::erase_if(status.leases, [&](const Status::Lease& lease) {
+    return std::ranges::count(guests, lease.guest.empty() ? lease.name : lease.guest) == 0;
   });
 }
 

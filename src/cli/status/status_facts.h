@@ -39,5 +39,7 @@ std::map<uint32_t, size_t> leases_by_host(const Status& status);
 
 // Keeps the hosts with those names or IDs, and their leases.
 void narrow_to_hosts(Status& status, const std::vector<std::string>& hosts);
+// Keeps the leases of the guests with those names.
+void narrow_to_guests(Status& status, const std::vector<std::string>& guests);
 
 }  // namespace tenure::cli

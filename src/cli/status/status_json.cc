@@ -36,6 +36,7 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"name", host.name},
           {"state", host.state},
           {"cordoned", host.cordoned},
+          {"release", or_null(host.release)},
           {"late", is_late(status, host)},
           {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
           {"expires_in",

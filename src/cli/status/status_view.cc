@@ -45,6 +45,11 @@ std::string host_counts(const Status& status) {
 }
 
 std::string lease_counts(const Status& status) {
+  if (status.leases_are_left_out) {
+    size_t held = 0;
+    for (const auto& [id, leases] : leases_by_host(status)) held += leases;
+    return fmt::format("about {} held, as the hosts count them", held);
+  }
   const auto where = [&](auto test) { return std::ranges::count_if(status.leases, test); };
   const auto offered = where([](const Status::Lease& lease) { return lease.offered; });
   const auto shared = where([](const Status::Lease& lease) { return !lease.readers.empty(); });
@@ -58,6 +63,19 @@ std::string lease_counts(const Status& status) {
                      shared > 0 ? fmt::format(", {} of them shared", shared) : "",
                      offered > 0 ? fmt::format(", {} on offer", offered) : "", in("ending", ""),
                      in("draining", ""), in("claimed", "and "));
+}
+
+// A line, unless every live host has the same.
+std::string releases(const Status& status) {
+  std::map<std::string, size_t> hosts;
+  for (const Status::Host& host : status.hosts) {
+    if (host.state == "live" && !host.release.empty()) ++hosts[host.release];
+  }
+  std::vector<std::string> parts;
+  parts.reserve(hosts.size());
+  for (const auto& [release, count] : hosts)
+    parts.push_back(release + " on " + counted(count, "host"));
+  return parts.size() < 2 ? "" : fmt::format("Releases:  {}\n", fmt::join(parts, ", "));
 }
 
 std::string summary(const Status& status, const Health& health, const StatusStyle& style) {
@@ -82,6 +100,7 @@ std::string summary(const Status& status, const Health& health, const StatusStyl
   }
   if (!status.problem.empty() || style.named_hosts) return text;
   text += fmt::format("Hosts:     {}, of {} IDs\n", host_counts(status), status.host_ids);
+  text += releases(status);
   return style.named_leases ? text : text + fmt::format("Leases:    {}\n", lease_counts(status));
 }
 
@@ -172,9 +191,10 @@ std::string host_row(const Status& status, const Status::Host& host, const std::
       has_id(host) && !host.lacks.empty()
           ? fmt::format("  lacks disk {}", fmt::join(host.lacks, " and disk "))
           : "";
-  return fmt::format("{:<4}  {:<7}{:>12}  {:>10}  {:>6}  {}{}{}\n", host.id,
+  return fmt::format("{:<4}  {:<7}{:>12}  {:>10}  {:>6}  {:<7}  {}{}{}\n", host.id,
                      live && is_late(status, host) ? "late" : host.state, renewed, expires, leases,
-                     printable(host.name), host.cordoned ? "  cordoned" : "", lacks);
+                     host.release.empty() ? "?" : host.release, printable(host.name),
+                     host.cordoned ? "  cordoned" : "", lacks);
 }
 
 std::string host_table(const Status& status, const StatusStyle& style) {
@@ -183,7 +203,7 @@ std::string host_table(const Status& status, const StatusStyle& style) {
   std::map<uint32_t, size_t> leases = leases_by_host(status);
   const std::vector<const Status::Host*> hosts = hosts_to_show(status, style, leases);
   std::string text = "\n";
-  if (!hosts.empty()) text += "ID    STATE       RENEWED  EXPIRES IN  LEASES  HOST\n";
+  if (!hosts.empty()) text += "ID    STATE       RENEWED  EXPIRES IN  LEASES  RELEASE  HOST\n";
   for (const Status::Host* host : hosts) {
     text += host_row(status, *host, style.named_leases ? "-" : std::to_string(leases[host->id]));
   }
@@ -240,7 +260,10 @@ std::vector<Status::Lease> by_images(std::vector<Status::Lease> leases) {
 }
 
 std::string lease_table(const Status& status, const StatusStyle& style) {
-  if (status.leases.empty()) return "";
+  if (status.leases_are_left_out)
+    return "\nNot shown: the leases. Name some, or see --all, --host and --guest.\n";
+  if (status.leases.empty())
+    return style.named_leases && status.problem.empty() ? "\nNo lease matches.\n" : "";
   if (!style.named_leases && status.leases.size() > style.most_rows) {
     return fmt::format("\nNot shown: {}. Name some, or see --all and --host.\n",
                        counted(status.leases.size(), "lease"));

@@ -84,10 +84,10 @@ TEST(StatusView, ALargeClusterShowsOnlyTheHostsThatMatter) {
   EXPECT_LT(lines_of(text), 24);
   EXPECT_THAT(text, HasSubstr("799 live (2 late), 1 dead"));
   EXPECT_THAT(text, HasSubstr(R"(
-1     live      4.0 s ago      34.0 s      75  hv-1
-601   late      ~40 s ago      passed      75  hv-601
-501   late      ~20 s ago       ~18 s      75  hv-501
-701   dead    ~10 min ago           -      75  gone
+1     live      4.0 s ago      34.0 s      75  ?        hv-1
+601   late      ~40 s ago      passed      75  ?        hv-601
+501   late      ~20 s ago       ~18 s      75  ?        hv-501
+701   dead    ~10 min ago           -      75  ?        gone
 Not shown: 796 hosts.)"));
   EXPECT_THAT(text, HasSubstr("Not shown: 60000 leases."));
   EXPECT_GT(lines_of(text_of(status, {SIZE_MAX})), 60'800);
@@ -128,7 +128,8 @@ TEST(StatusView, ANamedLeaseShowsItsHolderAmongMany) {
     status.leases[1].readers.push_back({host.name, host.id});
   EXPECT_THAT(text_of(status, {.named_leases = true}), HasSubstr("(ID 4) and 796 more\n"));
   status.leases.pop_back();
-  EXPECT_THAT(text_of(status, {.named_leases = true}), HasSubstr("~34 s       -  hv-413\n"));
+  EXPECT_THAT(text_of(status, {.named_leases = true}),
+              HasSubstr("~34 s       -  ?        hv-413\n"));
 }
 
 }  // namespace

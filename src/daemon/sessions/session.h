@@ -122,6 +122,8 @@ class Session {
   void handle(wire::SetTimers& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Cordon& request);
+  void handle(wire::AskEvents& request);
+  void handle(wire::RecordRescue& request);
   void handle(wire::DeclareDiskGone& request);
   void run_errand(wire::Id id, const Host::Errand& errand);
   void handle(wire::Abandon& request);

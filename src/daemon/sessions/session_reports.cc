@@ -25,7 +25,30 @@ void Session::handle(wire::AskStatus& request) {
   if (!request.leases.empty() && (request.only_images || !request.images.empty() ||
                                   std::ranges::any_of(request.leases, is_an_images)))
     return report_on_images(std::move(request), done);
-  refuse_if_failed(request.id, host_.status(std::move(request.leases), done));
+  refuse_if_failed(request.id, host_.status(std::move(request.leases), done, request.most_listed));
+}
+
+void Session::handle(wire::AskEvents& request) {
+  if (const Result<> room = peer_->user().check_room(Users::kReports, 1); !room)
+    return refuse_if_failed(request.id, room);
+  auto answer = lifetime_.guard([this, id = request.id](Result<wire::EventBatch> batch) {
+    if (!batch)
+      return connection_.send(wire::Done{id, Error{ErrorCode::kUnavailable, batch.error()}});
+    batch->id = id;
+    connection_.send(std::move(*batch));
+  });
+  const auto report = std::make_shared<Charge>(peer_->user(), Users::kReports);
+  auto done = [report, answer](Result<wire::EventBatch> batch) mutable {
+    report->set(0);
+    answer(std::move(batch));
+  };
+  refuse_if_failed(request.id, host_.read_events(request, done));
+}
+
+void Session::handle(wire::RecordRescue& request) {
+  const auto record = [&] { return host_.record_rescue(request.guest, request.runs); };
+  const auto answer = [&] { connection_.send(wire::Done{request.id}); };
+  refuse_if_failed(request.id, check_privileged().and_then(record).map(answer));
 }
 
 void Session::handle(wire::AskMetrics& request) {

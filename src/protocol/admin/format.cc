@@ -132,6 +132,7 @@ Layout with_wills(Layout layout, SectorNo size, uint32_t most) {
   if (layout.sectors() > size) return layout.without_wills();
   const SectorNo more = (size - layout.sectors()) / layout.host_ids;
   layout.will_sectors = std::min<SectorNo>(most, layout.will_sectors + more);
+  while (layout.sectors() > size) --layout.will_sectors;  // The events grow with the wills.
   return layout;
 }
 

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/words.h"
 #include "protocol/admin/format.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
 #include "protocol/core/wall_floor.h"
+#include "protocol/events/event_page.h"
 #include "protocol/io/queue_bound.h"
 #include "protocol/layout/cell.h"
 #include "protocol/layout/filler.h"
@@ -78,6 +80,7 @@ class Maintenance {
       : scheduler_(scheduler),
         options_(std::move(options)),
         bench_(scheduler, disks, options_.without, options_.kill_after),
+        listed_(disks.size()),
         own_bound_(queue_bound_for(disks)),
         keeper_(uint64_t{options_.machine} << 32 | static_cast<uint32_t>(scheduler.random())) {}
 
@@ -91,6 +94,7 @@ class Maintenance {
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
     if (done) done = co_await read_and_plan();
+    if (done) done = co_await bench_.label_newcomers(keeper_);
     if (done) done = co_await clear_the_view();
     if (done) done = co_await close();
     if (done) done = co_await await_resets();
@@ -101,7 +105,9 @@ class Maintenance {
     // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
     if (done) done = co_await drain();
     if (done) done = co_await convert();
+    if (done) done = co_await add_disks();
     if (done) done = co_await rebuild();
+    if (done) done = co_await record_event();
     if (done) done = co_await open();
     co_return done.map([this] { return result_; });
   }
@@ -171,6 +177,7 @@ class Maintenance {
     Cluster& next = result_.cluster = newest.cluster;
     next.id = scheduler_.random();
     ++next.revision;
+    if (Result<> counted = plan_disks(); !counted) return counted;
     next.allows_no_wwid = options_.allows_no_wwid.value_or(next.allows_no_wwid);
     Result<Timers> timers = next.timers;
     if (newest.is_old()) timers = carry_over(next.timers);
@@ -200,11 +207,26 @@ class Maintenance {
     });
   }
 
-  // An upgrade makes room for the hosts that have told of their queues, and for this one.
+  Result<> plan_disks() {
+    if (bench_.has_blank_disks() && !options_.add_disks) {
+      return failure(
+          "the cluster has {}, but {} are listed. To add the blank ones, give --add-disks",
+          counted(bench_.size(), "disk"), listed_);
+    }
+    if (bench_.has_new_disks() && bench_.has_old_format())
+      return failure("upgrade the cluster's own disks first, and add others in a second run");
+    result_.cluster.disks = listed_;
+    result_.disks_added = bench_.has_new_disks() ? listed_ - bench_.size() : 0;
+    return {};
+  }
+
+  // It makes room for the hosts that have told of their queues, and with an upgrade or new arrays
+  // for this one.
   Result<> plan_queue_bound() {
     uint32_t& bound = result_.cluster.queue_bound;
     const uint32_t old = std::max<size_t>(bound, depth_of(remains_));
-    bound = options_.queue_bound.value_or(result_.upgraded ? std::max(old, own_bound_) : old);
+    const bool counts_own = result_.upgraded || bench_.has_new_disks();
+    bound = options_.queue_bound.value_or(counts_own ? std::max(old, own_bound_) : old);
     // Hosts would drain the other arrays later, and go by the new bound.
     const auto is_behind = [&](const Remains& disk) {
       return disk.label.cluster.revision + 1 != result_.cluster.revision;
@@ -368,6 +390,13 @@ class Maintenance {
     co_return {};
   }
 
+  Task<Chore<>> add_disks() {
+    if (!bench_.has_new_disks()) co_return {};
+    options_.on_step("copying the lost leases, cordons and events to the new disks");
+    if (Chore<> added = co_await bench_.take_in_newcomers(); !added) co_return added;
+    co_return co_await read_disks();
+  }
+
   Task<Chore<>> rebuild() {
     const Cluster& cluster = result_.cluster;
     std::vector<Extent> extents{encode_fresh_hosts(cluster)};
@@ -383,11 +412,43 @@ class Maintenance {
     extents.push_back(marks.finish());
     for (size_t index = 0; index < bench_.size(); ++index) {
       const bool keeps_wills = bench_.label(index).cluster.layout == cluster.layout;
+      keeps_events_ |= keeps_wills;
       std::vector<Extent> all =
           encode_filler(cluster.id, keeps_wills ? cluster.layout.without_wills() : cluster.layout);
       all.insert(all.begin(), encode_signpost());
       all.insert(all.end(), extents.begin(), extents.end());
       for (const Extent& extent : all) {
+        if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
+      }
+    }
+    co_return {};
+  }
+
+  // If the events have gone with the wills, the new log says that there were earlier ones.
+  Task<Chore<>> record_event() {
+    using namespace events;
+    const Cluster& cluster = result_.cluster;
+    if (cluster.layout.events().count == 0) co_return {};
+    const Event event{
+        .kind = "maintenance",
+        .text = fmt::format("revision {}: {}, {} host IDs, a fence time of {} s", cluster.revision,
+                            counted(cluster.disks, "disk"), cluster.layout.host_ids,
+                            to_seconds(cluster.timers.fence)),
+        .time = scheduler_.wall_time()};
+    const SectorNo address = cluster.layout.event_head(kMaintenanceLog);
+    EventPage head{.earlier = keeps_events_ || result_.upgraded ? WallTime() : event.time - 1us};
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      const Result<Buffer> sector = co_await bench_.read(index, {address});
+      const auto page =
+          sector ? decode_page(sector_at(**sector, 0), cluster, address) : std::nullopt;
+      if (page && head.is_behind(*page)) head = *page;
+    }
+    std::vector<Extent> extents;
+    if (const auto full = append_to(head, event, cluster, kMaintenanceLog))
+      extents.push_back(*full);
+    extents.push_back(encode_page(head, cluster, address));
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      for (const Extent& extent : extents) {
         if (Chore<> written = co_await bench_.write(index, extent); !written) co_return written;
       }
     }
@@ -413,9 +474,11 @@ class Maintenance {
   Scheduler& scheduler_;
   const MaintenanceOptions options_;
   Workbench bench_;
+  const size_t listed_;
   const uint32_t own_bound_;
   const uint64_t keeper_;
   std::vector<Remains> remains_;
+  bool keeps_events_ = false;
   Maintained result_;
 };
 

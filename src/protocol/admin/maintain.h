@@ -20,6 +20,8 @@ struct MaintenanceOptions {
   std::optional<uint32_t> will_sectors;
   // The operator's word that lost guests may go from the list, if the wills must move.
   bool forget_lost = false;
+  // The operator's word that blank disks at the end of the list are to be added to the cluster.
+  bool add_disks = false;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
   // Stands for this machine's boot. Runs that share it are paused together, and queue together.
@@ -33,7 +35,8 @@ struct MaintenanceOptions {
 
 struct Maintained {
   Cluster cluster;
-  bool upgraded = false;    // From an old disk format.
+  bool upgraded = false;  // From an old disk format.
+  size_t disks_added = 0;
   HostId ids_given_up = 0;  // Spare ones, for which the upgraded disks have no room.
   size_t bad_sectors = 0;   // Among the doors and records that it replaced.
 };

@@ -69,7 +69,8 @@ Task<bool> await_verdict(Disks& disks, Roster& roster, ResetOrder order, bool& w
 
 }  // namespace
 
-Task<Chore<>> order_reset(Disks& disks, Roster& roster, HostId own_id, std::string host) {
+Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
+                          std::string host) {
   Scheduler& scheduler = disks.scheduler();
   const auto posted = co_await with_deadline(scheduler, scheduler.now() + 3 * kOrderLasts,
                                              post_order(disks, roster, own_id, host));
@@ -80,6 +81,7 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, HostId own_id, std::stri
   const ResetOrder order = **posted;
   scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
                 order.id);
+  chronicle.record({"order", roster.record(order.id).host_name, "ordered to reset itself"});
 
   bool was_displaced = false;
   const auto verdict_within = [&](Duration time) {
@@ -89,7 +91,8 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, HostId own_id, std::stri
   if (co_await verdict_within(kOrderLasts + kTimeToObey)) co_return {};
   if (!roster.pulse(order.id).obeys_an_order()) {
     // Of two that are given at once, one is never seen.
-    if (was_displaced) co_return co_await order_reset(disks, roster, own_id, std::move(host));
+    if (was_displaced)
+      co_return co_await order_reset(disks, roster, chronicle, own_id, std::move(host));
     co_return setback(Setback::kBusy,
                       fmt::format("host {} did not obey, so it keeps its leases until a fence time "
                                   "after it stops renewing",

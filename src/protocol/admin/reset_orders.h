@@ -2,6 +2,7 @@
 
 #include "protocol/admin/chore.h"
 #include "protocol/core/membership.h"
+#include "protocol/events/chronicle.h"
 
 // An operator has a host that still renews reset itself. The order proves nothing: the verdict
 // rests on the short span that the host then states, as any verdict does.
@@ -9,7 +10,8 @@
 namespace tenure {
 
 // `host` is a name, or else an ID. It succeeds once that host has had its verdict.
-Task<Chore<>> order_reset(Disks& disks, Roster& roster, HostId own_id, std::string host);
+Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
+                          std::string host);
 
 Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member);
 

@@ -117,7 +117,7 @@ Task<> Retimer::keep_up() {
   }
 }
 
-Task<Chore<>> Retimer::set(Duration ride_out) {
+Task<Chore<>> Retimer::set(Duration ride_out, events::Chronicle& chronicle) {
   const Result<Timers> timers = Timers::riding_out(ride_out, disks_.timers().renew);
   const Result<> valid =
       timers.and_then([&](auto chosen) { return chosen.check_disks(disks_.size()); });
@@ -137,6 +137,8 @@ Task<Chore<>> Retimer::set(Duration ride_out) {
   propose(in_tenths(ride_out), std::max<Duration>(needed, setting().wanted), kOperatorsLead);
   scheduler_.log(LogLevel::kWarning, "the timers are set to ride out {} s",
                  to_seconds(setting().ride_out));
+  chronicle.record(
+      {"timers", "", fmt::format("set to ride out {} s", to_seconds(setting().ride_out))});
 
   std::vector<HostId> laggards = roster_.live_ids();
   const Time deadline = scheduler_.now() + disks_.time_to_settle() + 4 * timers->renew + kPatience;

@@ -2,6 +2,7 @@
 
 #include "protocol/admin/chore.h"
 #include "protocol/core/membership.h"
+#include "protocol/events/chronicle.h"
 
 namespace tenure {
 
@@ -19,7 +20,7 @@ class Retimer {
   Retimer(Disks& disks, Roster& roster, Membership& member);
 
   // Returns once every live host has the span that rides this out, or names those that have not.
-  Task<Chore<>> set(Duration ride_out);
+  Task<Chore<>> set(Duration ride_out, events::Chronicle& chronicle);
 
  private:
   const TimerSetting& setting() const { return disks_.setting(); }

@@ -34,6 +34,7 @@ Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, Disk
     places_.push_back(place);
     disks_.emplace_back(scheduler, *disks[place], place);
   }
+  members_ = disks_.size();
   labels_.resize(size());
   old_headers_.resize(size());
 }
@@ -72,13 +73,19 @@ Task<Result<Label>> Workbench::read_label(size_t index) {
 
 Task<Chore<>> Workbench::read_labels() {
   keepers_.clear();
-  for (size_t index = 0; index < size(); ++index) {
+  for (size_t index = 0; index < disks_.size(); ++index) {
     const Result<Label> label = co_await read_label(index);
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     labels_[index] = *label;
+  }
+  for (members_ = disks_.size(); is_new(members_ - 1);) --members_;
+  for (size_t index = 0; index < size(); ++index) {
     if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
     if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
     if (Chore<> read = co_await read_keepers(index); !read) co_return read;
+  }
+  for (size_t index = size(); index < disks_.size(); ++index) {
+    if (Chore<> fits = co_await check_new_disk(index); !fits) co_return fits;
   }
   co_return {};
 }
@@ -122,7 +129,9 @@ Result<> Workbench::check_label(size_t index) const {
   }
   if (label.cluster.origin != labels_.front().cluster.origin)
     return disk.fault("and disk {} belong to different clusters", places_.front());
-  if (label.cluster.disks != listed_) {
+  // One that counts fewer is from before disks were added, or has yet to be recounted.
+  if (label.cluster.disks > listed_ || (label.cluster.disks < listed_ && disks_.size() < listed_) ||
+      label.place >= label.cluster.disks) {
     return disk.fault("belongs to a cluster of {} disks, but {} are listed", label.cluster.disks,
                       listed_);
   }
@@ -136,7 +145,7 @@ const Label& Workbench::newest() const {
     return std::tuple(label.cluster.revision, label.state != Label::State::kSealed,
                       std::ranges::count(labels_, label.cluster, &Label::cluster));
   };
-  return *std::ranges::max_element(labels_, {}, progress);
+  return *std::ranges::max_element(std::span(labels_).first(size()), {}, progress);
 }
 
 bool Workbench::has_old_format() const { return std::ranges::any_of(labels_, &Label::is_old); }
@@ -168,7 +177,7 @@ Task<Result<std::optional<std::string>>> Workbench::find_lost_guest() {
 }
 
 Task<Chore<>> Workbench::check_labels_unchanged() {
-  for (size_t index = 0; index < size(); ++index) {
+  for (size_t index = 0; index < disks_.size(); ++index) {
     const Result<Label> label = co_await read_label(index);
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     if (*label == labels_[index]) continue;
@@ -195,6 +204,8 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
   for (size_t index = 0; index < size(); ++index) {
     Result<Remains> remains = co_await read_remains(index);
     if (!remains) co_return setback(Setback::kUnavailable, remains.error());
+    // Majorities are of the disks on which hosts can have run, whatever each label counts.
+    remains->label.cluster.disks = has_new_disks() ? size() : listed_;
     found.push_back(std::move(*remains));
   }
   const Chore<> unchanged = co_await check_labels_unchanged();
@@ -252,9 +263,11 @@ Range Workbench::probes(size_t index) const {
 Task<Chore<>> Workbench::drain(Duration least, size_t writes) {
   Result<> outcome;
   std::vector<Task<>> checks;
-  checks.reserve(size());
-  for (size_t index = 0; index < size(); ++index)
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    // Probes on a disk that has no label yet would pass for somebody else's data.
+    if (labels_[index].kind == Label::Kind::kBlank) continue;
     checks.push_back(drain_one(disks_[index].drain(least, probes(index), writes), outcome));
+  }
   co_await run_together(scheduler_, std::move(checks));
   co_return as(Setback::kUnavailable, std::move(outcome));
 }

@@ -25,8 +25,8 @@ class Workbench {
   // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
   Task<Chore<>> read_labels();
 
-  // These count only the disks that are not left out.
-  size_t size() const { return disks_.size(); }
+  // These count only the disks that are neither left out nor yet to be added.
+  size_t size() const { return members_; }
   const Label& label(size_t index) const { return labels_[index]; }
   // Of the revision that is furthest on.
   const Label& newest() const;
@@ -38,6 +38,9 @@ class Workbench {
   Result<> check_size(const Layout& layout) const;
 
   Task<Chore<std::vector<Remains>>> read();
+  Task<Result<Buffer>> read(size_t index, Range range) {
+    return disks_[index].read_past_errors(range);
+  }
   // The name of a lost lease that has a definition, if there is any.
   Task<Result<std::optional<std::string>>> find_lost_guest();
   Task<Chore<>> write(size_t index, Extent extent);
@@ -49,7 +52,19 @@ class Workbench {
   Task<Chore<>> convert(size_t index, Label label);
   Task<Chore<>> drain(Duration least, size_t writes);
 
+  // The list may go on with disks that are to be added: see new_disks.cc.
+  bool has_new_disks() const { return size() < disks_.size(); }
+  bool has_blank_disks() const { return labels_.back().kind == Label::Kind::kBlank; }
+  Task<Chore<>> label_newcomers(uint64_t keeper);
+  // The others must be sealed.
+  Task<Chore<>> take_in_newcomers();
+
  private:
+  bool is_new(size_t index) const;
+  bool has_begun_to_recount() const;
+  Task<Chore<>> check_new_disk(size_t index);
+  Task<Chore<>> copy(Range range, size_t from, size_t to);
+
   Task<Result<Label>> read_label(size_t index);
   Task<Chore<>> read_keepers(size_t index);
   Extent headers_for(size_t index, const Label& label) const;
@@ -63,6 +78,7 @@ class Workbench {
   Scheduler& scheduler_;
   const std::function<void(Duration)> kill_after_;
   size_t listed_;
+  size_t members_ = 0;
   std::vector<size_t> places_;
   std::vector<RawDisk> disks_;
   std::vector<Label> labels_;

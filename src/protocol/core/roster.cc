@@ -309,6 +309,7 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
                           epoch);
   }
   ++verdicts_;
+  on_verdict_(id);
   scheduler_.log(LogLevel::kWarning,
                  "verdict: host {} (ID {}, epoch {}) is dead, as it was silent for the fence time "
                  "after renewal {}",
@@ -406,7 +407,7 @@ std::vector<HostStatus> Roster::hosts() const {
     if (host.stamp.epoch == 0) continue;
     const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
     hosts.push_back({id, host.stamp.epoch, host.host_name, state, silence(id, now), pulse(id).lacks,
-                     false, span(id)});
+                     false, span(id), pulse(id).release, pulse(id).leases});
   }
   return hosts;
 }

@@ -141,6 +141,8 @@ class Roster {
   std::vector<HostStatus> hosts() const;
   // How many hosts this one has found dead.
   uint64_t verdicts() const { return verdicts_; }
+  // Sets the one listener that is told of each, while the roster still has that host's record.
+  void on_verdict(std::function<void(HostId)> listener) { on_verdict_ = std::move(listener); }
 
  private:
   struct Host {
@@ -185,6 +187,7 @@ class Roster {
   mutable std::vector<HostId> live_ids_;
   mutable bool live_ids_outdated_ = true;
   std::function<void(HostId)> listener_ = [](HostId) {};
+  std::function<void(HostId)> on_verdict_ = [](HostId) {};
   Signal changed_{scheduler_};
   StrayRecords strays_{disks_, *this};
   Divergence divergence_{disks_, *this};

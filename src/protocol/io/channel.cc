@@ -202,6 +202,7 @@ void Channel::note_success(uint64_t number, const Request& request) {
 
 void Channel::note_failure(const Request& request, const std::string& error) {
   if (disk_.connection() == 0 || (!request.write && is_unreadable(request.range))) return;
+  if (expendable_.contains(request.range.first)) return;
   const Time now = scheduler_.now();
   if (now >= last_failure_ + longest_stall_) bouts_ = 0;
   if (!present_fault()) ++bouts_;

@@ -35,6 +35,8 @@ class Channel {
   void allow_probes(bool allowed) { may_probe_ = allowed; }
   // Nothing is given up without proof before this has passed.
   void set_longest_stall(Duration stall) { longest_stall_ = stall; }
+  // Nothing depends on those sectors, so a request that fails there is no fault of the disk.
+  void set_expendable(Range range) { expendable_ = range; }
 
   size_t requests_in_flight() const { return in_flight_.size(); }
   uint64_t requests_sent() const { return requests_; }
@@ -103,6 +105,7 @@ class Channel {
   IoQueue queue_{scheduler_};
   bool may_probe_ = false;
   Duration longest_stall_{};
+  Range expendable_{0, 0};
 
   Requests in_flight_;
   uint64_t requests_ = 0;

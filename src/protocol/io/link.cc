@@ -84,6 +84,7 @@ Link::~Link() {
 void Link::expect(const Cluster& cluster) {
   cluster_ = cluster;
   keep_pace_with(cluster.timers);
+  channel_.set_expendable(cluster.layout.events());
   const size_t bound =
       scheduler_.defends("drain-outlasts-the-queue-bound") ? cluster.queue_bound : kLeastQueueBound;
   for (const Backlog backlog : kBacklogs)

@@ -26,7 +26,7 @@ std::vector<Extent> encode_filler(ClusterId cluster, const Layout& layout) {
     for (uint32_t left = rest.take(kSectorsAtOnce).count; left > 0; --left) out.begin_sector();
     extents.push_back(out.finish());
   }
-  fill(Range::between(layout.area(1), layout.wills().end()));
+  fill(Range::between(layout.area(1), layout.events().end()));
   return extents;
 }
 

@@ -17,7 +17,9 @@ bool is_sound(const Layout& layout) {
 
 bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
-  return check_disk_count(cluster.disks) && label.place < cluster.disks && cluster.timers.check() &&
+  // A sealed disk may be one that is being added: see admin/new_disks.cc.
+  const size_t places = label.state == Label::State::kSealed ? kMaxDisks : cluster.disks;
+  return check_disk_count(cluster.disks) && label.place < places && cluster.timers.check() &&
          is_sound(cluster.layout) && label.state <= Label::State::kSealed;
 }
 

@@ -48,7 +48,7 @@ struct Grouping {
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
 //   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks | head |
-//   records | pulses | pages | cells | calls | areas | bells | wills | margin
+//   records | pulses | pages | cells | calls | areas | bells | wills | events | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -69,6 +69,7 @@ struct Layout {
   static constexpr uint32_t kBells = 64;
   static constexpr uint32_t kLeastWillSectors = 32;
   static constexpr uint32_t kMostWillSectors = 1 << 16;
+  static constexpr uint32_t kMostEventPages = 256;
 
   HostId host_ids = 0;
   uint32_t will_sectors = 0;  // For each ID. It is 0 if an upgrade found no room.
@@ -141,6 +142,18 @@ struct Layout {
     return Range::between(bells().end(), will_sectors == 0 ? bells().end() : will(host_ids).end());
   }
 
+  // Each ID's log of events, and as ID 0 that of maintenance: see events/event_page.h. They are
+  // kept, moved and done without as the wills are.
+  SectorNo event_head(HostId id) const { return wills().end() + id; }
+  Range event_ring(HostId id) const {
+    const uint32_t pages = std::min(will_sectors / 16, kMostEventPages);
+    return {event_head(host_ids + 1) + SectorNo{id} * pages, pages};
+  }
+  Range events() const {
+    return Range::between(wills().end(),
+                          (will_sectors == 0 ? wills() : event_ring(host_ids)).end());
+  }
+
   // The notices and the marks.
   Range board() const { return Range::between(notice_page(1), head().first); }
   Range marks_and_head() const { return Range::between(marks(), head().end()); }
@@ -157,7 +170,7 @@ struct Layout {
   // From the headers to the pulses. Each of these sectors has a checksum from the start.
   Range front() const { return Range::between(kHeaders.first, pulses().end()); }
 
-  SectorNo sectors() const { return wills().end() + kMargin; }
+  SectorNo sectors() const { return events().end() + kMargin; }
 
   bool operator==(const Layout&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/release.h"
 #include "base/time.h"
 #include "protocol/layout/sector.h"
 #include "protocol/layout/timer_setting.h"
@@ -64,6 +65,9 @@ struct Pulse {
   Tenths needs{};
   bool has_its_span = false;  // Its host's span is just what it wants under that setting.
   bool votes = false;         // Its host is past its probation, and trusts a majority.
+  // Only status uses these two.
+  ReleaseNumber release{};  // Of its daemon.
+  uint16_t leases = 0;      // How many its host holds, claims or is giving up.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -60,10 +60,18 @@ std::vector<HostStatus> hosts_as_of(const Roster& roster, Time time) {
   return hosts;
 }
 
+size_t leases_of(const std::vector<HostStatus>& hosts) {
+  size_t leases = 0;
+  for (const HostStatus& host : hosts)
+    leases += host.state == HostStatus::State::kLive ? host.leases : 0;
+  return leases;
+}
+
 }  // namespace
 
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
-                                 const std::vector<std::string>& leases, ClusterStatus& status) {
+                                 const std::vector<std::string>& leases, size_t most_listed,
+                                 ClusterStatus& status) {
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
   const Reading reading = co_await roster.read(disks.layout().table(), from);
   const Time as_of = co_await read_pulses(disks, roster, from);
@@ -81,6 +89,10 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
     co_return true;
   }
   status.hosts = hosts_as_of(roster, as_of);
+  status.leases_are_left_out = leases.empty() && most_listed != 0 &&
+                               leases_of(status.hosts) > most_listed &&
+                               !roster.strays().holder_of(leases);
+  if (status.leases_are_left_out) co_return true;
   std::optional<HostId> stray = roster.strays().holder_of(leases);
   Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
   if (!stray) stray = roster.strays().holder_of(leases);

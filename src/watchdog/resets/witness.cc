@@ -18,13 +18,13 @@ Witness::Witness(EventLoop& loop, Notes notes, Author author, Observe observe)
   alarm_.set(kLongAgo);
 }
 
-void Witness::recall(std::function<void(std::string)> found) {
+void Witness::recall(std::function<void(const Reset&)> found) {
   threads_.run(IoThreads::Turn::kLater, [this, notes = notes_, found = std::move(found)] {
     notes.prune();
     return [this, found, reset = notes.last_reset()] {
       if (!reset) return;
       if (reset->last_boot) loop_.log(LogLevel::kWarning, reset->sentence);
-      found(reset->sentence);
+      found(*reset);
     };
   });
 }

@@ -20,8 +20,8 @@ class Witness {
 
   Witness(EventLoop& loop, Notes notes, Author author, Observe observe);
 
-  // Logs the last reset, if there was one, and passes on its sentence.
-  void recall(std::function<void(std::string)> found);
+  // Logs the last reset, if there was one, and passes it on.
+  void recall(std::function<void(const Reset&)> found);
   // Before the program ends: runs the loop until the note is written, or for 2 s.
   void settle();
 

@@ -1,0 +1,181 @@
+#include "protocol/events/chronicle.h"
+
+#include "base/backoff.h"
+#include "base/words.h"
+
+namespace tenure::events {
+namespace {
+
+constexpr size_t kMostWaiting = 8192;  // More than a ring holds.
+constexpr size_t kMostRecentKeys = 256;
+constexpr size_t kMostVerdictsOfAJoiner = 32;
+constexpr Duration kFirstRetry = 1s;
+constexpr Duration kLongestRetry = 1min;
+
+std::vector<EventPage> copies_in(const Reading& reading, const Cluster& cluster, SectorNo sector) {
+  std::vector<EventPage> pages;
+  for (const size_t place : places_in(reading.answered())) {
+    if (auto page = decode_page(reading.copy(place, sector), cluster, sector))
+      pages.push_back(std::move(*page));
+  }
+  return pages;
+}
+
+EventPage newest_of(const std::vector<EventPage>& pages) {
+  return pages.empty() ? EventPage() : std::ranges::max(pages, &EventPage::is_behind);
+}
+
+// After a power loss each joiner may find the whole fleet dead, which would fill every log. So it
+// names only the hosts from its own name on, and the joiners together still name most.
+void thin_out_verdicts(std::deque<Event>& events, const std::string& own_name) {
+  const auto is_other = [](const Event& event) { return event.kind != "verdict"; };
+  const auto verdicts = std::ranges::partition(events, is_other);
+  if (verdicts.size() <= kMostVerdictsOfAJoiner + 1) return;
+  std::ranges::sort(verdicts, {}, [&](const Event& event) {
+    return std::pair(event.host < own_name, std::string_view(event.host));
+  });
+  const auto rest = verdicts.begin() + kMostVerdictsOfAJoiner;
+  *rest = {.kind = "verdict",
+           .text = counted(verdicts.end() - rest, "more host") + " found dead",
+           .by = own_name,
+           .time = rest->time};
+  events.erase(rest + 1, events.end());
+}
+
+}  // namespace
+
+void Chronicle::record(Event event) {
+  if (event.key != 0) {
+    if (std::ranges::count(recent_keys_, event.key) > 0) return;
+    if (recent_keys_.size() == kMostRecentKeys) recent_keys_.pop_front();
+    recent_keys_.push_back(event.key);
+  }
+  event.by = own_name_;
+  event.time = disks_.scheduler().wall_time();
+  if (log_) return append(event);
+  if (waiting_.size() == kMostWaiting) waiting_.pop_front();
+  waiting_.push_back(std::move(event));
+}
+
+void Chronicle::record_verdict(const Roster& roster, HostId id) {
+  const Incarnation dead = roster.incarnation(id);
+  const std::string why = roster.pulse(id).obeys_an_order()
+                              ? "obeyed the order to reset"
+                              : fmt::format("was silent for its fence time of {:.0f} s",
+                                            to_seconds(roster.span(id).fence));
+  record(
+      {.kind = "verdict",
+       .host = roster.record(id).host_name,
+       .text = fmt::format("found dead: ID {} {}", id, why),
+       .key = key_of(fmt::format("{} {} {} {}", disks_.cluster().id, id, dead.epoch, dead.salt))});
+}
+
+void Chronicle::open(const Membership& member) {
+  if (disks_.layout().events().count == 0) return;
+  member_ = &member;
+  thin_out_verdicts(waiting_, own_name_);
+  tasks_.spawn(load());
+}
+
+Task<bool> Chronicle::await_saved(Time deadline) {
+  const auto is_awaited = [this](size_t place) {
+    return member_ != nullptr && disks_[place].keeps_up() && disks_.taking_writes()[place] &&
+           (!log_ || saved_[place] != appended_);
+  };
+  return disks_.changed().until([=, this] { return disks_.where(is_awaited).none(); }, deadline);
+}
+
+Task<> Chronicle::load() {
+  const SectorNo head = disks_.layout().event_head(member_->id());
+  const std::vector<EventPage> heads = copies_in(co_await read({head}), disks_.cluster(), head);
+  log_ = {member_->id(), newest_of(heads)};
+  for (const Event& event : std::exchange(waiting_, {})) append(event);
+  for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
+}
+
+void Chronicle::append(const Event& event) {
+  const uint64_t number = log_->head.number;
+  if (const auto full = append_to(log_->head, event, disks_.cluster(), log_->id)) {
+    log_->ring[number] = *full;
+    log_->ring.erase(number - disks_.layout().event_ring(log_->id).count);
+  }
+  ++appended_;
+  disks_.changed().notify();
+}
+
+Task<> Chronicle::keep_up(size_t place) {
+  Link& link = disks_[place];
+  const SectorNo head = disks_.layout().event_head(log_->id);
+  uint64_t session = 0;  // The one in which the disk took `saved_`.
+  for (Backoff backoff(disks_.scheduler(), kFirstRetry, kLongestRetry);;) {
+    co_await disks_.changed().until([&] {
+      return link.session() != 0 && (link.session() != session || saved_[place] != appended_) &&
+             member_->may_write(place) && disks_.taking_writes()[place];
+    });
+    const uint64_t began = link.session();
+    // A disk's head says which pages it has, since it is written after them.
+    if (const Buffer old = co_await link.read(Range{head}, Lane::kHint)) {
+      const auto has = decode_page(sector_at(*old, 0), disks_.cluster(), head);
+      const uint64_t appended = appended_;
+      if (co_await write(*log_, has ? has->number : 0, place)) {
+        session = began;
+        saved_[place] = appended;
+        disks_.changed().notify();
+        backoff.reset();
+        continue;
+      }
+    }
+    co_await disks_.scheduler().sleep(backoff.next());
+  }
+}
+
+void Chronicle::copy_idle_logs_to(size_t place, const Roster& roster) {
+  if (member_ != nullptr) tasks_.spawn(copy_logs(place, roster));
+}
+
+Task<> Chronicle::copy_logs(size_t place, const Roster& roster) {
+  co_await disks_.changed().until(
+      [&] { return disks_.taking_writes()[place] && member_->may_write(place); });
+  const Layout& layout = disks_.layout();
+  const Reading heads = co_await read({layout.event_head(0), layout.host_ids + 1});
+  for (HostId id = kMaintenanceLog; id <= layout.host_ids; ++id) {
+    if (id != kMaintenanceLog && std::ranges::count(roster.live_ids(), id) > 0) continue;
+    Log log{id, newest_of(copies_in(heads, disks_.cluster(), layout.event_head(id)))};
+    if (!log.head.events.empty()) co_await write(log, 0, place);
+  }
+}
+
+Task<Reading> Chronicle::read(Range range) {
+  ReadOptions options(From::kAll, Lane::kHint);
+  options.takes_any_copy = true;
+  return tenure::read(disks_, range, options);
+}
+
+Task<> Chronicle::fetch_ring(Log& log) {
+  const Range ring = disks_.layout().event_ring(log.id);
+  const Range used{ring.first,
+                   static_cast<uint32_t>(std::min<uint64_t>(ring.count, log.head.number))};
+  const Reading reading = co_await read(used);
+  for (SectorNo slot = used.first; slot < used.end(); ++slot) {
+    for (const EventPage& page : copies_in(reading, disks_.cluster(), slot)) {
+      if (page.number < log.head.number && log.head.number - page.number <= ring.count)
+        log.ring.try_emplace(page.number, encode_page(page, disks_.cluster(), slot));
+    }
+  }
+}
+
+// Writes the full pages from that one on, and then the head.
+Task<bool> Chronicle::write(Log& log, uint64_t first_page, size_t place) {
+  if (first_page < log.head.number && !log.ring.contains(first_page)) co_await fetch_ring(log);
+  std::vector<Extent> full;
+  for (auto page = log.ring.lower_bound(first_page); page != log.ring.end(); ++page)
+    full.push_back(page->second);
+  std::vector<Extent> head(
+      1, encode_page(log.head, disks_.cluster(), disks_.layout().event_head(log.id)));
+  if (!member_->may_write(place)) co_return false;
+  const bool has_the_ring = co_await disks_[place].write(std::move(full), Lane::kHint);
+  if (!has_the_ring || !member_->may_write(place)) co_return false;
+  co_return co_await disks_[place].write(std::move(head), Lane::kHint);
+}
+
+}  // namespace tenure::events
