@@ -155,7 +155,7 @@ void for_each_in(const fs::path& folder, const std::function<void(int, const dir
 
 void add_nodes(const std::string& folder, std::vector<Node>& found) {
   for_each_in(folder, [&](int listing, const dirent& entry) {
-    struct stat node{};
+    struct stat node {};
     if ((entry.d_type != DT_BLK && entry.d_type != DT_UNKNOWN) ||
         fstatat(listing, entry.d_name, &node, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISBLK(node.st_mode))
       return;
@@ -171,7 +171,7 @@ fs::path folder_of(dev_t device) {
 }
 
 std::optional<dev_t> number_at(const std::string& path) {
-  struct stat node{};
+  struct stat node {};
   if (path.starts_with("/dev/") && stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode))
     return node.st_rdev;
   return std::nullopt;
@@ -180,12 +180,12 @@ std::optional<dev_t> number_at(const std::string& path) {
 // RESOLVE_NO_XDEV would refuse an absolute link, which passes through the root.
 std::optional<dev_t> number_within_dev(const std::string& path) {
   constexpr int kMostSteps = 256;
-  struct stat top{};
+  struct stat top {};
   if (!path.starts_with("/dev/") || stat("/dev", &top) != 0) return std::nullopt;
   const fs::path whole = path;
   std::deque<fs::path> parts(whole.begin(), whole.end());
   fs::path folder;
-  struct stat node{};
+  struct stat node {};
   for (int step = 0; !parts.empty() && step < kMostSteps; ++step) {
     const fs::path next = (folder / parts.front()).lexically_normal();
     parts.pop_front();
@@ -216,14 +216,20 @@ std::vector<Node> nodes() {
   return found;
 }
 
+std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_out) {
+  std::set<dev_t> wanted = with_a_medium();
+  std::erase_if(wanted, is_left_out);
+  if (wanted.empty()) return {};
+  std::vector<Node> found = nodes();
+  std::erase_if(found, [&](const Node& node) { return !wanted.contains(node.number); });
+  return found;
+}
+
 std::vector<dev_t> with_file_systems(const FileSystems& known) {
   static const bool kCanAsk = quota_error_of("/dev/null") == ENOTBLK;
   if (!kCanAsk) return {};
-  const std::set<dev_t> present = with_a_medium();
-  std::vector<Node> asked = nodes();
-  std::erase_if(asked, [&](const Node& node) {
-    return known.contains(node.number) || !present.contains(node.number);
-  });
+  const std::vector<Node> asked =
+      nodes_with_a_medium([&](dev_t one) { return known.contains(one); });
   std::vector<Call> calls;
   calls.reserve(asked.size());
   for (const Node& node : asked) calls.push_back({has_no_file_system, node.path});
@@ -268,11 +274,9 @@ Result<bool> write_back(const std::vector<Node>& nodes,
 }
 
 Result<> drop_pages(const std::vector<Node>& nodes) {
-  const std::set<dev_t> present = with_a_medium();
   std::vector<Call> calls;
-  for (const Node& node : nodes) {
-    if (present.contains(node.number)) calls.push_back({drop_pages_of_one, node.path});
-  }
+  calls.reserve(nodes.size());
+  for (const Node& node : nodes) calls.push_back({drop_pages_of_one, node.path});
   const auto gives_up = [](const std::string&, Duration asleep) { return asleep >= 1s; };
   return device_calls::make_all(calls, gives_up).map([](bool) {});
 }

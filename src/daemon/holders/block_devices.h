@@ -31,6 +31,7 @@ std::optional<dev_t> number_at(const std::string& path);
 std::optional<dev_t> number_within_dev(const std::string& path);
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
+std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_out);
 
 // The devices, other than those `known`, that have a file system of any kind, in any mount
 // namespace or in none. It opens none of them, and throws likewise.

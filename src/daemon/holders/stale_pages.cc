@@ -9,9 +9,8 @@ namespace {
 Result<> drop_unmounted(Mounts& mounts, const std::set<ledger::Id>& ledgers) try {
   own_mounts::take_stock(ledgers);
   const Mounts::Table mounted = mounts.read_table();
-  std::vector<block_devices::Node> nodes = block_devices::nodes();
-  std::erase_if(nodes, [&](const auto& node) { return mounted.contains(node.number); });
-  return block_devices::drop_pages(nodes);
+  return block_devices::drop_pages(
+      block_devices::nodes_with_a_medium([&](dev_t one) { return mounted.contains(one); }));
 } catch (const std::system_error& error) {
   return failure("{}", error.what());
 }

@@ -63,6 +63,7 @@ void NbdLink::send(NbdRequest request) {
   sent.place = std::prev(sent_.end());
   if (broken_) return;
   if (cut_watch_) cut_watch_->on_request();
+  set_corked(true);
 
   const bool writes = sent.request.data != nullptr;
   const std::shared_ptr<Bytes> room =
@@ -86,8 +87,14 @@ void NbdLink::send(NbdRequest request) {
       end_part(sent);
     }
   }
-  if (broken_ || !finished_.empty()) return report_later_.set(kLongAgo);
-  watch();
+  report_later_.set(kLongAgo);
+}
+
+// The requests of one turn of the loop share a packet. A Unix socket refuses this, and needs none.
+void NbdLink::set_corked(bool corked) {
+  const int value = corked ? 1 : 0;
+  if (std::exchange(corked_, corked) != corked)
+    setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
 std::list<NbdRequest> NbdLink::close() {
@@ -206,6 +213,7 @@ void NbdLink::note(int status) {
 }
 
 void NbdLink::report() {
+  set_corked(false);
   const auto self = lifetime_.watch();
   // Once broken, failures wait for close(), so that nobody retries on this connection.
   for (size_t left = finished_.size(); left > 0; --left) {

@@ -68,6 +68,7 @@ class NbdLink {
   void end_part(Sent& sent);
   Result<> connect(const std::string& uri);
   Result<> check_server() const;
+  void set_corked(bool corked);
   void watch();
   void on_readable();
   void note(int status);
@@ -86,6 +87,7 @@ class NbdLink {
   bool ready_ = false;
   bool reading_ = false;
   bool writing_ = false;
+  bool corked_ = false;
   Alarm report_later_;
   Lifetime lifetime_;
 };
