@@ -44,11 +44,15 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest, named, round, stranded] = notice;
-  return {{"retired", retired},       {"drained", places_in(drained)},
-          {"claimed", claimed},       {"highest", highest},
-          {"named", named},           {"round", round},
-          {"stranded", stranded.salt}};
+  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard] = notice;
+  return {{"retired", retired},
+          {"drained", places_in(drained)},
+          {"claimed", claimed},
+          {"highest", highest},
+          {"named", named},
+          {"round", round},
+          {"stranded", stranded.salt},
+          {"laggard", laggard}};
 }
 
 Json setting(const TimerSetting& setting) {
@@ -63,7 +67,7 @@ Json setting(const TimerSetting& setting) {
 
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, spare, timers, order] = marks;
+               checker, spare, timers, order, auditor] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -77,6 +81,7 @@ Json marks(const Marks& marks) {
           {"copies", copies},
           {"admitted", admitted},
           {"compared", comparisons},
+          {"auditor", auditor.id},
           {"takeover_until", takeover_until},
           {"summons", summons},
           {"timers", setting(timers)},
@@ -126,8 +131,8 @@ Json page(const Page& page) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_settled, disowned,
-               reach, heard, comparison, sees, word, seen_on, watches, lately_used, lacks, level,
-               deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes,
+               reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used, lacks,
+               level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes,
                release, leases] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
@@ -151,6 +156,9 @@ Json pulse(const Pulse& pulse) {
           {"vouches", vouches},
           {"vouches_fully", fully},
           {"has_settled", has_settled},
+          {"vouches_for_cache", cache.word != Voucher::kNone},
+          {"vouches_for_cache_fully", cache.word == Voucher::kFull},
+          {"laggards", cache.laggards},
           {"disowned", places_in(disowned)},
           {"answering", reach ? Json(places_in(reach->answering)) : Json()},
           {"in_use", reach ? Json(places_in(reach->in_use)) : Json()},

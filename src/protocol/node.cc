@@ -17,6 +17,7 @@
 #include "protocol/requests/leases.h"
 #include "protocol/requests/status.h"
 #include "protocol/trust/admission.h"
+#include "protocol/trust/cache_vouching.h"
 #include "protocol/trust/laggards.h"
 #include "protocol/trust/probation.h"
 
@@ -190,6 +191,7 @@ class Node::Impl {
     retimer_.emplace(disks_, *roster_, *member_);
     Tasks listening;
     listening.spawn(obey_reset_orders(disks_, *roster_, *member_));
+    if (cache_vouching_) listening.spawn(cache_vouching_->keep_auditing(*member_));
     if (!resuming) listening.spawn(announce_join());
 
     co_await member_->keep_renewing([&](const Renewal& renewal) {
@@ -247,6 +249,7 @@ class Node::Impl {
       roster_->on_verdict([this](HostId id) { chronicle_.record_verdict(*roster_, id); });
     areas_.emplace(disks_, *roster_);
     recovery_.emplace(disks_, *roster_);
+    if (disks_.layout().has_cache()) cache_vouching_.emplace(disks_, *roster_);
     errands_.spawn(serve_probation(disks_, *roster_, recovery_->await_first_audit()));
     if (!config_.follows_cordons) return;
     leases_.set_cordoned(std::nullopt);
@@ -489,6 +492,7 @@ class Node::Impl {
   std::optional<Roster> roster_;
   std::optional<Areas> areas_;
   std::optional<Recovery> recovery_;
+  std::optional<CacheVouching> cache_vouching_;
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   events::Chronicle chronicle_{disks_, config_.host_name};

@@ -28,8 +28,15 @@ bool Board::learn(HostId id, const Notice& notice) {
   if (!known.has_the_verdict_of(before)) retired_at_[id] = disks_.scheduler().now();
   highest_ = std::max(highest_, known.highest);
   if (known == before) return false;
+  if (known.laggard && id <= disks_.layout().host_ids) laggards_.insert(id);
   on_news_(id);
   return true;
+}
+
+uint32_t Board::tally_of_laggards() const {
+  uint32_t tally = 0;
+  for (const HostId id : laggards_) tally += 1 + (*this)[id].retired;
+  return tally;
 }
 
 void Board::absorb(const Reading& reading) {
@@ -78,6 +85,7 @@ void Board::absorb_marks(const Reading& reading) {
       copy->compared = marks_.compared;
       copy->skipped = marks_.skipped;
       copy->checker = marks_.checker;
+      copy->auditor = marks_.auditor;
       copy->summons = marks_.summons;
     }
     if (reading.answered()[place]) pages_.back().lacking[place] = copies[place] != marks_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/io/disks.h"
@@ -47,6 +48,9 @@ class Board {
   void post(const Marks& marks);
   // The highest generation that the notices tell of.
   Generation highest() const { return highest_; }
+  // The IDs whose notices say `laggard`, and a number that rises with each, and with its verdicts.
+  const std::set<HostId>& laggards() const { return laggards_; }
+  uint32_t tally_of_laggards() const;
 
   // Whether the disk was last seen to lack something known here.
   bool lacking(size_t place) const;
@@ -81,6 +85,7 @@ class Board {
   bool joined_ = false;
   bool armed_ = false;
   Generation highest_ = 0;
+  std::set<HostId> laggards_;
   DiskSet due_;
   Signal posted_{disks_.scheduler()};
   Tasks tasks_;

@@ -285,11 +285,12 @@ Task<> Pulses::write(size_t place, Write write) {
   // It may vouch only for the connection that it is first sent on.
   Pulse pulse = *newest_;
   const Duration earned_fence = earned_fence_;
-  pulse.vouches = link.standing().voucher() != Standing::Voucher::kNone;
-  pulse.vouches_fully = link.standing().voucher() == Standing::Voucher::kFull;
+  pulse.vouches = link.standing().voucher() != Voucher::kNone;
+  pulse.vouches_fully = link.standing().voucher() == Voucher::kFull;
   pulse.has_settled =
       disks_.settled(scheduler_.now())[place] || link.standing().settled_for_a_peer() != kNever;
   pulse.word = word_;
+  pulse.cache = link.standing().cache_voucher();
   ExtentBuilder out(disks_.cluster().id, sector(slot));
   encode_pulse(pulse, out);
 

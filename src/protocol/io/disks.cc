@@ -77,14 +77,19 @@ DiskSet Disks::trusted() const {
 }
 
 // A blind audit may have missed a dead holder, for whom only a blind host drains.
+bool Disks::takes(Voucher of_a_cache) const {
+  if (of_a_cache != Voucher::kBlind) return of_a_cache == Voucher::kFull;
+  return blind_since() != kLongAgo || !scheduler_.defends("blind-cache-is-for-the-blind");
+}
+
 DiskSet Disks::cached() const {
-  using enum Standing::State;
-  const Standing::State least = blind_since() != kLongAgo ? kCachedBlind : kCached;
-  return trusted() & where([&](size_t d) { return links_[d].standing().state() >= least; });
+  if (!scheduler_.defends("cache-needs-voucher")) return trusted();
+  return trusted() &
+         where([this](size_t d) { return takes(links_[d].standing().cache_voucher().word); });
 }
 
 DiskSet Disks::vouched_for(bool fully) const {
-  const auto least = fully ? Standing::Voucher::kFull : Standing::Voucher::kBlind;
+  const auto least = fully ? Voucher::kFull : Voucher::kBlind;
   return where([&](size_t d) { return links_[d].standing().voucher() >= least; });
 }
 

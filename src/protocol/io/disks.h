@@ -61,6 +61,7 @@ class Disks {
   // See Standing. Trusted disks vote in reads, and cached ones in searches of flags and notes too.
   DiskSet trusted() const;
   DiskSet cached() const;
+  bool takes(Voucher of_a_cache) const;
   DiskSet audited(bool fully) const;
   DiskSet vouched_for(bool fully) const;
   // Those of a later revision. One is enough to show that all the rest have forgotten.

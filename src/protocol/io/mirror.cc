@@ -269,6 +269,11 @@ void Mirror::read_back() {
   disks_.changed().notify();
 }
 
+void Mirror::read_back_pages() {
+  pages_unchecked_ = disks_.answering() & ~disks_.slow();
+  read_back();
+}
+
 Task<> Mirror::keep_checking(size_t place) {
   for (;;) {
     co_await disks_.changed().until([&] { return unchecked_[place] && disks_[place].session(); });
@@ -280,6 +285,10 @@ Task<> Mirror::keep_checking(size_t place) {
 // The record, the area, and one page by turns.
 std::vector<Extent> Mirror::next_to_check(size_t place) {
   std::vector<Extent> extents = copies_[place].extents;
+  if (pages_unchecked_[place]) {
+    pages_unchecked_.reset(place);
+    return extents;
+  }
   const size_t turn = checks_[place]++ % Layout::kRows;
   size_t pages = 0;
   std::erase_if(extents, [&](const Extent& extent) {

@@ -64,6 +64,8 @@ class Mirror {
   Version newest() const { return wanted_; }
   // Reads the sectors from each disk, to mend bad ones and catch a loss that broke no connection.
   void read_back();
+  // The same with every page, where that takes one by turns.
+  void read_back_pages();
   // The first extent of the newest version that a majority has acknowledged.
   const Extent& saved() const { return saved_.extents.front(); }
 
@@ -118,6 +120,7 @@ class Mirror {
   std::array<std::pair<uint64_t, Version>, kMaxDisks> sent_{};  // With its session.
   Copy saved_;
   DiskSet unchecked_;
+  DiskSet pages_unchecked_;
   DiskSet damaged_;  // They may lack a sector that they acknowledged.
   std::array<size_t, kMaxDisks> checks_{};
   // When a ballot first waited for each disk, since it last acknowledged a version.

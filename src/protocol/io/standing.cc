@@ -37,6 +37,16 @@ void Standing::take_voucher(bool fully) {
   if (scheduler_.defends("voucher-is-passed-on")) vouch(fully);
 }
 
+void Standing::vouch_for_cache(CacheVoucher voucher) {
+  laggards_ = std::max(laggards_, voucher.laggards);
+  climb(voucher.word == Voucher::kFull ? State::kCached : State::kCachedBlind);
+}
+
+CacheVoucher Standing::cache_voucher() const {
+  if (state() < State::kCachedBlind) return {};
+  return {state() == State::kCached ? Voucher::kFull : Voucher::kBlind, laggards_};
+}
+
 // What was posted while it caught up has yet to be read.
 void Standing::set_stale(bool stale) {
   if (std::exchange(stale_, stale) != stale) start_again(reached_ != State::kAway);

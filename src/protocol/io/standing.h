@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/scheduler.h"
+#include "protocol/layout/voucher.h"
 
 namespace tenure {
 
@@ -21,11 +22,10 @@ class Standing {
     kUnshared,     // A peer's disk in this place is another: see Divergence.
     kUnverified,   // Writes to it count, and reads do not.
     kTrusted,      // It votes: its records count. See Recovery.
-    kCachedBlind,  // So do its flags and notes, but only for a host that is blind: see PageAudit.
+    kCachedBlind,  // So do its flags and notes, but only for a host that is blind: see
+                   // Disks::takes.
     kCached,       // They count for any host.
   };
-  // What this host's pulses on the disk say of its records: see vouching.h.
-  enum class Voucher { kNone, kBlind, kFull };
 
   Standing(Scheduler& scheduler, Signal& changed) : scheduler_(scheduler), changed_(changed) {}
 
@@ -35,7 +35,9 @@ class Standing {
   // Even if a doubt hides that.
   bool audited() const { return reached_ >= State::kTrusted; }
   bool in_doubt() const { return stale_ || unshared(); }
+  // What this host's pulses on the disk say.
   Voucher voucher() const { return in_doubt() ? Voucher::kNone : voucher_; }
+  CacheVoucher cache_voucher() const;
   uint64_t vouchers_taken() const { return vouchers_taken_; }
   // Trust that rests on no comparison of every disk is *blind*. The disk may have lost all trace of
   // a dead holder, whose writes can land until a drain check that begins after this time.
@@ -50,7 +52,7 @@ class Standing {
   void pass_audit(bool fully);
   void vouch(bool fully);
   void take_voucher(bool fully);
-  void vouch_for_cache(bool fully) { climb(fully ? State::kCached : State::kCachedBlind); }
+  void vouch_for_cache(CacheVoucher voucher);
 
   bool stale() const { return stale_; }
   void set_stale(bool stale);
@@ -67,7 +69,7 @@ class Standing {
   // A first pulse on it would make peers doubt their own, unless they have been told or are gone.
   bool is_avoided() const { return unshared() && !split_.disowned && !split_.uncontested; }
   void set_unshared_with(std::string peer);
-  void note(bool Split::*finding);
+  void note(bool Split::* finding);
 
  private:
   void climb(State next);
@@ -76,6 +78,7 @@ class Standing {
   Signal& changed_;
   State reached_ = State::kAway;
   Voucher voucher_ = Voucher::kNone;
+  uint32_t laggards_ = 0;
   bool stale_ = false;
   Split split_;
   uint64_t era_ = 0;

@@ -13,7 +13,7 @@ struct ADisk : testing::Test {
   ADisk() {
     standing.start_again(true);
     standing.take_voucher(true);
-    standing.vouch_for_cache(true);
+    standing.vouch_for_cache({Voucher::kFull});
   }
 
   TestEnv env;
@@ -22,11 +22,11 @@ struct ADisk : testing::Test {
 };
 
 TEST_F(ADisk, KeepsItsStateThroughALesserWord) {
-  standing.vouch_for_cache(false);
+  standing.vouch_for_cache({Voucher::kBlind});
   standing.pass_audit(true);
   standing.vouch(false);
   EXPECT_EQ(standing.state(), kCached);
-  EXPECT_EQ(standing.voucher(), Standing::Voucher::kFull);
+  EXPECT_EQ(standing.voucher(), Voucher::kFull);
 }
 
 TEST_F(ADisk, LosesBothVouchersWithItsConnection) {
@@ -34,7 +34,7 @@ TEST_F(ADisk, LosesBothVouchersWithItsConnection) {
   EXPECT_EQ(standing.state(), kUnverified);
   standing.pass_audit(true);
   EXPECT_EQ(standing.state(), kTrusted);
-  EXPECT_EQ(standing.voucher(), Standing::Voucher::kNone);
+  EXPECT_EQ(standing.voucher(), Voucher::kNone);
 }
 
 TEST_F(ADisk, StartsAgainOnceItHasCaughtUp) {
@@ -51,7 +51,7 @@ TEST_F(ADisk, IsWhereItWasOnceItIsSharedAgain) {
   standing.set_unshared_with("a peer");
   standing.note(&Standing::Split::disowned);
   EXPECT_EQ(standing.state(), kUnshared);
-  EXPECT_EQ(standing.voucher(), Standing::Voucher::kNone);
+  EXPECT_EQ(standing.voucher(), Voucher::kNone);
   standing.set_unshared_with("");
   EXPECT_EQ(standing.state(), kCached);
   EXPECT_FALSE(standing.split().disowned);

@@ -8,6 +8,8 @@ namespace tenure {
 
 static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4) + 4 <= kPayloadBytes);
 
+constexpr uint8_t kLaggard = 0x80;  // It shares a byte with the drained disks.
+
 Notice Notice::next_verdict(Epoch epoch) const {
   if (epoch > retired) return {.retired = epoch, .named = named};
   return {.retired = retired, .named = named, .round = static_cast<uint8_t>(round + 1)};
@@ -24,6 +26,7 @@ void Notice::merge(const Notice& other) {
   claimed = std::max(claimed, other.claimed);
   highest = std::max(highest, other.highest);
   stranded = std::max(stranded, other.stranded);
+  laggard = laggard || other.laggard;
   if (!has_the_verdict_of(own)) drained.reset();
   if (has_the_verdict_of(other)) drained |= other.drained;
 }
@@ -42,6 +45,7 @@ void Marks::merge(const Marks& other) {
   level = std::max(level, other.level);
   setting = std::max(setting, other.setting);
   order = std::max(order, other.order);
+  auditor = std::max(auditor, other.auditor);
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
@@ -69,6 +73,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   encode_setting(marks.setting, out);
   const auto& [lapses, id, host] = marks.order;
   out.put(lapses).put(id).put(host.epoch).put(host.salt);
+  out.put(marks.auditor.date).put(marks.auditor.id);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -93,13 +98,16 @@ Marks decode_marks(SectorView sector) {
   marks.order = {fields.get<Generation>(),
                  fields.get<HostId>(),
                  {fields.get<Epoch>(), fields.get<uint32_t>()}};
+  marks.auditor = {fields.get<Generation>(), fields.get<HostId>()};
   return marks;
 }
 
 void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
   for (const Notice& notice : page) {
-    out.put(notice.retired).put_disks(notice.drained).put(notice.claimed).put(notice.highest);
+    out.put(notice.retired)
+        .put<uint8_t>(notice.drained.to_ulong() | (notice.laggard ? kLaggard : 0));
+    out.put(notice.claimed).put(notice.highest);
     out.put(notice.named << 8 | notice.round)
         .put(notice.stranded.salt << 8 | notice.stranded.count);
   }
@@ -108,8 +116,10 @@ void encode_notices(const NoticePage& page, ExtentBuilder& out) {
 static NoticePage read_notices(FieldReader& fields) {
   NoticePage page;
   for (Notice& notice : page) {
-    notice = {fields.get<Epoch>(), fields.get_disks(), fields.get<Epoch>(),
-              fields.get<Generation>()};
+    const auto retired = fields.get<Epoch>();
+    const auto bits = fields.get<uint8_t>();
+    notice = {retired, bits, fields.get<Epoch>(), fields.get<Generation>()};
+    notice.laggard = (bits & kLaggard) != 0;
     const auto verdict = fields.get<uint32_t>();
     notice.named = verdict >> 8;
     notice.round = static_cast<uint8_t>(verdict);

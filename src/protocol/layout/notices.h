@@ -29,6 +29,8 @@ struct Notice {
 
     auto operator<=>(const Stranded&) const = default;
   } stranded;
+  // Too few disks have the pages of some holder that has ended: see trust/page_audit.h.
+  bool laggard = false;
 
   // A host that compared every disk knew of each earlier verdict, so any later one is on it too.
   bool has_verdict_on(Incarnation host) const {
@@ -84,6 +86,13 @@ struct Marks {
   std::array<uint64_t, 16> spare{};
   TimerSetting setting;
   ResetOrder order;
+  // A hint: as of that generation clock, that host audits the pages.
+  struct Auditor {
+    Generation date = 0;
+    HostId id = 0;
+
+    auto operator<=>(const Auditor&) const = default;
+  } auditor;
 
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];

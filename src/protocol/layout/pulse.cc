@@ -37,6 +37,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
   for (const uint8_t rest : pulse.sees) out.put(rest);
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
+  out.put(pulse.cache.word).put(pulse.cache.laggards);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
   out.put_disks(pulse.lately_used).put_disks(pulse.lacks).put(pulse.level);
   out.put(pulse.deepest_queue).put_disks(pulse.skips).put_disks(pulse.had_the_last);
@@ -63,6 +64,7 @@ Pulse decode_pulse(SectorView sector) {
           .comparison = {fields.get_disks(), fields.get<Generation>()},
           .sees = decode_bytes<Pulse::Hosts>(fields),
           .word = {fields.get<Generation>(), fields.get_disks()},
+          .cache = {static_cast<Voucher>(fields.get<uint8_t>() % 3), fields.get<uint32_t>()},
           .seen_on = fields.get_disks(),
           .watches = fields.get<uint64_t>(),
           .lately_used = fields.get_disks(),

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "protocol/layout/sector.h"
 #include "protocol/layout/timer_setting.h"
+#include "protocol/layout/voucher.h"
 
 namespace tenure {
 
@@ -47,6 +48,7 @@ struct Pulse {
 
     bool operator==(const Word&) const = default;
   } word;
+  CacheVoucher cache;  // For the disk that it is on.
   // If `sees` repeats the word of earlier daemons, the disks that those used: see Testimony.
   DiskSet seen_on;
   // The 64ths of the IDs whose pulses it keeps reading, so that `sees` would name those that renew.

@@ -10,6 +10,7 @@ namespace tenure {
 namespace {
 
 constexpr size_t kAtOnce = 8;
+constexpr size_t kMostIncluded = 3;
 constexpr size_t kMostGuessed = 32;
 // Enough to see each pulse rise twice, at a look or more for each renewal.
 constexpr int kRenewalsInATurn = 4;
@@ -45,10 +46,19 @@ std::vector<HostId> Hearing::ids() {
   return ids;
 }
 
+void Hearing::include(HostId id) {
+  if (id == 0 || id > roster_.size() || std::ranges::count(included_, id) > 0) return;
+  if (included_.size() == kMostIncluded) included_.erase(included_.begin());
+  included_.push_back(id);
+}
+
 Task<std::vector<std::pair<HostId, Pulse>>> Hearing::listen(Lane lane) {
   const Layout& layout = disks_.layout();
+  std::vector<HostId> heard = ids();
+  heard.insert(heard.end(), included_.begin(), included_.end());
+  std::ranges::sort(heard);
   Ranges ranges;
-  add_rings(ranges, layout, ids(), 1);
+  add_rings(ranges, layout, heard, 1);
   const Buffer found = co_await disks_[place_].read(ranges, lane);
   std::vector<std::pair<HostId, Pulse>> pulses;
   if (!found) co_return pulses;

@@ -17,6 +17,8 @@ class Hearing {
 
   // Reads their first slots, with those in short gaps, and returns the ones that are intact.
   Task<std::vector<std::pair<HostId, Pulse>>> listen(Lane lane);
+  // That host is heard too, until a few more have been included.
+  void include(HostId id);
 
  private:
   std::vector<HostId> ids();
@@ -24,6 +26,7 @@ class Hearing {
   Disks& disks_;
   const Roster& roster_;
   const size_t place_;
+  std::vector<HostId> included_;
   Time turn_ends_;
   size_t others_from_ = 0;  // A rank among the IDs in use.
 };

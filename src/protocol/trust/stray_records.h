@@ -38,6 +38,9 @@ class StrayRecords {
   // The ID of a stray that may be running, and may hold one of those leases: see may_hold_any.
   std::optional<HostId> holder_of(std::span<const std::string> leases) const;
   bool may_run(HostId id) const;
+  bool contains(HostId id) const {
+    return strays_.lower_bound({id, {}}) != strays_.lower_bound({id + 1, {}});
+  }
   // Whether a ballot that read the table then may have missed a stray's last record, or its heir's.
   bool changed_since(Time time) const { return changed_ > time; }
 
