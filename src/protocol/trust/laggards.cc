@@ -76,8 +76,12 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined) {
   const Time now = scheduler.now();
   // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
   const Generation surveyed = std::ranges::max(roster.board().marks().skipped);
-  if (surveyed + disks.timers().fence.count() < roster.clock().at(now) || !has_a_far_disk(disks))
-    return false;
+  // The first leave may be news that has yet to reach it, and never will through snapshots.
+  const bool may_have_leave =
+      surveyed + disks.timers().fence.count() >= roster.clock().at(now) ||
+      (disks.where([&](size_t d) { return disks[d].session() > 1; }).any() &&
+       scheduler.defends("reconnections-outlast-a-first-leave"));
+  if (!may_have_leave || !has_a_far_disk(disks)) return false;
   const DiskSet no_snapshots = disks.usable() & disks.where([&](size_t d) {
     return !disks[d].label().wwid.empty() ||
            disks[d].session_opened() < now - lateness(disks.timers()) - kLeaveLasts;

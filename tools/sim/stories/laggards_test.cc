@@ -25,6 +25,24 @@ TEST(Laggards, APausedArrayCostsNoWaitAfterTwoSeconds) {
   }
 }
 
+TEST(Laggards, AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage stage({.seed = seed, .hosts = 4});
+    stage.wait(1min);
+    stage.slow({kC}, {.latency = 40ms}, kForGood);
+    stage.wait(1s + seed * 100ms);
+    for (const DiskNumber disk : {kA, kB})
+      stage.divert({kRival}, disk, stage.contents(disk), kForGood);
+    stage.wait(kReconnect);
+    const Story::Call& stray = stage.ask(kRival, "vm", 20s);
+    stage.await(stray);
+    stage.wait(500ms);
+    const Story::Call& holder = stage.ask(kHolder, "vm");
+    stage.await(holder);
+    EXPECT_FALSE(stray.granted() && holder.granted()) << seed;
+  }
+}
+
 struct FarArray : testing::TestWithParam<uint64_t> {
   FarArray() {
     stage.slow({kC}, {.latency = 40ms}, kForGood);
