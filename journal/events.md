@@ -20,4 +20,5 @@ Only the chosen one was built. The others' figures are from arithmetic.
 - **The ring's size follows from the will's,** so the header needs no field, and whatever keeps, fills or copies the wills does so for the events.
 - **The daemon passes on whole pages, a MiB at a time,** and the command decodes and sorts them. So no question holds up the daemon's loop.
 - **Writes go through the links,** for the gate and so that a host that leaves lets go of them. But a sector that always fails would have made its disk count as failing, so the channel ignores failures there.
-- **A joiner names only 32 of its verdicts.** After a power loss each of 2,000 hosts may give 2,000, which would have emptied every ring just when it was wanted.
+- **A burst of verdicts takes about a quarter of a ring at most.** After a power loss a host may give 2,000, which would empty its ring just when that is wanted.
+  The first version thinned out only those that came before the join. With 40 real hosts, 39 of the 40 came after it.

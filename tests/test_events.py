@@ -108,6 +108,15 @@ def test_events_outlive_a_power_loss_the_reuse_of_an_id_and_a_maintenance(cluste
     assert history["warnings"] == []
 
 
+def test_a_host_that_finds_many_dead_counts_those_that_would_fill_its_log(cluster):
+    cluster.format(*QUICK, "--will-size", "24KiB")
+    survivor, *others = cluster.join(*(f"hv-{number}" for number in range(5)))
+    stop(others)
+    history = eventually(lambda: ("verdict", None) in told(seen := events(survivor)) and seen)
+    *named, rest = [event for event in history["events"] if event["kind"] == "verdict"]
+    assert len(named) == 3 and rest["text"] == "found dead: 1 more host"
+
+
 def test_a_change_of_size_says_that_it_dropped_them(cluster):
     cluster.format(*QUICK)
     leave(*cluster.join("alpha"))

@@ -8,7 +8,8 @@ namespace {
 
 constexpr size_t kMostWaiting = 8192;  // More than a ring holds.
 constexpr size_t kMostRecentKeys = 256;
-constexpr size_t kMostVerdictsOfAJoiner = 32;
+constexpr Duration kBurstOfVerdicts = 1min;
+constexpr Duration kCountVerdictsFor = 2s;
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kLongestRetry = 1min;
 
@@ -23,23 +24,6 @@ std::vector<EventPage> copies_in(const Reading& reading, const Cluster& cluster,
 
 EventPage newest_of(const std::vector<EventPage>& pages) {
   return pages.empty() ? EventPage() : std::ranges::max(pages, &EventPage::is_behind);
-}
-
-// After a power loss each joiner may find the whole fleet dead, which would fill every log. So it
-// names only the hosts from its own name on, and the joiners together still name most.
-void thin_out_verdicts(std::deque<Event>& events, const std::string& own_name) {
-  const auto is_other = [](const Event& event) { return event.kind != "verdict"; };
-  const auto verdicts = std::ranges::partition(events, is_other);
-  if (verdicts.size() <= kMostVerdictsOfAJoiner + 1) return;
-  std::ranges::sort(verdicts, {}, [&](const Event& event) {
-    return std::pair(event.host < own_name, std::string_view(event.host));
-  });
-  const auto rest = verdicts.begin() + kMostVerdictsOfAJoiner;
-  *rest = {.kind = "verdict",
-           .text = counted(verdicts.end() - rest, "more host") + " found dead",
-           .by = own_name,
-           .time = rest->time};
-  events.erase(rest + 1, events.end());
 }
 
 }  // namespace
@@ -57,7 +41,15 @@ void Chronicle::record(Event event) {
   waiting_.push_back(std::move(event));
 }
 
+// After a power loss a host may find the whole fleet dead, which would empty its log just when that
+// is wanted. So it names one host for each page of the ring, and counts the rest.
 void Chronicle::record_verdict(const Roster& roster, HostId id) {
+  const Time now = disks_.scheduler().now();
+  if (now >= burst_.began + kBurstOfVerdicts) burst_ = {now};
+  if (++burst_.verdicts > disks_.layout().event_ring(id).count) {
+    if (++uncounted_verdicts_ == 1) tasks_.spawn(count_verdicts());
+    return;
+  }
   const Incarnation dead = roster.incarnation(id);
   const std::string why = roster.pulse(id).obeys_an_order()
                               ? "obeyed the order to reset"
@@ -70,10 +62,15 @@ void Chronicle::record_verdict(const Roster& roster, HostId id) {
        .key = key_of(fmt::format("{} {} {} {}", disks_.cluster().id, id, dead.epoch, dead.salt))});
 }
 
+Task<> Chronicle::count_verdicts() {
+  co_await disks_.scheduler().sleep(kCountVerdictsFor);
+  record({"verdict", "",
+          "found dead: " + counted(std::exchange(uncounted_verdicts_, 0), "more host")});
+}
+
 void Chronicle::open(const Membership& member) {
   if (disks_.layout().events().count == 0) return;
   member_ = &member;
-  thin_out_verdicts(waiting_, own_name_);
   tasks_.spawn(load());
 }
 

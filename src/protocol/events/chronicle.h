@@ -30,7 +30,12 @@ class Chronicle {
     EventPage head;
     std::map<uint64_t, Extent> ring;  // By number, those of its full pages that are at hand.
   };
+  struct Burst {
+    Time began = kLongAgo;
+    size_t verdicts = 0;
+  };
 
+  Task<> count_verdicts();
   Task<> load();
   void append(const Event& event);
   Task<> keep_up(size_t place);
@@ -44,6 +49,8 @@ class Chronicle {
   const Membership* member_ = nullptr;
   std::deque<Event> waiting_;
   std::deque<uint64_t> recent_keys_;
+  Burst burst_;
+  size_t uncounted_verdicts_ = 0;
   std::optional<Log> log_;
   uint64_t appended_ = 0;
   std::array<uint64_t, kMaxDisks> saved_{};  // How many of those each disk has.
