@@ -9,6 +9,7 @@ constexpr Duration kRetryAfter = 500ms;
 // An heir's pages drop the keys by which a grant would learn of its predecessor's lost leases. So
 // the table's flag goes ahead by longer than a search lasts, and makes every host read the board.
 constexpr Duration kHeirsLead = 2s;
+constexpr Duration kTurnForEachId = 3ms;
 
 }  // namespace
 
@@ -62,7 +63,8 @@ Task<bool> Announcer::announce_unpaged(size_t place, uint64_t session, Mirror::V
 
 // As `announce`, but with the notes.
 Task<bool> Announcer::refresh(size_t place, Rows rows, Mirror::Version version) {
-  const Way way = rows.count() >= kRowsWorthACall ? Way::kCall : Way::kFlagsAfterPages;
+  const Way way =
+      rows.count() >= Publisher::kRowsOfALargeBatch ? Way::kCall : Way::kFlagsAfterPages;
   const std::optional<Announced> done = co_await announce(place, rows, way, version);
   for (size_t row = 0; done && row < Layout::kRows; ++row) {
     if (done->nonces[row] != 0)
@@ -98,6 +100,14 @@ Task<> Announcer::keep_hinting(size_t place) {
   }
 }
 
+// After a cold start the whole fleet has pages to take up. The groups go by turns, on the clock
+// that all hosts roughly share, so that each needs only one sweep.
+Duration Announcer::until_the_groups_turn() const {
+  const Layout& layout = disks_.cluster().layout;
+  const Duration period = kTurnForEachId * layout.open_ids();
+  return period - (Duration(cells_.date()) + kTurnForEachId * layout.first_in(group_)) % period;
+}
+
 // New claims go by their rows' flags as soon as the host has every page. The record goes on saying
 // `unpaged` until the older entries are announced in that way too.
 Task<> Announcer::keep_taking_up_pages() {
@@ -107,6 +117,7 @@ Task<> Announcer::keep_taking_up_pages() {
     if (publisher_.holds_back_pages()) {
       co_await announce_everything();
       co_await scheduler_.sleep(kHeirsLead);
+      co_await scheduler_.sleep(until_the_groups_turn());
       publisher_.hold_back_pages(false);
       mirror_.touch();
       continue;

@@ -19,7 +19,6 @@ class Announcer {
     kFlagsAfterPages,
     kCall,  // See calls.h.
   };
-  static constexpr size_t kRowsWorthACall = 24;
 
   struct Announced {
     uint64_t session = 0;
@@ -41,6 +40,7 @@ class Announcer {
   Task<bool> announce_unpaged(size_t place, uint64_t session, Mirror::Version version);
   Task<bool> refresh(size_t place, Rows rows, Mirror::Version version);
   Task<> keep_hinting(size_t place);
+  Duration until_the_groups_turn() const;
   Task<> keep_taking_up_pages();
   Task<> announce_everything();
   Task<> leave_the_list(size_t place, Mirror::Version paged);

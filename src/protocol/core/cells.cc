@@ -28,7 +28,7 @@ Task<std::optional<Reading>> Cells::read(size_t place, uint64_t session, Ranges 
 
 Extent Cells::new_flag(SectorNo sector) {
   ExtentBuilder out(disks_.cluster().id, sector);
-  encode_flag({scheduler_.random() | 1, clock_.at(scheduler_.now())}, out);
+  encode_flag({scheduler_.random() | 1, date()}, out);
   return out.finish();
 }
 

@@ -33,6 +33,7 @@ class Cells {
       : disks_(disks), clock_(clock), may_write_(std::move(may_write)) {}
 
   bool may_write(size_t place) const { return disks_[place].session() != 0 && may_write_(place); }
+  Generation date() const { return clock_.at(scheduler_.now()); }
 
   // Each of these fails unless the disk does it all in that session.
   Task<bool> write(size_t place, uint64_t session, std::vector<Extent> extents, Lane lane);

@@ -54,6 +54,7 @@ class Ledger {
     Sectors sectors;
     Rows rows;
   };
+  Rows unpublished_rows() const { return unpublished_.rows; }
   Edits take_unpublished() { return std::exchange(unpublished_, {}); }
   size_t sectors_in_use() const;
   const std::vector<Slot>& slots(size_t row) const { return slots_[row]; }

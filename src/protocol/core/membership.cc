@@ -15,6 +15,7 @@ constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
 // Each is a request, which the claims of that version would wait for.
 constexpr size_t kMostPagesOnSlowDisks = 2;
+constexpr HostId kMostIdsInACheapTable = 1280;
 // A read-back comes just ahead of a pulse, so that it also opens the WriteGate for it.
 constexpr Duration kLeastReadBackLead = 5ms;
 constexpr Duration kMostReadBackLead = 100ms;
@@ -340,6 +341,15 @@ void Membership::withhold_from(DiskSet disks) {
   if (std::exchange(withheld_, disks) != disks) disks_.changed().notify();
 }
 
+// A large batch needs a request for nearly every row, and then a sweep. Its filter costs the arrays
+// less, unless that is full or the table is large.
+bool Membership::is_cheaper_without_pages() const {
+  return publisher_.spell().has_every_page &&
+         ledger_.unpublished_rows().count() >= Publisher::kRowsOfALargeBatch &&
+         disks_.layout().open_ids() <= kMostIdsInACheapTable &&
+         (ledger_.size() < Publisher::kEntriesThatNeedPages || disks_.is_majority(disks_.slow()));
+}
+
 std::vector<Extent> Membership::compose(Mirror::Version version) {
   // The duty to drain for a predecessor passes on with its filter, until every disk has done so.
   if (note_drains() == disks_.all()) {
@@ -359,7 +369,9 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   record_.fence = in_tenths(span_.newest.fence);
   record_.setting = disks_.setting();
-  const bool is_quick = disks_.is_majority(disks_.answering() & ~disks_.slow());
+  if (is_cheaper_without_pages()) publisher_.hold_back_pages(true);
+  const DiskSet slow = disks_.layout().has_cache() ? disks_.slow_for_long() : disks_.slow();
+  const bool is_quick = disks_.is_majority(disks_.answering() & ~slow);
   return publisher_.publish(ledger_, record_, is_quick ? Layout::kRows : kMostPagesOnSlowDisks);
 }
 

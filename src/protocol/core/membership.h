@@ -101,6 +101,7 @@ class Membership {
 
  private:
   void begin_pages();
+  bool is_cheaper_without_pages() const;
   void note_sectors();
   void note_peers();
   void note_progress();

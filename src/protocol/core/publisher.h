@@ -15,6 +15,7 @@ class Publisher {
   // With fewer entries, a filter matches fewer than one absent name in 3,000. In a cluster with a
   // cache, every host needs pages.
   static constexpr size_t kEntriesThatNeedPages = 128;
+  static constexpr size_t kRowsOfALargeBatch = 24;
 
   // A run of versions that all have a slot for every entry, or that all do not.
   struct Spell {

@@ -147,6 +147,12 @@ DiskSet Disks::slow() const {
   return where([this](size_t d) { return links_[d].queue().is_slow(); });
 }
 
+DiskSet Disks::slow_for_long() const {
+  constexpr Duration kLongestBurst = 30s;
+  const Time since = scheduler_.now() - kLongestBurst;
+  return slow() & where([&](size_t d) { return links_[d].queue().last_prompt() < since; });
+}
+
 DiskSet Disks::drain_since(Time time, DiskSet wanted, Lane lane) {
   const DiskSet undrained = wanted & all() & ~drained_since(time);
   for (size_t place = 0; place < size(); ++place) {

@@ -78,6 +78,9 @@ class Disks {
   DiskSet deserted_before() const { return deserted_before_; }
   void set_deserted_before(DiskSet disks);
   DiskSet slow() const;
+  // Of those, the ones that no burst of the fleet's own accounts for. Hosts give the cache up only
+  // on these, as reads of the table would keep a crowded array slow.
+  DiskSet slow_for_long() const;
   // Those on which the fleet gives way to a takeover: see IoQueue::yields.
   DiskSet yielding() const;
   // Those last seen closed or sealed for maintenance, or with a later revision.
