@@ -94,9 +94,9 @@ Json marks(const Marks& marks) {
 }
 
 Json record(const Record& record) {
-  const auto& [stamp, renewal, left, inherited, unpaged, misses_a_disk, replacements, area_sectors,
-               changes, floor, highest, renewed, fence, vouched, stripe_ages, page_ages, filter,
-               host_name, timers] = record;
+  const auto& [stamp, renewal, left, inherited, unpaged, area_lags, misses_a_disk, replacements,
+               area_sectors, changes, floor, highest, renewed, fence, vouched, stripe_ages,
+               page_ages, filter, host_name, timers] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
   return {{"host_name", host_name},
@@ -107,6 +107,7 @@ Json record(const Record& record) {
           {"left", left},
           {"inherited", inherited},
           {"unpaged", unpaged},
+          {"area_lags", area_lags},
           {"misses_a_disk", misses_a_disk},
           {"replacements", replacements},
           {"area_sectors", area_sectors},

@@ -5,8 +5,11 @@
 namespace tenure {
 
 Area Area::of(const Record& record) {
-  return {
-      .as_of = record.stamp, .changes = record.changes, .newest = record.stamp, .complete = true};
+  return {.as_of = record.stamp,
+          .changes = record.changes,
+          .newest = record.stamp,
+          .complete = true,
+          .lags_behind = record.area_lags ? std::optional(record.filter) : std::nullopt};
 }
 
 void Area::add(SectorNo sector, std::optional<SectorView> copy, Stamp named) {
@@ -15,8 +18,10 @@ void Area::add(SectorNo sector, std::optional<SectorView> copy, Stamp named) {
   if (stamp < named) behind.push_back(sector);
   up_to_date = behind.empty();
   if (stamp.incarnation() > as_of.incarnation()) complete = false;
-  if (copy && stamp.incarnation() == as_of.incarnation())
-    floor = std::max(floor, decode_entries(*copy, entries));
+  if (!copy || stamp.incarnation() != as_of.incarnation()) return;
+  // A newer sector may have entries that the filter has yet to show.
+  const Filter* filter = lags_behind && stamp == named ? &*lags_behind : nullptr;
+  floor = std::max(floor, decode_entries(*copy, entries, filter));
 }
 
 const Entry* Area::find(std::string_view lease) const {

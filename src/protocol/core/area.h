@@ -25,8 +25,9 @@ struct Area {
   bool up_to_date = true;        // No sector is older than the record says.
   std::vector<SectorNo> behind;  // Those that are.
   Generation floor = 0;
-  std::vector<Entry> entries;     // See sort_by_name.
-  std::optional<Reading> source;  // The entries' names point into it.
+  std::optional<Filter> lags_behind;  // That record's, if it says `area_lags`.
+  std::vector<Entry> entries;         // See sort_by_name.
+  std::optional<Reading> source;      // The entries' names point into it.
 };
 
 // Reads those sectors of the ID's area, from as few disks as will show what `record` names.

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "protocol/core/area.h"
 #include "protocol/core/filter_index.h"
 #include "protocol/core/publisher.h"
 #include "protocol/layout/layout.h"
@@ -97,6 +98,78 @@ TEST(Ledger, PublishesItsEntriesAndNeverMovesOne) {
       ASSERT_EQ(before.sectors.try_emplace(name, sector).first->second, sector);
     }
     before = std::move(now);
+  }
+}
+
+// A disk that is sent only what each version changes, in a cluster with a cache.
+struct Follower {
+  // Returns whether any sector of the area was written.
+  bool follow(Ledger& ledger) {
+    Record next{.stamp = {1, record.stamp.version + 1}};
+    const std::vector<Extent> extents = publisher.publish(ledger, next, Layout::kRows);
+    record = decode_record(sector_at(*extents.front().data, 0));
+    bool wrote = false;
+    for (const Extent& extent : extents) {
+      if (extent.first < layout.area(1) || extent.stamp() != record.stamp) continue;
+      std::ranges::copy(*extent.data, &area[(extent.first - layout.area(1)) * kSectorBytes]);
+      wrote = true;
+    }
+    return wrote;
+  }
+
+  std::map<std::string, Held> read_for(const Record& known) const {
+    Area read = Area::of(known);
+    for (size_t index = 0; index < known.area_sectors; ++index)
+      read.add(index, sector_at(area, index), known.area_stamp(index));
+    std::map<std::string, Held> entries;
+    for (const Entry& entry : read.entries)
+      EXPECT_TRUE(entries.emplace(entry.lease, Held{entry.state, entry.generation}).second);
+    return entries;
+  }
+
+  Layout layout{.host_ids = 1, .grouping = {.cache_above = 0}};
+  Publisher publisher{1, layout, 1};
+  Record record;
+  Bytes area = Bytes(Layout::kAreaSectors * kSectorBytes);
+};
+
+TEST(Publisher, WritesNoSectorOfTheAreaForAGrantOrARelease) {
+  Ledger ledger(0);
+  Follower disk;
+  ledger.put({"db", EntryState::kHeld, 1});
+  ledger.put({"vm", EntryState::kClaiming, 2});
+  EXPECT_TRUE(disk.follow(ledger));
+  ledger.put({"vm", EntryState::kHeld, 2});
+  EXPECT_FALSE(disk.follow(ledger));
+  ledger.drop("vm");
+  EXPECT_FALSE(disk.follow(ledger));
+
+  const Record released = disk.record;
+  ledger.put({"vm", EntryState::kClaiming, 3});
+  EXPECT_TRUE(disk.follow(ledger));
+  EXPECT_EQ(disk.read_for(released)["vm"], Held(EntryState::kClaiming, 3));
+}
+
+TEST(Publisher, SaysJustWhatTheLedgerHasHoweverFullItsFilter) {
+  std::mt19937 random;
+  for (const size_t names : {10, 300, 1500}) {
+    Ledger ledger(0);
+    Follower disk;
+    std::map<std::string, Held> expected;
+    for (size_t step = 1; step <= 3 * names + 1000; ++step) {
+      const std::string lease = name(random() % names, 20);
+      const Held held{static_cast<EntryState>(1 + random() % 7 / 3), 1 + random() % 8 / 7};
+      if (random() % 3 != 0) {
+        expected[lease] = held;
+        ledger.put({lease, held.first, held.second});
+      } else {
+        expected.erase(lease);
+        ledger.drop(lease);
+      }
+      if (step < 3 * names || random() % 4 == 0) continue;
+      disk.follow(ledger);
+      ASSERT_EQ(disk.read_for(disk.record), expected);
+    }
   }
 }
 

@@ -13,6 +13,14 @@ bool can_be_named(const Extent& extent, const Record& record) {
   return extent.data && age_of(extent, record) <= Record::kGreatestAge;
 }
 
+// Sector by sector, as a slot says which one has its entry.
+std::vector<std::vector<Entry>> entries_of(const Extent& stripe, const Filter* later = nullptr) {
+  std::vector<std::vector<Entry>> sectors(range_of(stripe).count);
+  for (size_t index = 0; index < sectors.size(); ++index)
+    decode_entries(sector_at(*stripe.data, index), sectors[index], later);
+  return sectors;
+}
+
 }  // namespace
 
 void Publisher::start_with_blank_pages() {
@@ -72,12 +80,13 @@ void Publisher::update_pages(const Ledger& ledger, Rows changed, size_t most, Re
 void Publisher::update_stripes(const Ledger& ledger, const Ledger::Sectors& changed,
                                Record& record) {
   const SectorNo area = layout_.area(id_);
-  record.stripe_ages = {};
+  std::vector<std::pair<size_t, Extent>> drafts;
   size_t count = 0;
   for (Range rest{area, record.area_sectors}; rest.count > 0; ++count) {
     const Range range = rest.take(record.stripe_sectors());
     Stripe& stripe = count < stripes_.size() ? stripes_[count] : stripes_.emplace_back();
-    bool stays = can_be_named(stripe.extent, record) && range_of(stripe.extent) == range;
+    if (!can_be_named(stripe.extent, record) || range_of(stripe.extent) != range) stripe = {};
+    bool stays = stripe.extent.data && !stripe.lags;
     for (SectorNo sector = range.first; sector < range.end(); ++sector)
       stays = stays && !changed[sector - area];
     if (!stays) {
@@ -87,12 +96,24 @@ void Publisher::update_stripes(const Ledger& ledger, const Ledger::Sectors& chan
         ledger.compose_sector(sector - area, record.stamp, out);
         ledger.add_sector_to(stripe.filter, sector - area);
       }
-      stripe.extent = out.finish();
+      drafts.emplace_back(count, out.finish());
     }
-    record.stripe_ages[count] = age_of(stripe.extent, record);
     record.filter |= stripe.filter;
   }
   stripes_.resize(count);
+
+  // With a cache, it is the count of requests that limits a fleet. Without, it is their size.
+  record.area_lags = false;
+  for (auto& [index, draft] : drafts) {
+    Stripe& stripe = stripes_[index];
+    stripe.lags = layout_.has_cache() && stripe.extent.data &&
+                  entries_of(stripe.extent, &record.filter) == entries_of(draft);
+    if (!stripe.lags) stripe.extent = std::move(draft);
+    record.area_lags |= stripe.lags;
+  }
+  record.stripe_ages = {};
+  for (size_t index = 0; index < count; ++index)
+    record.stripe_ages[index] = age_of(stripes_[index].extent, record);
 }
 
 }  // namespace tenure

@@ -51,6 +51,7 @@ class Publisher {
   struct Stripe {
     Extent extent;
     Filter filter;
+    bool lags = false;  // Only with the filter does it say what the ledger has.
   };
 
   void update_pages(const Ledger& ledger, Rows changed, size_t most, Record& record);

@@ -97,6 +97,14 @@ void add_to_filter(const Entry& entry, const LeaseKey& key, Filter& filter) {
   if (entry.taken != 0) add(EntryState::kSpent);
 }
 
+// Returns whether the entry still stands.
+static bool catch_up(Entry& entry, const Filter& filter) {
+  if (entry.state != EntryState::kClaiming && entry.state != EntryState::kHeld) return true;
+  const LeaseKey key = LeaseKey::of(entry.lease);
+  if (!filter.matches(Filter::positions(key, entry.state))) entry.state = EntryState::kHeld;
+  return filter.matches(Filter::positions(key, entry.state));
+}
+
 void begin_entry_sector(Stamp stamp, Generation floor, size_t count, ExtentBuilder& out) {
   out.begin_sector(stamp).put(floor).put<uint8_t>(count);
 }
@@ -113,7 +121,7 @@ void encode_entry(const Entry& entry, ExtentBuilder& out) {
   if (entry.state == EntryState::kValue) out.put_text(entry.value);
 }
 
-Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
+Generation decode_entries(SectorView sector, std::vector<Entry>& entries, const Filter* later) {
   FieldReader fields(sector);
   const auto floor = fields.get<Generation>();
   for (size_t left = fields.get<uint8_t>(); left > 0; --left) {
@@ -133,7 +141,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries) {
     entry.lease = fields.get_text();
     if (entry.state == EntryState::kValue) entry.value = fields.get_text();
     if (!fields.ok()) break;
-    entries.push_back(entry);
+    if (later == nullptr || catch_up(entry, *later)) entries.push_back(entry);
   }
   return floor;
 }

@@ -55,6 +55,8 @@ struct Entry {
   Covers covers = Covers::kNothing;
   bool clean = false;  // Of an open offer, and stored beside `drained`: see Node::offer_clean.
 
+  bool operator==(const Entry&) const = default;
+
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
   bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }
   bool is_open_offer() const {
@@ -122,6 +124,10 @@ void encode_entry(const Entry& entry, ExtentBuilder& out);
 
 // Appends the entries, whose names and values point into the sector, and returns the sector's
 // floor.
-Generation decode_entries(SectorView sector, std::vector<Entry>& entries);
+//
+// Most grants and releases write no sector, as their record's filter tells of them. Given that
+// filter, a claim that it lacks has become a holding, and a holding that it lacks has gone.
+Generation decode_entries(SectorView sector, std::vector<Entry>& entries,
+                          const Filter* later = nullptr);
 
 }  // namespace tenure

@@ -9,8 +9,9 @@ static_assert(4 + 1 + 2 + 4 + 4 * 8 + Record::kStripes + Layout::kRows + sizeof(
                   kMaxHostNameBytes + sizeof(TimerSetting) <=
               kPayloadBytes);
 
-// It is stored beside the count of the area's sectors.
+// These are stored beside the count of the area's sectors.
 constexpr uint16_t kUnpaged = 1 << 15;
+constexpr uint16_t kAreaLags = 1 << 14;
 
 uint32_t Record::stripe_sectors() const {
   return std::bit_ceil((area_sectors + kStripes - 1) / kStripes);
@@ -25,7 +26,8 @@ void encode_record(const Record& record, ExtentBuilder& out) {
   out.put(record.fence.count());
   out.put<uint8_t>((record.left ? 1 : 0) | (record.inherited ? 2 : 0) |
                    (record.misses_a_disk ? 4 : 0) | record.replacements << 3);
-  out.put<uint16_t>(record.area_sectors | (record.unpaged ? kUnpaged : 0))
+  out.put<uint16_t>(record.area_sectors | (record.unpaged ? kUnpaged : 0) |
+                    (record.area_lags ? kAreaLags : 0))
       .put(record.changes)
       .put(record.floor)
       .put(record.highest)
@@ -48,9 +50,10 @@ Record decode_record(SectorView sector) {
                 .left = (flags & 1) != 0,
                 .inherited = (flags & 2) != 0,
                 .unpaged = (area & kUnpaged) != 0,
+                .area_lags = (area & kAreaLags) != 0,
                 .misses_a_disk = (flags & 4) != 0,
                 .replacements = static_cast<uint8_t>(flags >> 3),
-                .area_sectors = std::min<uint16_t>(area & ~kUnpaged, Layout::kAreaSectors),
+                .area_sectors = std::min<uint16_t>(area % kAreaLags, Layout::kAreaSectors),
                 .changes = fields.get<uint32_t>(),
                 .floor = fields.get<Generation>(),
                 .highest = fields.get<Generation>(),

@@ -38,6 +38,8 @@ struct Record {
   bool inherited = false;
   // Some entry may have no slot that a flag has announced, so every ballot reads this record.
   bool unpaged = false;
+  // Some sector that it names lacks a change that the filter shows: see decode_entries.
+  bool area_lags = false;
   bool misses_a_disk = false;  // The host could not write to some disk then.
   uint8_t replacements = 0;    // Marks::replacements, as far as the host has heard.
   uint16_t area_sectors = 0;
