@@ -13,7 +13,7 @@ add_library(sim STATIC
   seed/share_recovery.cc seed/watch_recovery.cc
   world/client_watches.cc world/share_conduct.cc world/values.cc
   replay.cc story.cc)
-target_link_libraries(sim PUBLIC disk_queue feeder judge protocol Threads::Threads)
+target_link_libraries(sim PUBLIC disk_queue feeder judge protocol sector_parts Threads::Threads)
 
 add_executable(tenure-sim main.cc)
 target_link_libraries(tenure-sim PRIVATE sim)

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "inspect/parts.h"
 #include "protocol/layout/header.h"
 #include "sim/world/connection.h"
 
@@ -235,6 +236,14 @@ void Array::abandon(RequestPtr write) {
     ended_by(lightest, write->host).push_back({write, context_.now()});
   }
   abandoned_.push_back({std::move(write), context_.now()});
+}
+
+std::string Array::describe(SectorNo sector) {
+  if (Layout::scratch().contains(sector)) return "scratch";
+  const Label label = decode_headers(*storage_.read(Layout::kHeaders.first, Layout::kHeaders.count));
+  if (label.kind != Label::Kind::kTenure) return "other";
+  const Layout& layout = label.cluster.layout;
+  return layout.wills().contains(sector) ? "wills" : inspect::Part::at(layout, sector).phrase();
 }
 
 Label Array::label_under(const Request& write) {

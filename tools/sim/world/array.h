@@ -68,6 +68,8 @@ class Array {
   DiskNumber number() const { return number_; }
   SectorNo size() const { return size_; }
   Storage& storage() { return storage_; }
+  // Which part of the format that is, for a trace.
+  std::string describe(SectorNo sector);
   bool up() const { return up_; }
   // Changes whenever the array breaks its connections.
   uint32_t session() const { return session_; }

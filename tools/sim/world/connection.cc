@@ -281,11 +281,12 @@ void Connection::close() {
 
 void Connection::trace(const Request& request, std::string_view what) const {
   if (!context_.tracing.io) return;
-  const std::string subject = request.tag != nullptr
-                                  ? fmt::format("write to image {}, generation {}",
-                                                request.tag->lease, request.tag->generation)
-                                  : fmt::format("{} {}+{}", request.writes() ? "write" : "read",
-                                                request.first, request.count);
+  const std::string subject =
+      request.tag != nullptr
+          ? fmt::format("write to image {}, generation {}", request.tag->lease,
+                        request.tag->generation)
+          : fmt::format("{} {}+{} ({})", request.writes() ? "write" : "read", request.first,
+                        request.count, array_.describe(request.first));
   context_.trace("host {} disk {} #{}: {} {}", host_, array_.number(), request.id, subject, what);
 }
 
