@@ -1,12 +1,9 @@
 # Y4. A failover took 66 s with one array slow and another down
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_leases_move_in_a_minute_when_one_array_is_slow_and_another_goes` in `tests/slow/test_busy_fleets.py`
+- **Test:** `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc`
 - **Found by:** the `slow-then-away` row in the simulator
-- **Known issue:** At 800 hosts, a failover can take 66 s if the image's array takes half a second for each request and another array goes down.
-
-**This may be a regression.**
 
 ## How it showed
 
@@ -24,4 +21,15 @@ These are single runs under `fifo`, before and after incarnations, pages and [th
 
 ## Cause
 
-Not traced.
+A witness's word has 256 bytes, which the IDs share. A judge took a peer's word on a running host for one on the dead host that had the same byte.
+So with over 256 IDs, no verdict came until a fence time and a pulse after an array had gone.
+
+The other rows gained reads of the dead host's will, which came after the ballot. They also vary by several seconds with where a bout of errors falls.
+
+## Fix
+
+The word also says which 64ths of the IDs it speaks of. A takeover reads the will during its ballot. [Storms](../storms.md#sick-arrays-again) has the figures.
+
+## Cost
+
+A pulse has 8 more bytes.

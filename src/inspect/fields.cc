@@ -166,7 +166,7 @@ Json pulse(const Pulse& pulse) {
           {"heard", places_in(heard)},
           {"compared", places_in(comparison.disks)},
           {"compared_from", comparison.began},
-          {"hosts_seen", sees.size() - std::ranges::count(sees, 0)},
+          {"hosts_seen", sees.rests.size() - std::ranges::count(sees.rests, 0)},
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
           {"seen_on", places_in(seen_on)},

@@ -106,8 +106,12 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   options.patience = patience_with_a_slow_disk(disks, roster, ids);
   // The proof of the expiry has waited for the slow disks already.
   const auto has_expired = [&](HostId id) { return roster.renewals(id).has_expired(); };
-  if (options.patience && std::ranges::all_of(ids, has_expired))
-    options.passed_over = ~disks.keeping_up();
+  if (options.patience && std::ranges::all_of(ids, has_expired)) {
+    DiskSet heard = disks.laggards();
+    for (const HostId id : ids) heard &= roster.renewals(id).heard_at_expiry();
+    if (!disks.is_majority(disks.settled(disks.scheduler().now()) & ~heard)) heard.reset();
+    options.passed_over = heard | ~disks.keeping_up();
+  }
   const Reading reading = co_await roster.read(ranges, options);
   // On a crowded disk that took long enough for several hosts to give the verdict, and all would
   // drain.

@@ -35,7 +35,8 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
   out.put_disks(pulse.heard).put_disks(pulse.comparison.disks).put(pulse.comparison.began);
-  for (const uint8_t rest : pulse.sees) out.put(rest);
+  for (const uint8_t rest : pulse.sees.rests) out.put(rest);
+  out.put<uint64_t>(pulse.sees.parts.to_ullong());
   out.put(pulse.word.summons).put_disks(pulse.word.unusable);
   out.put(pulse.cache.word).put(pulse.cache.laggards);
   out.put_disks(pulse.seen_on).put<uint64_t>(pulse.watches.to_ullong());
@@ -62,7 +63,7 @@ Pulse decode_pulse(SectorView sector) {
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
           .comparison = {fields.get_disks(), fields.get<Generation>()},
-          .sees = decode_bytes<Pulse::Hosts>(fields),
+          .sees = {decode_bytes<decltype(Pulse::Hosts::rests)>(fields), fields.get<uint64_t>()},
           .word = {fields.get<Generation>(), fields.get_disks()},
           .cache = {static_cast<Voucher>(fields.get<uint8_t>() % 3), fields.get<uint32_t>()},
           .seen_on = fields.get_disks(),

@@ -37,9 +37,12 @@ struct Pulse {
     DiskSet disks;         // What too few of them held is on the board of a majority.
     Generation began = 0;  // By the generation clock.
   } comparison;
+  using Parts = std::bitset<64>;  // Of the IDs.
   // For each host that it has seen renew, how long that word holds: see witnesses.h.
-  using Hosts = std::array<uint8_t, 256>;
-  Hosts sees{};
+  struct Hosts {
+    std::array<uint8_t, 256> rests{};
+    Parts parts;  // Where those hosts are, as IDs share the bytes.
+  } sees;
   // Since its host heard of that Marks::summons, these disks have answered with a label that it
   // cannot use.
   struct Word {
@@ -51,8 +54,7 @@ struct Pulse {
   CacheVoucher cache;  // For the disk that it is on.
   // If `sees` repeats the word of earlier daemons, the disks that those used: see Testimony.
   DiskSet seen_on;
-  // The 64ths of the IDs whose pulses it keeps reading, so that `sees` would name those that renew.
-  using Parts = std::bitset<64>;
+  // The IDs whose pulses it keeps reading, so that `sees` would name those that renew.
   Parts watches;
   // The disks that have answered it within a fence time, even if the connection has broken since.
   DiskSet lately_used;

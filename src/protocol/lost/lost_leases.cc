@@ -93,6 +93,11 @@ void LostLeases::prepare(const std::string& lease, bool is_nearly_granted) {
   if (preparing_.insert(lease).second) tasks_.spawn(look_ahead(lease, is_nearly_granted));
 }
 
+void LostLeases::read_ahead(const std::string& lease) {
+  const auto read = [](Estates& all, std::string name) -> Task<> { co_await all.find(name); };
+  tasks_.spawn(read(estates_, lease));
+}
+
 // On slow disks a receipt that followed the drain would queue behind the fleet for seconds. So
 // there it goes first, unless a definition would be lost if the request then ended with no grant.
 Task<> LostLeases::look_ahead(std::string lease, bool is_nearly_granted) {

@@ -41,6 +41,8 @@ class LostLeases {
   bool is_rescuing(const std::string& lease) const { return rescues_.contains(lease); }
   // For a bid that waits for a drain, so that its grant then has less to do.
   void prepare(const std::string& lease, bool is_nearly_granted);
+  // Likewise for a takeover's ballot that is about to begin.
+  void read_ahead(const std::string& lease);
 
   // As in LostCalls.
   Task<LostList> list(LostQuery query) { return estates_.list(std::move(query)); }

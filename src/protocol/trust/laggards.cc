@@ -159,7 +159,9 @@ DiskSet Laggards::skipped_since(Time time) const {
 
 Task<> Laggards::keep_getting_leave() {
   const auto needs_a_survey = [this] {
-    return (disks_.laggards() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
+    // A survey that needed a laggard would outlast the turns, and every host would make one.
+    return disks_.is_majority(disks_.usable() & ~disks_.laggards()) &&
+           (disks_.laggards() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
   };
   for (;;) {
     co_await found_.until([this] { return disks_.laggards().any(); });

@@ -11,7 +11,7 @@ namespace {
 // A judge waits out a word that ends sooner, as its next turn may be seconds away.
 constexpr Duration kAboutToEnd = 1s;
 
-size_t byte_of(HostId id) { return (id - 1) % Pulse::Hosts().size(); }
+size_t byte_of(HostId id) { return (id - 1) % Pulse::Hosts().rests.size(); }
 
 // A byte stands for its square times this, so it is most exact as the word is about to end.
 constexpr Duration kUnit = 2ms;
@@ -38,7 +38,9 @@ bool is_watched(const Disks& disks, const Roster& roster, HostId id) {
 // How much longer the peer's word holds for that host.
 Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer, HostId id) {
   const Pulse& pulse = roster.pulse(peer);
-  const Duration said = rest_in(pulse.sees[byte_of(id)]);
+  if (!pulse.sees.parts[part_of(roster, id)] && disks.scheduler().defends("a-word-names-its-host"))
+    return 0us;
+  const Duration said = rest_in(pulse.sees.rests[byte_of(id)]);
   const Generation now = std::max(roster.clock().at(disks.scheduler().now()), pulse.clock);
   const Duration rest = said - Duration(now - pulse.clock);
   const bool is_whole = disks.scheduler().defends("a-word-lasts-a-whole-fence-time");
@@ -148,7 +150,7 @@ bool may_run(const Roster& roster, HostId id) {
 // IDs may share a byte, and a live host must not cover for a dead one.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
   Pulse::Hosts seen{};
-  std::bitset<Pulse::Hosts().size()> taken;
+  std::bitset<Pulse::Hosts().rests.size()> taken;
   for (const HostId id : running_ids(roster)) {
     if (roster.are_many() && roster.watched(id) < date - roster.span(id).fence) continue;
     const Duration span = roster.span(id).fence_with_drift();
@@ -158,15 +160,18 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
                          disks.scheduler().defends("a-word-on-a-running-host-is-open");
     const uint8_t rest = byte_for(is_open ? span : left);
     const size_t byte = byte_of(id);
-    seen[byte] = taken[byte] ? std::min(seen[byte], rest) : rest;
+    seen.rests[byte] = taken[byte] ? std::min(seen.rests[byte], rest) : rest;
+    seen.parts.set(part_of(roster, id));
     taken.set(byte);
   }
   return seen;
 }
 
 void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age) {
-  for (size_t byte = 0; byte < seen.size(); ++byte)
-    seen[byte] = std::max(seen[byte], byte_for(rest_in(older[byte]) - std::max(age, 0us)));
+  seen.parts |= older.parts;
+  std::ranges::transform(seen.rests, older.rests, seen.rests.begin(), [&](auto rest, auto old) {
+    return std::max(rest, byte_for(rest_in(old) - std::max(age, 0us)));
+  });
 }
 
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {

@@ -85,6 +85,24 @@ TEST(RareWitnesses, DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath) {
   }
 }
 
+// Y4. With over 256 IDs, peers speak for running hosts in the byte that stands for the dead one.
+TEST(ManyWitnesses, DelayNoFailoverIfAnArrayIsLostAfterTheDeath) {
+  Stage cluster({.hosts = 300});
+  HostNumber holder = 2;
+  while (*cluster.id_of(holder) <= 256) ++holder;
+  const HostId twin = *cluster.id_of(holder) - 256;
+  if (std::ranges::none_of(std::views::iota(0, 300),
+                           [&](HostNumber host) { return cluster.id_of(host) == twin; }))
+    cluster.reboot(kHolder, {.host_id = twin});
+  ASSERT_THAT(cluster.acquire(holder, image_on(kA)), granted());
+  cluster.wait(80s);
+  cluster.kill_host(holder);
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), kFailover);
+  cluster.wait(20s);
+  cluster.stall({kB}, kForGood);
+  EXPECT_THAT(cluster.await(call), granted());
+}
+
 // H37.
 TEST_P(TroubledWitness, KeepsLookingAtASlowDisk) {
   cluster.slow({kB}, {.latency = 2s}, kForGood);
@@ -363,7 +381,7 @@ TEST_P(LoneWitnessesOfAFleet, AreToldOfAHostThatHasJustJoined) {
   ASSERT_TRUE(cluster.joins(kHolder));
   cluster.wait(25s);
   const Buffer pulse = cluster.contents(kA).read(cluster.layout().pulse(witness, 0), 1);
-  EXPECT_TRUE(decode_pulse(sector_at(*pulse, 0)).sees[*cluster.id_of(kHolder) - 1]);
+  EXPECT_TRUE(decode_pulse(sector_at(*pulse, 0)).sees.rests[*cluster.id_of(kHolder) - 1]);
 }
 
 TEST_P(LoneWitnessesOfAFleet, GoByNoOldWordOfThatPeer) {

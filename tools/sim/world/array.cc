@@ -240,7 +240,8 @@ void Array::abandon(RequestPtr write) {
 
 std::string Array::describe(SectorNo sector) {
   if (Layout::scratch().contains(sector)) return "scratch";
-  const Label label = decode_headers(*storage_.read(Layout::kHeaders.first, Layout::kHeaders.count));
+  const Label label =
+      decode_headers(*storage_.read(Layout::kHeaders.first, Layout::kHeaders.count));
   if (label.kind != Label::Kind::kTenure) return "other";
   const Layout& layout = label.cluster.layout;
   return layout.wills().contains(sector) ? "wills" : inspect::Part::at(layout, sector).phrase();
