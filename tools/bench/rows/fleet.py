@@ -50,6 +50,12 @@ ROWS = {
     "fleet-cold-start": Row([f"cold-start {LEASES} --length 60"], usual.last_grant("cold-start")),
     "fleet-stall": Row([f"starts {FLEET} --length 55"], usual.stall, trouble(30, stalls=True)),
     "fleet-overload": Row([f"starts {FLEET} --length 35"], usual.stall, trouble(10, stalls=False)),
+    "fleet-storm": usual.failover_row(39.1, f"storm {FLEET} --length 44"),
+    "fleet-40": usual.failover_row(
+        41.1, f"storm {FLEET} --victims 40 --victim-leases 6000 --racers 3 --length 46"),
+    "fleet-half": usual.failover_row(
+        58.1, f"storm --hosts 2000 --leases 150000 --densest 2000 --settle {START}"
+              " --victims 1000 --victim-leases 150000 --racers 1 --length 70"),
     "dense-starts": Row(["starts --hosts 200 --leases 200000 --settle 20 --length 15 --rate 1000"],
                         starts),
     "dense-lone": Row(["lone --leases 800000 --settle 120 --length 15"], usual.waits("lone")),

@@ -31,7 +31,21 @@ def failover(run: Run) -> str:
     return (f"failover {worst:.2f} s (fence time + {worst - run.report['cluster']['fence']:.2f}), "
             f"{failovers['leases_not_held_again']} not held again, "
             f"most to one host {run.tag('failover')['most_grants_to_one_host']}, "
+            f"{run.tag('failover')['no_result']} unanswered, "
             f"{run.mib_since(death):.0f} MiB read from the death on")
+
+
+def failover_row(limit: float, *generators: str) -> Row:
+    def misses(run: Run) -> list[str]:
+        failovers = run.report["failovers"]
+        late = failovers["leases_not_held_again"] or failovers["worst"] > limit
+        return (["failover"] if late else []) + (["no reset"] if run.report["resets"] else [])
+
+    def show(run: Run) -> str:
+        beside = [f"starts: {waits('start')(run)}"] if "start" in run.report["tags"] else []
+        return "; ".join([failover(run), *beside])
+
+    return Row(list(generators), show, misses=misses)
 
 
 def last_grant(name: str) -> Callable[[Run], str]:
@@ -106,11 +120,13 @@ def slow_to_a_tenth(lines: list[Json]) -> None:
                   "jitter_ms": 0.2, "iops": 5000, "mib_s": 100})
 
 
-BIG = "--hosts 2000 --leases 500000"
 ROWS = {
-    "storm": Row(["storm"], failover),
-    "storm-fast": Row(["storm --timers fast"], failover),
-    "storm-40": Row(["storm --victims 40 --victim-leases 3500 --length 56"], failover),
+    "storm": failover_row(38.5, "storm"),
+    "storm-fast": failover_row(24.5, "storm --timers fast"),
+    "storm-quick": failover_row(10, "storm --timers quick --settle 12 --length 24",
+                                "starts --timers quick --leases 0 --rate 1000 --length 24"),
+    "storm-40": failover_row(41.5, "storm --victims 40 --victim-leases 3500 --length 56"),
+    "one-standby": failover_row(41.5, "storm --victim-leases 2000 --racers 1 --length 44"),
     "late": Row(["storm"], waits("late"), late_request),
     "cold-start": Row(["cold-start --length 10"], last_grant("cold-start")),
     "power-loss": Row(["boot --victims 800 --reacquire --length 65"], last_grant("reacquire")),
@@ -131,5 +147,4 @@ ROWS = {
     "headline": Row([f"storm --leases 0 --settle {HEADLINE_DEATH} --length 60",
                      "cold-start --length 100", "lone --leases 0 --settle 100 --length 12"],
                     headline),
-    "storm-2000": Row([f"storm {BIG} --victim-leases 1000 --settle 40 --length 64"], failover),
 }
