@@ -13,3 +13,12 @@
 ## Cause
 
 A lease that has been held for 20 ms is in its host's will. It must leave that before another host can take it, or it could be listed as lost. So a release first waits for the answer to that write.
+
+## Options
+
+A host that hears nothing cannot know in which order its writes landed.
+
+| Option | Why not |
+| --- | --- |
+| Send both writes together | If the host dies with only the release landed, a lease that has run elsewhere is listed as lost. |
+| The release names a version of the will, which the taker reads from a majority | It is a new rule in every ballot, for a host that is reset within a fence time unless it hears again. |

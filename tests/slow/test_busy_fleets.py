@@ -40,11 +40,10 @@ def test_the_leases_of_many_dead_hosts_all_move(many_deaths):
     assert many_deaths["worst"] <= 50.2
 
 
-@open_bug("K22: the winners' claims slow the drain check")
+@open_bug("K22: the winners' claims slow the drain check", strict=False)
 def test_they_move_within_3_s_of_a_single_failover(many_deaths):
     assert many_deaths["worst"] <= 41.5
 
 
-@open_bug("Y4: not traced, and seen in one run", strict=False)
 def test_leases_move_in_a_minute_when_one_array_is_slow_and_another_goes(bin_dir):
     assert bench_row(bin_dir, "slow-then-away", "fifo").endswith("; 0 resets; met\n")

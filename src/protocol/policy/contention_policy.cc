@@ -25,9 +25,13 @@ constexpr Duration kSeekShareAgainAfter = 1s;
 // A record that could not be read may come to light.
 constexpr Duration kRecheckHiddenAfter = 1s;
 
-// The winner of a takeover is likely to keep its lease. If it is one of the front, then many raced.
-Pace pace_behind(const Outcome& rival, const Manner& manner) {
-  if (!manner.rank.is_outranked()) return manner.takes_over ? Pace::kLeisurely : Pace::kQuick;
+// The winner of a takeover is likely to keep its lease, and so is the old holder of a whole batch.
+// If it is one of the front, then many raced.
+Pace pace_behind(const Bid& bid, const Outcome& rival, const Manner& manner) {
+  const bool keeps_a_batch = !bid.queues && rival.kind == Kind::kHeld &&
+                             rival.host.generation + Queues::kLongTenure.count() < bid.ticket;
+  if (!manner.rank.is_outranked())
+    return manner.takes_over || keeps_a_batch ? Pace::kLeisurely : Pace::kQuick;
   return std::ranges::count(manner.rank.front, rival.host.id) > 0 ? Pace::kAmongMany : Pace::kSlow;
 }
 
@@ -67,16 +71,30 @@ Task<std::optional<Outcome>> ContentionPolicy::confirmed_holder(Bid& bid, HostId
   co_return co_await scout_.confirmed_holder(bid);
 }
 
+bool ContentionPolicy::may_be_outdated(const Bid& bid, const Manner& manner,
+                                       const Outcome& rival) const {
+  // A waiter does not follow a winner's entry, and an outranked one seldom polls a claimant.
+  if (bid.waits && rival.phase == Phase::kTaking) return true;
+  if (rival.kind == Kind::kContended) return manner.rank.is_outranked();
+  if (!rival.names_a_holder() || rival.host.id == bid.confirmed) return false;
+  // It has won a takeover that the bid waited for. A storm's losers must not all check each winner.
+  if (manner.takes_over && rival.host.generation > bid.ticket + Queues::kLongTenure.count() &&
+      scheduler_.defends("losers-check-no-winner"))
+    return false;
+  if (!disks_.layout().has_cache()) return !bid.has_read_table;
+  return !bid.sight.is_proof() || !bid.sight.includes(rival.host.id);
+}
+
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
 Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
-  if (crowd) {
-    co_await scout_.glance();
-    co_await ballots_.rivals().sift(bid);
-  }
-
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
+  if (crowd && co_await in_crowd()) {
+    co_await scout_.glance(bid);
+    co_await ballots_.rivals().sift(bid);
+    if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
+  }
   if (bid.waits) {
     if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
   }
@@ -98,7 +116,7 @@ Task<std::optional<Outcome>> ContentionPolicy::look_again(Bid& bid, const Manner
   if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
   std::optional<RightOfWay::Takeover> takeover;
   if (manner.takes_over) takeover.emplace(way_);
-  co_await scout_.glance();
+  co_await scout_.glance(bid);
   if (auto obstacle = co_await known_obstacle(bid)) co_return obstacle;
   if (manner.next != Next::kLookPastWaiters) co_return co_await queues_.waiter_ahead(bid);
   queues_.pass(manner.deferred_to);
@@ -183,7 +201,7 @@ Task<> ContentionPolicy::await_rival(Bid& bid, Manner& manner, const Outcome& ri
   if (bid.waits && rival.kind == Kind::kHeld && front_.should_stand_in_line(bid, member_.id()))
     ballots_.stand_in_line(bid);
   const Time began = scheduler_.now();
-  co_await exits_.await(bid, rival, pace_behind(rival, manner), kNever);
+  co_await exits_.await(bid, rival, pace_behind(bid, rival, manner), kNever);
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
   if (died && rival.host.shared && co_await has_more_readers(bid)) co_return;
@@ -193,6 +211,7 @@ Task<> ContentionPolicy::await_rival(Bid& bid, Manner& manner, const Outcome& ri
   if (died) {
     scheduler_.reached("contention: takes its turn after a death");
     bid.queues = false;
+    co_await poller_.await_other_verdicts();
     co_await take_turn(bid, manner, kLastTakeoverTurn);
   } else if (crowd && !hot) {
     co_await take_turn(bid, manner, kLastReleaseTurn);
@@ -214,11 +233,11 @@ Task<bool> ContentionPolicy::has_more_readers(const Bid& bid) {
 // The delay grows with the logarithm of the rank, so the first waiter has a clear lead whether a
 // few of the hosts are waiting or all of them. Later turns fall together, and share a glance.
 Task<> ContentionPolicy::take_turn(const Bid& bid, Manner& manner, Duration last) {
+  // A ballot waits for a slow minority, and a drain check elsewhere does not.
+  for (const size_t place : places_in(disks_.laggards())) last -= 2 * disks_[place].latency();
   // Ballots take longer on slow disks, and so does the drain check.
-  last = std::max(last, kTurnsInLatencies * disks_.latency());
-  // Hosts that died together get their verdicts one by one, and must have no turns meanwhile.
-  std::vector<HostId> live = roster_.live_ids();
-  std::erase_if(live, [this](HostId id) { return poller_.is_silent(id); });
+  last = std::max({last, kLastReleaseTurn, kTurnsInLatencies * disks_.latency()});
+  const std::vector<HostId>& live = poller_.renewing_ids();
   manner.rank = rank_of(bid.key, member_.id(), live);
   const size_t rank = manner.rank.ahead;
   const auto step = [](uint64_t place) { return static_cast<int64_t>(std::bit_width(place)); };

@@ -24,6 +24,8 @@ class ContentionPolicy {
   Task<std::optional<Outcome>> look(Bid& bid, const Manner& manner);
   // The holder, if this host knows of one and a fresh read confirms it. `likely` may be 0.
   Task<std::optional<Outcome>> confirmed_holder(Bid& bid, HostId likely);
+  // Whether a refusal must check what the bid has found. It may be from before the request.
+  bool may_be_outdated(const Bid& bid, const Manner& manner, const Outcome& rival) const;
   // Returns when another attempt might go better.
   Task<> back_off(Bid& bid, Manner& manner, const Outcome& outcome);
   // Returns true when what a kUndrained or a kAbandoned waited for may have ended.

@@ -19,6 +19,7 @@ constexpr uint64_t kSamplesPerChore = 4;
 // Doors show only claims that failed, which are in no hurry.
 constexpr uint64_t kChoresPerLookAtDoors = 8;
 constexpr int kTurnsInLatencies = 4;
+constexpr Duration kLeadWithManyDeaths = 1500ms;
 constexpr size_t kProveTheExpiry = 4;
 constexpr int kAdoptInLatencies = 300;
 constexpr Duration kLate = 500ms;
@@ -164,6 +165,11 @@ Task<> FailureDetector::keep_judging() {
         kTurnsInLatencies * disks_.latency_in_a_crowd() * std::sqrt(place));
     const Duration waited = next > judged ? began - next : 0us;
     co_await scheduler_.sleep(turn - std::min(turn, waited));
+    // Many hosts that judged many deaths would make the disks slow.
+    const auto deaths =
+        std::ranges::count_if(ids_to_watch(), [&](HostId id) { return seems_dead(id, sampled_); });
+    if (rank >= kProveTheExpiry && deaths > 1 && !ids.empty() && roster_.are_many())
+      co_await scheduler_.sleep(kLeadWithManyDeaths);
     // Whoever gives a verdict drains for it, so those who can check more disks go first.
     if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
       co_await scheduler_.sleep(kLeadOfBetterPlaced);

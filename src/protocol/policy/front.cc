@@ -27,8 +27,7 @@ Front::Front(Disks& disks, Roster& roster, Rivals& rivals, Scout& scout)
       rivals_(rivals),
       scout_(scout),
       scheduler_(disks.scheduler()),
-      peeks_(scheduler_, [this] { return read_peeked(); }),
-      glances_(scheduler_, [this] { return read(disks_.layout().table()); }) {}
+      peeks_(scheduler_, [this] { return read_peeked(); }) {}
 
 bool Front::should_stand_in_line(const Bid& bid, HostId own_id) const {
   const std::vector<HostId>& live = roster_.live_ids();
@@ -45,7 +44,7 @@ Task<std::optional<Outcome>> Front::winner(Bid& bid, const Rank& rank) {
   if (is_lost(race)) {
     co_await look_late(race);
   } else if (!claimant(race)) {
-    co_await glances_.next();
+    co_await scout_.glance(bid, Lane::kUrgent);
   }
   const std::optional<HostId> id = claimant(race);
   if (!id) co_return std::nullopt;
@@ -82,7 +81,7 @@ Task<> Front::look_late(const Race& race) {
   const Time patience = scheduler_.now() + kPatienceWithFront;
   do {
     co_await let_the_storm_pass();
-    if (!claimant(race)) co_await scout_.glance();
+    if (!claimant(race)) co_await scout_.glance(race.bid);
   } while (!claimant(race) && is_held_up(race) && scheduler_.now() < patience);
 }
 
@@ -115,16 +114,12 @@ Task<bool> Front::peek(std::span<const HostId> ids) {
   return peeks_.next();
 }
 
+// These reads are urgent by themselves. A hurry would speed all the host's other ballots too.
 Task<bool> Front::read_peeked() {
   const std::vector ids(peeked_.begin(), peeked_.end());
   peeked_.clear();
   Ranges records;
-  return read(add_records(records, disks_.layout(), ids));
-}
-
-// These reads are urgent by themselves. A hurry would speed all the host's other ballots too.
-Task<bool> Front::read(Ranges ranges) {
-  co_await roster_.read(std::move(ranges), {From::kOne, Lane::kUrgent});
+  co_await roster_.read(add_records(records, disks_.layout(), ids), {From::kOne, Lane::kUrgent});
   co_return true;
 }
 

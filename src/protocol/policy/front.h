@@ -27,7 +27,7 @@ class Front {
 
  private:
   struct Race {
-    const Bid& bid;
+    Bid& bid;
     const Rank& rank;
     Generation began;  // No claim in it is older.
   };
@@ -42,7 +42,6 @@ class Front {
   Task<> sample_unless_sure(const Race& race);
   Task<bool> peek(std::span<const HostId> ids);
   Task<bool> read_peeked();
-  Task<bool> read(Ranges ranges);
   Task<> let_the_storm_pass();
   Task<> await_leisure();
 
@@ -54,7 +53,6 @@ class Front {
   Elevator samples_{scheduler_, 1};
   std::set<HostId> peeked_;
   Batcher<bool> peeks_;
-  Batcher<bool> glances_;
   int score_ = 0;  // The samples that showed a racer, less those that did not.
   Time sampled_at_ = kLongAgo;
   Time storm_ends_ = kLongAgo;

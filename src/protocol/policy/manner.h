@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/core/bid.h"
+#include "protocol/io/disks.h"
 #include "protocol/policy/ranks.h"
 
 namespace tenure {
@@ -20,6 +21,8 @@ struct Manner {
   Rank rank;                // In the last round of turns.
   Duration defers_for = 2s;
   Outcome deferred_to;  // For kLookPastWaiters.
+  // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
+  std::unique_ptr<Disks::Hurry> hurry;
 };
 
 }  // namespace tenure

@@ -29,6 +29,8 @@ constexpr int kGraceInLatencies = 6;
 constexpr Duration kBoardPoll = 100ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kExpectVerdictEarlyBy = 3s;
+// The last pulses of hosts that die together are up to a renewal apart.
+constexpr Duration kVerdictsSpread = 1500ms;
 
 }  // namespace
 
@@ -134,11 +136,32 @@ bool Poller::is_late(HostId id, Time time) const {
   return roster_.silence(id, time) > disks_.timers().refresh() + kLate;
 }
 
+// Whether the last poll of the host's pulse found it half a fence time old.
 bool Poller::is_silent(HostId id) const {
   const auto found = subjects_.find(id);
   if (found == subjects_.end() || found->second.pulse_read == kLongAgo) return false;
   const Time read = found->second.pulse_read;
   return is_late(id, read) && roster_.silence(id, read) > disks_.timers().fence / 2;
+}
+
+// Thousands of bids may ask together.
+const std::vector<HostId>& Poller::renewing_ids() {
+  if (scheduler_.now() > renewing_as_of_ + kSteadyPoll) {
+    renewing_as_of_ = scheduler_.now();
+    renewing_ = roster_.live_ids();
+    std::erase_if(renewing_, [this](HostId id) { return is_silent(id); });
+  }
+  return renewing_;
+}
+
+bool Poller::are_many_due() const { return due_.size() > kSlowAtOnce && roster_.are_many(); }
+
+Task<> Poller::await_other_verdicts() {
+  const Time now = scheduler_.now();
+  if (now > verdicts_end_ + kExpectVerdictEarlyBy && are_many_due() &&
+      scheduler_.defends("many-deaths-share-a-round"))
+    verdicts_end_ = now + kVerdictsSpread;
+  if (now < verdicts_end_) co_await verdicts_came_.wait(verdicts_end_);
 }
 
 // The hosts that some request here was first in line for, those that the last survey found late,
@@ -205,8 +228,10 @@ Task<> Poller::poll_the_rest() {
     rest = std::clamp<Duration>(requests * kSlowPoll / kSlowAtOnce, kSlowPoll, kSlowestPoll);
     // The pulses start this host's own clocks, in case the lookouts have died too.
     if (round % (subjects_.size() > kSlowAtOnce ? kMajorityOneIn : 2) != 1) ids.clear();
-    add_rings(ranges, disks_.layout(), ids, 1);
     const Time began = scheduler_.now();
+    // A last pulse may be in the second slot. Waiters that missed it would all judge too early.
+    const bool has_stopped = std::ranges::any_of(ids, [this](HostId id) { return is_silent(id); });
+    add_rings(ranges, disks_.layout(), ids, has_stopped ? 2 : 1);
     if (ranges.size() > 0)
       co_await roster_.read(ranges, {thorough ? From::kMajority : From::kOne, Lane::kHint});
     for (const HostId id : ids) {
@@ -248,15 +273,21 @@ Task<> Poller::poll_board() {
     Ranges pages;
     add_notices(pages, layout, std::vector(due_.begin(), due_.end()));
     co_await roster_.read(pages, {From::kOne, Lane::kUrgent});
+    if (scheduler_.now() < verdicts_end_ &&
+        std::ranges::none_of(due_, [this](HostId id) { return roster_.in_use(id); })) {
+      verdicts_end_ = scheduler_.now();
+      verdicts_came_.notify();
+    }
     // A whole fleet of waiters must leave a slow disk some time for the verdict itself.
-    co_await scheduler_.sleep(
-        std::clamp<Duration>(disks_.latency_in_a_crowd(), kBoardPoll, kSlowPoll));
+    const Duration least = are_many_due() ? kSlowPoll : kBoardPoll;
+    co_await scheduler_.sleep(std::clamp(disks_.latency_in_a_crowd(), least, kSlowPoll));
   }
 }
 
-// On slow disks the lookouts need longer, and so does the first waiter.
+// On slow disks or with many deaths the lookouts need longer, and so does the first waiter.
 Duration Poller::grace() const {
-  const Duration slowness = kGraceInLatencies * disks_.latency_in_a_crowd();
+  const Duration slowness = std::max(kGraceInLatencies * disks_.latency_in_a_crowd(),
+                                     are_many_due() ? kVerdictsSpread / 2 : 0us);
   return kLeastGrace + slowness +
          std::chrono::duration_cast<Duration>((kGraceSpread + 2 * slowness) * to_seconds(turn_));
 }

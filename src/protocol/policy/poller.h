@@ -43,8 +43,11 @@ class Poller {
   Poller(Disks& disks, Roster& roster);
   ~Poller();
 
-  // Whether the last poll of the host's pulse found it half a fence time old.
-  bool is_silent(HostId id) const;
+  // Hosts that died together get their verdicts one by one. Call this after one of those, so that a
+  // single round of ballots can serve for them all.
+  Task<> await_other_verdicts();
+  // The live IDs, less those that polls have found silent.
+  const std::vector<HostId>& renewing_ids();
 
  private:
   struct Subject {
@@ -68,6 +71,8 @@ class Poller {
   Task<> poll_hurried();
   std::vector<HostId> next_to_poll(HostId& last_by_turn);
   bool is_late(HostId id, Time time) const;
+  bool is_silent(HostId id) const;
+  bool are_many_due() const;
   Task<> survey_pulses_if_old();
   Task<> poll_the_rest();
   void check_if_due(HostId id, const Subject& subject);
@@ -82,9 +87,13 @@ class Poller {
   std::map<HostId, Subject> subjects_;
   std::set<HostId> hurried_;
   std::set<HostId> due_;  // Those for whom a verdict or a drain check may be posted soon.
+  Time verdicts_end_ = kLongAgo;
+  std::vector<HostId> renewing_;
+  Time renewing_as_of_ = kLongAgo;
   Time surveyed_ = scheduler_.now();
   const Duration survey_after_;  // This much silence of a host that is polled by turns.
   Signal fell_due_{scheduler_};
+  Signal verdicts_came_{scheduler_};
   Signal hurry_{scheduler_};
   Signal busy_{scheduler_};
   Tasks tasks_;

@@ -31,7 +31,7 @@ Task<std::optional<Outcome>> Queues::first_look(Bid& bid) {
   const Time began = scheduler_.now();
   ballots_.stand_in_line(bid);
   co_await member_.mirror().await_majority(member_.mirror().newest());
-  co_await scout_.glance();
+  co_await scout_.glance(bid);
   bid.round = scheduler_.now() - began;
   met_rivals_at_ = ballots_.rivals().contenders(bid).empty() ? kLongAgo : scheduler_.now();
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;

@@ -20,13 +20,24 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, CanVote
       roster_(roster),
       areas_(areas),
       rivals_(rivals),
-      glances_(disks.scheduler(),
-               [this, &voting] { return voting.watch(read(disks_.layout().table())); }),
-      board_glances_(disks.scheduler(), [this] { return read(disks_.layout().board()); }),
+      voting_(voting),
+      board_glances_(disks.scheduler(), [this] { return read_board(); }),
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
-Task<bool> Scout::read(Range range) {
-  co_await roster_.read(range, From::kOne);
+Task<> Scout::glance(Bid& bid, Lane lane) {
+  if (lane == Lane::kBallot && !is_timing_) tasks_.spawn(time_a_glance({bid.key}));
+  bid.sight = co_await areas_.finder().glance({bid.key}, lane);
+}
+
+// It shares the bids' search, and outlasts them if that is stuck.
+Task<> Scout::time_a_glance(Sought sought) {
+  is_timing_ = true;
+  co_await voting_.watch(areas_.finder().glance(sought));
+  is_timing_ = false;
+}
+
+Task<bool> Scout::read_board() {
+  co_await roster_.read(disks_.layout().board(), From::kOne);
   co_return true;
 }
 

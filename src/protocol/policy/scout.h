@@ -13,8 +13,8 @@ class Scout {
  public:
   Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, CanVote& voting);
 
-  // Reads the table from one disk.
-  Task<bool> glance() { return glances_.next(); }
+  // Searches one disk, for the bid's new Sight.
+  Task<> glance(Bid& bid, Lane lane = Lane::kBallot);
   Task<bool> glance_at_board() { return board_glances_.next(); }
 
   // A likely holder, if a majority read made after this call confirms it.
@@ -27,18 +27,21 @@ class Scout {
  private:
   using Hosts = std::shared_ptr<const std::set<HostId>>;
 
-  Task<bool> read(Range range);
+  Task<> time_a_glance(Sought sought);
+  Task<bool> read_board();
   Task<Hosts> weigh_matches();
 
   Disks& disks_;
   Roster& roster_;
   Areas& areas_;
   Rivals& rivals_;
-  Batcher<bool> glances_;
+  CanVote& voting_;
   Batcher<bool> board_glances_;
   size_t askers_ = 0;
   std::map<HostId, size_t> matches_;
   Batcher<Hosts> likely_holders_;
+  bool is_timing_ = false;
+  Tasks tasks_;
 };
 
 }  // namespace tenure

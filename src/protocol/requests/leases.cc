@@ -1,18 +1,11 @@
 #include "protocol/requests/leases.h"
 
-#include <algorithm>
-
 #include "base/in_quotes.h"
 #include "protocol/lost/lost_leases.h"
-#include "protocol/requests/refusal.h"
 
 namespace tenure {
-namespace {
 
-using Kind = Outcome::Kind;
 using State = LeaseState;
-
-}  // namespace
 
 Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
     : disks_(disks),
@@ -140,113 +133,6 @@ Task<> Leases::stand_by(const std::string& name, Lease& lease) {
     co_await lease.changed.wait();
   } while (lease.is_held() && lease.state == state && taker_of(lease) == 0);
   lease.refusal.reset();
-}
-
-// Returns once the request is granted, is gone or has lost its place.
-Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
-  const AcquireRequest asked = requests_.at(id).asked;
-  // A lease is never shared and on offer to a writer at once.
-  if (lease.state == (asked.shared ? State::kOffered : State::kShared))
-    co_return withdraw(id)(explain({Kind::kOutdated}, asked));
-  if (asked.presents != 0 && asked.presents == offered(name) &&
-      !may_take(asked.user, handovers_->offer(name).user))
-    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
-  if (asked.shared && asked.presents != 0 && asked.presents == shares_->generation(name) &&
-      !shares_->may_present(name, asked.user))
-    co_return withdraw(id)(explain({Kind::kForbidden}, asked));
-  Generation& ticket = requests_.at(id).ticket;
-  if (ticket == 0) ticket = roster_->clock().next();
-  Bid bid(name, asked, image_disks_of(id), ticket);
-  std::optional<Outcome> end;
-  lease.refusal.reset();
-  lease.refusal_covers = requests_made_;
-  lease.turn = id;
-  lease.turn_need = need_of(id);
-  lease.parked.erase(id);
-  requests_.at(id).unparker.cancel();
-  Tasks contender;
-  if (!shut_) contender.spawn(contend(bid, lease, id, end));
-  const auto yields = [&] {
-    return bid.stage == Bid::Stage::kClaiming && !bid.urgent &&
-           pacer_->right_of_way().must_withdraw();
-  };
-  const auto is_over = [&] {
-    return end || yields() || next_in_line(name, lease) != id || !lease.when_written.empty() ||
-           (pacer_->voting().is_sidelined() && bid.stage >= Bid::Stage::kQueued);
-  };
-  co_await lease.changed.until(is_over);
-  contender.cancel();
-  if (!end && yields() && lease.when_written.empty()) {
-    scheduler_.reached("ballots: stood aside");
-    rest(name, lease);
-    member_->mirror().push();
-  }
-  lease.turn = 0;
-  lease.refusal_stands = false;
-  if (lease.parked.contains(id)) requests_.at(id).unparker.spawn(unpark(lease, id));
-  if (!end || !requests_.contains(id)) co_return;
-  if (end->kind != Kind::kWon) co_return withdraw(id)(explain(*end, asked));
-  if (shut_ || !member_->live())
-    co_return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
-  if (!lost_ && asked.if_lost != 0) co_return withdraw(id)(refused(std::string(kNoRoomForWills)));
-  if (!ballots_->may_grant(bid))
-    co_return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
-  if (const Result<> within = check_queues_for(asked); !within)
-    co_return withdraw(id)(refused(within.error()));
-  handovers_->grant(bid);
-  asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
-}
-
-Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
-  while (!cordoned_.has_value()) co_await cordon_changed_.wait();
-  bid.joins = shares_->generation(bid.lease);
-  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
-  Manner manner;
-  // Rivals wait for an open claim, so an urgent one stays so until it has won or is off the disks.
-  std::optional<Disks::Hurry> hurry;
-  if (requests_.at(id).asked.if_lost == 0) lease.awaits_wills_since = kNever;
-  if (lost_ && requests_.at(id).asked.if_lost != 0 && !co_await ask_wills(id, bid)) {
-    end = {Kind::kOutdated};
-    co_return lease.changed.notify();
-  }
-  for (;;) {
-    std::optional<Outcome> rival = co_await contention_->look(bid, manner);
-    if (bid.stage <= Bid::Stage::kQueued) lease.claim_covers = requests_made_;
-    bid.urgent = !rival && (bid.presents != 0 || manner.takes_over);
-    if (bid.urgent && !hurry) hurry.emplace(disks_);
-    std::optional<RightOfWay::Takeover> takeover;
-    if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
-    Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
-    if (outcome.kind == Kind::kWon && lost_ && !co_await ask_wills(id, bid))
-      outcome.kind = Kind::kOutdated;
-    if (outcome.awaits_drain() && lost_) prepare_wills(id, bid, outcome.undrained);
-    takeover.reset();
-    if (hurry && bid.stage != Bid::Stage::kClaiming) {
-      if (bid.stage != Bid::Stage::kWon) member_->mirror().hurry();
-      hurry.reset();
-    }
-    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
-        outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
-      end = outcome;
-      co_return lease.changed.notify();
-    }
-    outcome.unconfirmed =
-        outcome.names_a_holder() && !bid.has_read_table && outcome.host.id != bid.confirmed;
-    refuse(lease, outcome);
-    const bool is_early =
-        bid.shared && bid.presents != 0 && outcome.kind == Kind::kHeld && outcome.host.shared;
-    if (const auto request = requests_.find(id); request != requests_.end()) {
-      request->second.has_tried = true;
-      request->second.is_early = is_early;
-    }
-    if ((outcome.awaits_drain() || is_early) && bid.stage != Bid::Stage::kWon &&
-        requests_.contains(id))
-      lease.parked[id] = outcome;
-    lease.changed.notify();
-    co_await contention_->back_off(bid, manner, outcome);
-    lease.parked.erase(id);
-    lease.refusal_stands = false;
-  }
 }
 
 }  // namespace tenure

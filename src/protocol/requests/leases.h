@@ -9,6 +9,7 @@
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
 #include "protocol/requests/newest_terms.h"
+#include "protocol/requests/request.h"
 #include "protocol/requests/silences.h"
 #include "protocol/requests/watches.h"
 
@@ -74,16 +75,7 @@ class Leases {
   Task<bool> await_idle(Time deadline);
 
  private:
-  struct Request {
-    AcquireRequest asked;
-    Time deadline;
-    std::function<void(AcquireResult)> done;
-    Signal changed;
-    Generation ticket = 0;   // From its first turn, and kept if it needs another.
-    Tasks unparker;          // While it is parked, and another has the turn.
-    bool has_tried = false;  // Some attempt of its own has ended.
-    bool is_early = false;   // The last found that the share which it presents is not on offer.
-  };
+  using Request = LeaseRequest;
   // Requests with the same need wait for the same drains.
   struct Need {
     DiskSet image_disks;
@@ -107,14 +99,12 @@ class Leases {
     std::set<RequestId> queue;
     std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
     std::set<RequestId> waiting_writers;  // Those in the queue who wait, and not for a share.
-    std::optional<Outcome> refusal;       // What last stood in the way.
-    bool refusal_stands = false;
-    RequestId refusal_covers = 0;  // It may rest on reads older than any later request.
-    RequestId claim_covers = 0;    // The last request that came before the bid claimed.
-    RequestId turn = 0;            // Whose bid is running, if any.
+    std::set<RequestId> parked;           // Those in the queue who let others by.
+    std::optional<Refusal> refusal;       // What last stood in the way.
+    RequestId refusal_covers = 0;         // It may rest on reads older than any later request.
+    RequestId claim_covers = 0;           // The last request that came before the bid claimed.
+    RequestId turn = 0;                   // Whose bid is running, if any.
     Need turn_need;
-    // The requests whose bids have withdrawn until a drain ends, and let other needs go first.
-    std::map<RequestId, Outcome> parked;
 
     LeaseState state = LeaseState::kNone;
     Time holder_began = kLongAgo;
@@ -130,13 +120,16 @@ class Leases {
   };
 
   Result<> admit(const AcquireRequest& request) const;
+  void advance(RequestId id, Request::State next);
+  bool is_pending(RequestId id) const;
   Task<> attend(RequestId id, Result<> admitted);
+  bool end_if_due(RequestId id);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
   std::optional<Refusal> final_refusal(RequestId id) const;
   std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
   bool has_waiting_presenter(const Lease& lease) const;
   bool is_behind_a_waiter(const Lease& lease, RequestId id) const;
-  Task<> send_refusal(RequestId id, Outcome refusal);
+  Task<> send_refusal(RequestId id, Refusal refusal);
   Task<Outcome> refuse_afresh(AcquireRequest asked, Refusal old);
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
@@ -155,7 +148,11 @@ class Leases {
   void rest(const std::string& name, const Lease& lease);
   Task<> stand_by(const std::string& name, Lease& lease);
   Task<> pursue(const std::string& name, Lease& lease, RequestId id);
+  bool turn_away(const Lease& lease, RequestId id);
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
+  Task<Outcome> attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner);
+  void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
+  void conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end);
   Result<> check_queues_for(const AcquireRequest& request) const;
   Generation offered(const std::string& name) const {
     return handovers_ ? handovers_->offer(name).generation : 0;
@@ -215,7 +212,6 @@ class Leases {
   Signal idle_{scheduler_};
   std::map<std::string, Lease> leases_;
   std::map<RequestId, Request> requests_;
-  std::map<RequestId, std::function<void(AcquireResult)>> refused_;  // But not yet told so.
   Tasks tasks_;
 };
 

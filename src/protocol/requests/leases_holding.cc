@@ -16,7 +16,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
   if (lost_) lost_->note_grant(requests_.at(id).asked, {bid.generation, bid.image_disks});
-  watches_.announce(bid.lease);
+  watches_.announce(bid);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");
   withdraw(id)({.outcome = AcquireResult::Outcome::kGranted,
@@ -35,7 +35,7 @@ void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
   }
   for (const RequestId id : readers) {
     // An earlier reader's callback may have cancelled this one, or told the host to leave.
-    if (shut_ || !requests_.contains(id)) continue;
+    if (shut_ || !is_pending(id)) continue;
     shares_->add_reader(bid.lease, bid.generation, image_disks_of(id), requests_.at(id).asked.pid);
     move(bid.lease, lease, State::kShared);
     withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});

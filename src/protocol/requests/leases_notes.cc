@@ -19,6 +19,10 @@ void Leases::note(const std::string& name, const Lease& lease) {
 std::vector<Kept> Leases::resume() {
   std::vector<Kept> kept = shares_->resume();
   strays_->resume();
+  const Generation ring_from =
+      scheduler_.defends("restart-rings-only-for-new-grants")
+          ? roster_->clock().at(scheduler_.now() - 2 * disks_.timers().fence)
+          : 0;
   for (auto [name, note] : member_->notebook().inherited(NoteKind::kHolding)) {
     Lease& lease = find_or_add(name);
     lease.state = State::kHeld;
@@ -26,7 +30,7 @@ std::vector<Kept> Leases::resume() {
     note.get(lease.holder.generation, lease.image_disks, lease.holder.pid);
     kept.push_back({name, lease.holder.generation});
     // The last daemon's ring may have died with it.
-    watches_.ring(name);
+    if (lease.holder.generation > ring_from) watches_.ring(name);
   }
   for (const Entry& entry : member_->ledger().entries()) {
     const std::string name(entry.lease);

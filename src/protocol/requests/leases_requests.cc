@@ -83,36 +83,71 @@ void Leases::set_cordoned(std::optional<bool> cordoned) {
 
 void Leases::cancel(RequestId id) {
   if (requests_.contains(id)) withdraw(id);
-  refused_.erase(id);
+}
+
+bool Leases::is_pending(RequestId id) const {
+  const auto request = requests_.find(id);
+  return request != requests_.end() && request->second.state != Request::State::kRefused;
+}
+
+// Keeps the lease's sets in step with the request.
+void Leases::advance(RequestId id, Request::State next) {
+  Request& request = requests_.at(id);
+  std::ignore = scheduler_.check(request.may_become(next), "a request makes only listed moves");
+  request.state = next;
+  if (next != Request::State::kQueued) request.unparker.cancel();
+  const auto found = leases_.find(request.asked.lease);
+  if (found == leases_.end()) return;  // It was never admitted.
+  Lease& lease = found->second;
+  if (next == Request::State::kRefused) {
+    for (auto* ids : {&lease.queue, &lease.presenters, &lease.waiting_writers, &lease.parked})
+      ids->erase(id);
+    request.changed.notify();
+    return lease.changed.notify();
+  }
+  std::ignore = scheduler_.check(request.has_the_turn() == (lease.turn == id),
+                                 "only the request that has the turn bids");
+  if (request.lets_others_by()) {
+    lease.parked.insert(id);
+  } else {
+    lease.parked.erase(id);
+  }
+  if (next == Request::State::kParked) request.unparker.spawn(unpark(lease, id));
 }
 
 // Ends the request, unless a grant or a cancellation does so first.
 Task<> Leases::attend(RequestId id, Result<> admitted) {
   co_await scheduler_.yield();
-  while (requests_.contains(id)) {
+  if (!admitted && is_pending(id)) withdraw(id)(refused(admitted.error()));
+  while (is_pending(id) && !end_if_due(id)) {
     Request& request = requests_.at(id);
-    const auto result = admitted ? reason_to_give_up(id) : refused(admitted.error());
-    if (std::optional<Refusal> refusal = result ? std::nullopt : final_refusal(id)) {
-      if (refusal->may_be_old || refusal->outcome.unconfirmed)
-        refusal->outcome = co_await refuse_afresh(request.asked, *refusal);
-      if (requests_.contains(id)) co_await send_refusal(id, refusal->outcome);
-      co_return;
-    }
-    if (result) co_return withdraw(id)(*result);
     const Time now = scheduler_.now();
     co_await request.changed.wait(now < request.deadline ? request.deadline
                                                          : now + kCheckObstaclesEvery);
   }
 }
 
-// The request leaves its queue first, or its bid would start to poll and judge the holder.
-Task<> Leases::send_refusal(RequestId id, Outcome refusal) {
+bool Leases::end_if_due(RequestId id) {
+  if (const std::optional<AcquireResult> result = reason_to_give_up(id)) {
+    withdraw(id)(*result);
+    return true;
+  }
+  const std::optional<Refusal> refusal = final_refusal(id);
+  if (refusal) tasks_.spawn(send_refusal(id, *refusal));
+  return refusal.has_value();
+}
+
+Task<> Leases::send_refusal(RequestId id, Refusal refusal) {
   const AcquireRequest asked = requests_.at(id).asked;
-  refused_[id] = withdraw(id);
+  Outcome& outcome = refusal.outcome;
+  if (refusal.may_be_old || outcome.unconfirmed) outcome = co_await refuse_afresh(asked, refusal);
+  if (!is_pending(id)) co_return;
+  // It leaves its queue first, or its bid would start to poll and judge the holder.
+  advance(id, Request::State::kRefused);
   std::optional<Silence> silence;
-  if (awaits_its_host(refusal) && refusal.host.id != member_->id())
-    silence = co_await silences_->of(refusal.host);
-  if (const auto done = refused_.extract(id)) done.mapped()(explain(refusal, asked, silence));
+  if (awaits_its_host(outcome) && outcome.host.id != member_->id())
+    silence = co_await silences_->of(outcome.host);
+  if (requests_.contains(id)) withdraw(id)(explain(outcome, asked, silence));
 }
 
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
@@ -191,7 +226,7 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
       return Refusal{*drain, true, drain->names_a_holder() && !lease.parked.contains(id)};
   }
   if (!lease.refusal) return std::nullopt;
-  const Outcome& last = *lease.refusal;
+  const Outcome& last = lease.refusal->outcome;
   const AcquireRequest& asked = requests_.at(id).asked;
   const Refusal queued{{Kind::kQueued, member_->as_holder(0)}};
   // Until its own attempt ends, what stood in the way of others says nothing to a presenter.
@@ -205,7 +240,7 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
     return (lease.waiting_writers.empty() || *lease.waiting_writers.begin() > id) &&
            std::ranges::none_of(lease.presenters, awaits_drain);
   };
-  if (asked.shared && !requests_.at(id).has_tried && last.kind == Kind::kHeld && last.host.shared &&
+  if (asked.shared && !requests_.at(id).obstacle && last.kind == Kind::kHeld && last.host.shared &&
       lease.turn_need.shared && lease.turn_need.presents != 0 &&
       asked.presents != lease.turn_need.presents && (asked.presents != 0 || is_first()))
     return std::nullopt;
@@ -218,7 +253,7 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
     // Other readers keep a reader out only by way of an earlier request that waits for them.
     return is_behind_a_waiter(lease, id) ? std::optional(queued) : std::nullopt;
   }
-  return Refusal{last, lease.refusal_stands,
+  return Refusal{last, lease.refusal->stands,
                  id > lease.refusal_covers && last.host.id != member_->id()};
 }
 
@@ -243,22 +278,12 @@ Task<Outcome> Leases::refuse_afresh(AcquireRequest asked, Refusal old) {
 }
 
 std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {
-  const auto node = requests_.extract(id);
-  Request& request = node.mapped();
-  request.changed.notify();
-  if (const auto lease = leases_.find(request.asked.lease); lease != leases_.end()) {
-    lease->second.queue.erase(id);
-    lease->second.presenters.erase(id);
-    lease->second.waiting_writers.erase(id);
-    lease->second.parked.erase(id);
-    lease->second.changed.notify();
-  }
-  return std::move(request.done);
+  if (is_pending(id)) advance(id, Request::State::kRefused);
+  return std::move(requests_.extract(id).mapped().done);
 }
 
 void Leases::refuse(Lease& lease, const Outcome& refusal) {
-  lease.refusal = refusal;
-  lease.refusal_stands = true;
+  lease.refusal = Refusal{refusal};
   const Time now = scheduler_.now();
   for (const RequestId id : lease.queue) {
     Request& request = requests_.at(id);

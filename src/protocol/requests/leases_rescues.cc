@@ -28,19 +28,18 @@ void Leases::tell_wills(const std::string& name, State was, State next) {
 }
 
 void Leases::prepare_wills(RequestId id, const Bid& bid, DiskSet undrained) {
-  const auto request = requests_.find(id);
-  if (request == requests_.end() || bid.shared) return;
-  const AcquireRequest& asked = request->second.asked;
+  if (!is_pending(id) || bid.shared) return;
+  const AcquireRequest& asked = requests_.at(id).asked;
   lost_->prepare(bid.lease,
                  bid.stage == Bid::Stage::kWon && asked.if_lost == 0 && !asked.tentative &&
                      (undrained & ~disks_.taking_writes()).none() &&
-                     request->second.deadline > scheduler_.now() + 4 * disks_.timers().drain);
+                     requests_.at(id).deadline > scheduler_.now() + 4 * disks_.timers().drain);
 }
 
 // Returns whether the bid may go on: to its ballot, or from that to its grant. If not, its request
 // has ended.
 Task<bool> Leases::ask_wills(RequestId id, const Bid& bid) {
-  if (!requests_.contains(id)) co_return false;
+  if (!is_pending(id)) co_return false;
   const AcquireRequest asked = requests_.at(id).asked;
   Time& since = leases_.at(bid.lease).awaits_wills_since;
   since = std::min(since, scheduler_.now());
@@ -48,7 +47,7 @@ Task<bool> Leases::ask_wills(RequestId id, const Bid& bid) {
       co_await (bid.stage == Bid::Stage::kWon ? lost_->before_grant(asked, bid.generation)
                                               : lost_->before_ballot(asked));
   since = kNever;
-  if (!may && requests_.contains(id)) withdraw(id)(std::move(may.error()));
+  if (!may && is_pending(id)) withdraw(id)(std::move(may.error()));
   co_return may.has_value();
 }
 

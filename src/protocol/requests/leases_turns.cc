@@ -36,13 +36,13 @@ std::optional<Leases::RequestId> Leases::next_in_line(const std::string& name,
 // Early presenters keep looking again, and on slow disks leave no gap for a ballot. So the first
 // reader that waits only for them has one attempt to itself. Returns 0 if there is none.
 Leases::RequestId Leases::reader_to_let_by(const Lease& lease) const {
-  if (lease.presenters.empty() || !requests_.at(*lease.presenters.begin()).is_early) return 0;
+  if (lease.presenters.empty() || !requests_.at(*lease.presenters.begin()).is_early()) return 0;
   for (const std::set<RequestId>* ids : {&lease.presenters, &lease.queue}) {
     for (const RequestId id : *ids) {
       const Request& request = requests_.at(id);
       if (!request.asked.shared) return 0;
-      if (!request.has_tried && !own_strays(lease, id)) return id;
-      if (request.asked.presents != 0 && !request.is_early) return 0;
+      if (!request.obstacle && !own_strays(lease, id)) return id;
+      if (request.asked.presents != 0 && !request.is_early()) return 0;
     }
   }
   return 0;
@@ -51,8 +51,9 @@ Leases::RequestId Leases::reader_to_let_by(const Lease& lease) const {
 // Returns 0 if it is nobody's.
 Leases::RequestId Leases::whose_turn(const Lease& lease) const {
   const RequestId reader = reader_to_let_by(lease);
-  if (reader != 0 && (lease.turn == 0 || lease.turn == reader || lease.refusal_stands))
-    return reader;
+  const bool is_trying =
+      is_pending(lease.turn) && requests_.at(lease.turn).state == Request::State::kTrying;
+  if (reader != 0 && (!is_trying || lease.turn == reader)) return reader;
   const std::set<RequestId>& ids = lease.presenters.empty() ? lease.queue : lease.presenters;
   const bool has_turn = ids.contains(lease.turn) && !own_strays(lease, lease.turn);
   RequestId first_parked = 0;
@@ -60,7 +61,7 @@ Leases::RequestId Leases::whose_turn(const Lease& lease) const {
     if (own_strays(lease, id)) continue;
     // A ballot that was cut short each time that an earlier request looked again would never end.
     if (drain_awaited(lease, id) == nullptr)
-      return has_turn && !lease.refusal_stands && need_of(id) != lease.turn_need ? lease.turn : id;
+      return has_turn && is_trying && need_of(id) != lease.turn_need ? lease.turn : id;
     if (first_parked == 0) first_parked = id;
   }
   // Plain readers go by too, as far as the first writer.
@@ -79,8 +80,8 @@ Leases::RequestId Leases::whose_turn(const Lease& lease) const {
 
 // What the request is parked for, or an earlier one with its need.
 const Outcome* Leases::drain_awaited(const Lease& lease, RequestId id) const {
-  for (const auto& [parked, drain] : lease.parked) {
-    if (parked <= id && need_of(parked) == need_of(id)) return &drain;
+  for (const RequestId parked : lease.parked) {
+    if (parked <= id && need_of(parked) == need_of(id)) return &*requests_.at(parked).obstacle;
   }
   return nullptr;
 }
@@ -88,8 +89,8 @@ const Outcome* Leases::drain_awaited(const Lease& lease, RequestId id) const {
 Task<> Leases::unpark(Lease& lease, RequestId id) {
   const AcquireRequest& asked = requests_.at(id).asked;
   const Bid bid(asked.lease, asked, image_disks_of(id), 0);
-  co_await contention_->await_news_of_drain(bid, lease.parked.at(id));
-  lease.parked.erase(id);
+  co_await contention_->await_news_of_drain(bid, *requests_.at(id).obstacle);
+  advance(id, Request::State::kQueued);
   lease.changed.notify();
 }
 

@@ -41,8 +41,16 @@ bool Sightings::is_sure() const {
   });
 }
 
-Task<bool> Sightings::update() {
-  const std::vector<HostId> shown = co_await areas_.sifted(key_, kStatesSeen);
+Task<> Sightings::search() {
+  sight_ = co_await areas_.finder().find({.key = key_, .readers = false, .waiters = false});
+}
+
+Task<bool> Sightings::update(std::vector<HostId> ringers) {
+  for (const HostId id : ringers) {
+    if (!sight_.includes(id))
+      sight_.suspects->insert(std::ranges::lower_bound(*sight_.suspects, id), id);
+  }
+  const std::vector<HostId> shown = co_await areas_.sifted(key_, kStatesSeen, 0, sight_);
   if (roster_.strays().holder_of({&status_.lease, 1})) co_return false;
   std::set<HostId> ids(shown.begin(), shown.end());
   // A record from before the area that showed a holder cannot show that it has gone.

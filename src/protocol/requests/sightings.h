@@ -17,8 +17,11 @@ class Sightings {
   Sightings(Roster& roster, Areas& areas, Poller& poller, NewestTerms& told,
             const std::string& lease);
 
-  // Catches up with the roster. Returns false if some area must be read again.
-  Task<bool> update();
+  // Finds the hosts to look at. Call it first.
+  Task<> search();
+  // Catches up with the roster, for those and any that have since rung the lease's bell. Returns
+  // false if some area must be read again.
+  Task<bool> update(std::vector<HostId> ringers);
   // It never goes back: not to an earlier generation or value, nor to a term that has ended.
   const LeaseStatus& status() const { return status_; }
   // Whether the status is as new as the roster. A host that claims the lease, or could not be read,
@@ -47,6 +50,7 @@ class Sightings {
   NewestTerms& told_;
   const LeaseKey key_;
   const Pages::Pin pin_{areas_.pages(), Rows().set(row_of(key_))};
+  Sight sight_;
   std::map<HostId, Sighting> hosts_;
   LeaseStatus status_;
   bool behind_ = false;  // The disks show less than has been told already.

@@ -8,6 +8,7 @@ namespace {
 
 // A refusal is worth more on time than with this detail.
 constexpr Duration kPatience = 250ms;
+constexpr size_t kMostReadAtOnce = 16;
 // The refusals of a dead host's many leases share one read.
 constexpr Duration kReadLasts = 1s;
 
@@ -26,7 +27,8 @@ Task<std::optional<Silence>> Silences::of(Holder host) {
   const auto is_fresh = [&] {
     return read_at_.contains(host.id) && scheduler_.now() < read_at_[host.id] + kReadLasts;
   };
-  if (!is_fresh() && disks_.latency() < kPatience) {
+  if (!is_fresh() && disks_.latency() < kPatience &&
+      (wanted_.size() < kMostReadAtOnce || wanted_.contains(host.id))) {
     wanted_.insert(host.id);
     co_await with_deadline(scheduler_, scheduler_.now() + kPatience, reads_.next());
   }

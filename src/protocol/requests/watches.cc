@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRestPerWatch = 200us;
 // So that no number of clients can load the disks.
-constexpr Duration kRestPerRefresh = 100ms;
+constexpr Duration kRestPerSearch = 100ms;
 
 // A lease that has just been freed is likely to be taken soon.
 constexpr Duration kQuickestListen = 10ms;
@@ -19,11 +19,6 @@ constexpr Duration kRestPerSector = 4ms;
 
 }  // namespace
 
-Watches::Watches(Disks& disks)
-    : disks_(disks),
-      scheduler_(disks.scheduler()),
-      surveys_(scheduler_, [this] { return survey(); }) {}
-
 void Watches::open(Roster& roster, Areas& areas, Membership& member, Poller& poller) {
   roster_ = &roster;
   areas_ = &areas;
@@ -32,7 +27,6 @@ void Watches::open(Roster& roster, Areas& areas, Membership& member, Poller& pol
   bells_.emplace(disks_, member.id());
   told_.keep_in(member.notebook());
   tasks_.spawn(pass_on_news());
-  tasks_.spawn(keep_refreshing());
   tasks_.spawn(listen());
   tasks_.spawn(make_up_for_lost_rings());
   for (auto& [lease, subject] : subjects_) subject.note_news();
@@ -49,7 +43,7 @@ Result<Watches::Id> Watches::add(const std::string& lease, Callback changed, Fir
   const auto [subject, is_new] =
       subjects_.try_emplace(lease, scheduler_, Bells::bell_of(LeaseKey::of(lease)));
   Watcher& watcher = subject->second.watchers[id] = {std::move(changed)};
-  if (first == FirstNews::kFresh) watcher.awaits = refreshes_wanted_ = refreshes_begun_ + 1;
+  if (first == FirstNews::kFresh) watcher.awaits = subject->second.ask_for_a_search();
   if (is_new) tasks_.spawn(follow(lease));
   subject->second.note_news();
   added_.notify();
@@ -65,11 +59,12 @@ void Watches::remove(Id id) {
   subject.note_news();
 }
 
-void Watches::announce(const std::string& lease) {
-  const LeaseKey key = LeaseKey::of(lease);
-  const std::vector<HostId> ids =
-      roster_->filters().matches(Filter::positions(key, EntryState::kWatching));
-  if (std::ranges::any_of(ids, [this](HostId id) { return roster_->in_use(id); })) ring(lease);
+void Watches::announce(const Bid& bid) {
+  const auto table_shows_a_watcher = [&] {
+    return std::ranges::any_of(roster_->filters().matches(bid.as(EntryState::kWatching)),
+                               [this](HostId id) { return roster_->in_use(id); });
+  };
+  if (bid.sight.watched || table_shows_a_watcher()) ring(bid.lease);
 }
 
 void Watches::ring(const std::string& lease) { bells_->ring(Bells::bell_of(LeaseKey::of(lease))); }
@@ -77,6 +72,11 @@ void Watches::ring(const std::string& lease) { bells_->ring(Bells::bell_of(Lease
 void Watches::Subject::note_news() {
   has_news = true;
   changed.notify();
+}
+
+uint64_t Watches::Subject::ask_for_a_search() {
+  note_news();
+  return searches_wanted = searches + 1;
 }
 
 // Every watch looks at each piece of news, so with many it is passed on in batches.
@@ -95,22 +95,26 @@ Task<> Watches::follow(std::string lease) {
   co_await subject.changed.until([&] { return member_ != nullptr || subject.watchers.empty(); });
   if (member_ != nullptr) {
     member_->set_watching(lease, true);
-    co_await surveys_.next();
+    co_await starts_.next();
     Sightings sightings(*roster_, *areas_, *poller_, told_, lease);
     const auto ends = [&] {
       return subject.watchers.empty() ? subject.last_watched + kWatchLinger : kNever;
     };
     while (scheduler_.now() < ends()) {
       subject.has_news = false;
-      const uint64_t refreshes = refreshes_ended_;
-      const bool settled = co_await sightings.update();
+      if (subject.searches < subject.searches_wanted) {
+        if (subject.searches > 0) co_await await_turn_to_search();
+        ++subject.searches;
+        co_await sightings.search();
+      }
+      const bool settled = co_await sightings.update(std::exchange(subject.ringers, {}));
       if (sightings.open_to_all() && !subject.open_to_all) {
         opened_at_ = scheduler_.now();
         opened_.notify();
       }
       subject.open_to_all = sightings.open_to_all();
       // A host that could not be read may be the holder.
-      if (settled || sightings.status().holder) tell(subject, sightings, refreshes);
+      if (settled || sightings.status().holder) tell(subject, sightings);
       co_await subject.changed.until([&] { return subject.has_news; },
                                      settled ? ends() : scheduler_.now() + kRetryUnreadAfter);
     }
@@ -120,13 +124,13 @@ Task<> Watches::follow(std::string lease) {
 }
 
 // A callback may add or remove watchers, itself included.
-void Watches::tell(Subject& subject, const Sightings& sightings, uint64_t refreshes) {
+void Watches::tell(Subject& subject, const Sightings& sightings) {
   const LeaseStatus& status = sightings.status();
   const bool sure = sightings.is_sure();
   for (auto next = subject.watchers.begin(); next != subject.watchers.end();) {
     const Id id = next->first;
     Watcher& watcher = next->second;
-    if (watcher.told ? watcher.told != status : sure && watcher.awaits <= refreshes) {
+    if (watcher.told ? watcher.told != status : sure && watcher.awaits <= subject.searches) {
       watcher.told = status;
       member_->notebook().commit();
       const Callback changed = watcher.changed;
@@ -136,23 +140,22 @@ void Watches::tell(Subject& subject, const Sightings& sightings, uint64_t refres
   }
 }
 
-// Rings that came before the table is read need no answer.
-Task<bool> Watches::survey() {
+// Returns once a claimant would see the new watches. Earlier rings for them need no answer.
+Task<bool> Watches::start() {
   co_await member_->mirror().await_majority(member_->mirror().newest());
-  co_await bells_->listen(Bells::Set().set(), From::kOne);
-  co_await roster_->read(disks_.layout().table(), From::kMajority);
+  if (disks_.layout().has_cache()) co_await member_->announcer().await_hints();
+  Bells::Set unheeded = Bells::Set().set();
+  for (const auto& [lease, subject] : subjects_) {
+    if (subject.searches > 0) unheeded.reset(subject.bell);
+  }
+  if (unheeded.any()) co_await bells_->listen(unheeded, From::kOne);
   co_return true;
 }
 
-Task<> Watches::keep_refreshing() {
-  for (;;) {
-    co_await added_.until([this] { return refreshes_begun_ < refreshes_wanted_; });
-    ++refreshes_begun_;
-    co_await roster_->read(disks_.layout().table(), From::kMajority);
-    ++refreshes_ended_;
-    for (auto& [lease, subject] : subjects_) subject.note_news();
-    co_await scheduler_.sleep(kRestPerRefresh);
-  }
+Task<> Watches::await_turn_to_search() {
+  const Time now = scheduler_.now();
+  if (next_search_ < now) next_search_ = std::max(now, next_search_ + kRestPerSearch);
+  co_await scheduler_.sleep_until(next_search_);
 }
 
 Bells::Set Watches::bells_wanted() const {
@@ -171,6 +174,11 @@ Task<> Watches::listen() {
     const std::vector<Bells::Ring> rings = co_await bells_->listen(wanted, from);
     for (const Bells::Ring& ring : rings) {
       co_await roster_->read({disks_.layout().record(ring.host)}, From::kMajority);
+      for (auto& [lease, subject] : subjects_) {
+        if (subject.bell != ring.bell) continue;
+        subject.ringers.push_back(ring.host);
+        subject.note_news();
+      }
       rung_.set(ring.bell);
       opened_.notify();
     }
@@ -188,7 +196,9 @@ Task<> Watches::make_up_for_lost_rings() {
     co_await scheduler_.sleep(kSlowestListen);
     if ((rung & bells_wanted()).none()) continue;
     scheduler_.reached("watches: a ring may have hidden another");
-    co_await roster_->read(disks_.layout().table(), From::kMajority);
+    for (auto& [lease, subject] : subjects_) {
+      if (subject.open_to_all && rung[subject.bell]) subject.ask_for_a_search();
+    }
     co_await scheduler_.sleep(2 * kRestPerSector * disks_.layout().table().count);
   }
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "protocol/core/bid.h"
 #include "protocol/core/membership.h"
 #include "protocol/requests/bells.h"
 #include "protocol/requests/sightings.h"
@@ -12,15 +13,15 @@ namespace tenure {
 
 // Tells this host's clients who holds the leases that they watch. Nothing here matters for safety.
 //
-// A holder's record is polled, as a waiter would. For a free lease only its bell is. A watcher's
-// filter says what it watches, and it writes that before it reads the table. So either it sees a
-// claim, or the claimant sees that the lease is watched, and rings when it wins.
+// A holder's record is polled, as a waiter would. For a free lease only its bell is. A watcher
+// writes what it watches before it searches. So either it sees a claim, or the claimant sees that
+// the lease is watched, and rings when it wins.
 class Watches {
  public:
   using Id = uint64_t;
   using Callback = std::function<void(const LeaseStatus&)>;
 
-  explicit Watches(Disks& disks);
+  explicit Watches(Disks& disks) : disks_(disks), scheduler_(disks.scheduler()) {}
 
   // Watches are silent until this is called.
   void open(Roster& roster, Areas& areas, Membership& member, Poller& poller);
@@ -29,18 +30,20 @@ class Watches {
   void remove(Id id);
 
   // This host has just won the lease.
-  void announce(const std::string& lease);
+  void announce(const Bid& bid);
   // The same, whether or not any host is known to watch it.
   void ring(const std::string& lease);
 
  private:
   struct Watcher {
     Callback changed;
-    uint64_t awaits = 0;  // It is told nothing before that many refreshes have ended.
+    uint64_t awaits = 0;  // It is told nothing before that many searches have ended.
     std::optional<LeaseStatus> told;
   };
   struct Subject {
     void note_news();
+    // Returns its number.
+    uint64_t ask_for_a_search();
 
     Signal changed;
     size_t bell = 0;
@@ -48,12 +51,15 @@ class Watches {
     std::map<Id, Watcher> watchers;
     Time last_watched = kLongAgo;
     bool open_to_all = false;
+    uint64_t searches = 0;  // That have begun.
+    uint64_t searches_wanted = 1;
+    std::vector<HostId> ringers;  // Of its bell, since it was last looked at.
   };
 
   Task<> follow(std::string lease);
-  void tell(Subject& subject, const Sightings& sightings, uint64_t refreshes);
-  Task<bool> survey();
-  Task<> keep_refreshing();
+  void tell(Subject& subject, const Sightings& sightings);
+  Task<bool> start();
+  Task<> await_turn_to_search();
   Task<> pass_on_news();
 
   Bells::Set bells_wanted() const;
@@ -75,10 +81,8 @@ class Watches {
   Time opened_at_ = kLongAgo;  // When a lease last became open to all.
   Bells::Set rung_;
   Signal opened_{scheduler_};  // Or rung.
-  Batcher<bool> surveys_;
-  uint64_t refreshes_wanted_ = 0;
-  uint64_t refreshes_begun_ = 0;
-  uint64_t refreshes_ended_ = 0;
+  Batcher<bool> starts_{scheduler_, [this] { return start(); }};
+  Time next_search_ = kLongAgo;
   NewestTerms told_{Notebook::Kind::kTold};
   Tasks tasks_;
 };

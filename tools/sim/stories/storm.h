@@ -19,10 +19,10 @@ class Storm : public Stage {
     }
   }
 
-  Calls race(HostNumber first, HostNumber end) {
+  Calls race(HostNumber first, HostNumber end, Duration wait = kLongWait) {
     Calls calls;
     for (HostNumber host = first; host < end; ++host) {
-      for (const std::string& name : names) calls.push_back(&ask(host, name, kLongWait));
+      for (const std::string& name : names) calls.push_back(&ask(host, name, wait));
     }
     return calls;
   }

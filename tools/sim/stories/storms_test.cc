@@ -37,6 +37,31 @@ TEST(Storm, OneHostChecksTheDrainForManyDeaths) {
   EXPECT_LT(stage.world.array(kA).take_io().writes, 2000);
 }
 
+TEST(Storm, ItsLosersAreRefusedWithFewReads) {
+  Storm storm({.hosts = 100}, 100);
+  const Instant ends = storm.now() + 70s;
+  const Calls calls = storm.race(1, 100, 70s);
+  storm.fail_over(kHolder, calls, 100);
+  storm.wait(ends - storm.now() - 100ms);
+  storm.world.array(kA).take_io();
+  storm.wait(500ms);
+
+  for (const Story::Call* call : calls) {
+    ASSERT_TRUE(call->result);
+    ASSERT_TRUE(call->granted() || call->result->holder) << call->result->reason;
+  }
+  EXPECT_LT(storm.world.array(kA).take_io().reads, 1500);
+}
+
+TEST(Storm, OfRestartsRingsNoBellsForOldGrants) {
+  Storm storm({}, 100);
+  storm.wait(2min);
+  storm.world.array(kA).take_io();
+  storm.kill_daemon(kHolder, 100ms);
+  storm.wait(1s);
+  EXPECT_LT(storm.world.array(kA).take_io().writes, 20);
+}
+
 class OverloadedStorm : public testing::TestWithParam<disk::QueuePolicy> {};
 
 TEST_P(OverloadedStorm, OtherAcquiresGiveWayToIt) {

@@ -1,0 +1,136 @@
+// A request's turn: its bid looks, attempts and backs off, until it wins or must let another by.
+
+#include "protocol/lost/lost_leases.h"
+#include "protocol/requests/leases.h"
+#include "protocol/requests/refusal.h"
+
+namespace tenure {
+
+using Kind = Outcome::Kind;
+using Stage = Bid::Stage;
+
+// Returns once the request is granted, is gone or has lost its place.
+Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
+  if (turn_away(lease, id)) co_return;
+  Generation& ticket = requests_.at(id).ticket;
+  if (ticket == 0) ticket = roster_->clock().next();
+  Bid bid(name, requests_.at(id).asked, image_disks_of(id), ticket);
+  lease.refusal.reset();
+  lease.refusal_covers = requests_made_;
+  lease.turn = id;
+  lease.turn_need = need_of(id);
+  advance(id, Request::State::kTrying);
+
+  std::optional<Outcome> end;
+  Tasks contender;
+  if (!shut_) contender.spawn(contend(bid, lease, id, end));
+  const auto stands_aside = [&] {
+    return bid.stage == Stage::kClaiming && !bid.urgent && pacer_->right_of_way().must_withdraw();
+  };
+  co_await lease.changed.until([&] {
+    return end || stands_aside() || next_in_line(name, lease) != id ||
+           !lease.when_written.empty() ||
+           (pacer_->voting().is_sidelined() && bid.stage >= Stage::kQueued);
+  });
+  contender.cancel();
+  if (!end && stands_aside() && lease.when_written.empty()) {
+    scheduler_.reached("ballots: stood aside");
+    rest(name, lease);
+    member_->mirror().push();
+  }
+
+  lease.turn = 0;
+  if (lease.refusal) lease.refusal->stands = false;
+  if (!is_pending(id)) co_return;
+  advance(id, lease.parked.contains(id) ? Request::State::kParked : Request::State::kQueued);
+  if (end) conclude(bid, lease, id, *end);
+}
+
+// Answers a request that needs no ballot to be refused. Returns whether it did.
+bool Leases::turn_away(const Lease& lease, RequestId id) {
+  const AcquireRequest& asked = requests_.at(id).asked;
+  const std::string& name = asked.lease;
+  // A lease is never shared and on offer to a writer at once.
+  const bool is_outdated =
+      lease.state == (asked.shared ? LeaseState::kOffered : LeaseState::kShared);
+  const bool is_anothers =
+      asked.presents != 0 &&
+      ((asked.presents == offered(name) && !may_take(asked.user, handovers_->offer(name).user)) ||
+       (asked.shared && asked.presents == shares_->generation(name) &&
+        !shares_->may_present(name, asked.user)));
+  if (!is_outdated && !is_anothers) return false;
+  AcquireResult result = explain({is_outdated ? Kind::kOutdated : Kind::kForbidden}, asked);
+  withdraw(id)(std::move(result));
+  return true;
+}
+
+Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
+  while (!cordoned_.has_value()) co_await cordon_changed_.wait();
+  bid.joins = shares_->generation(bid.lease);
+  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
+  const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;
+  if (!only_if_lost) lease.awaits_wills_since = kNever;
+  if (lost_ && only_if_lost && !co_await ask_wills(id, bid)) co_return;
+  for (Manner manner;;) {
+    const Outcome outcome = co_await attempt(bid, lease, id, manner);
+    if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
+        outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
+      end = outcome;
+      co_return lease.changed.notify();
+    }
+    note_obstacle(bid, lease, id, outcome);
+    co_await contention_->back_off(bid, manner, outcome);
+    if (lease.refusal) lease.refusal->stands = false;
+    if (is_pending(id)) advance(id, Request::State::kTrying);
+  }
+}
+
+Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner) {
+  std::optional<Outcome> rival = co_await contention_->look(bid, manner);
+  if (bid.stage <= Stage::kQueued) lease.claim_covers = requests_made_;
+  bid.urgent = !rival && (bid.presents != 0 || manner.takes_over);
+  if (bid.urgent && !manner.hurry) manner.hurry = std::make_unique<Disks::Hurry>(disks_);
+  std::optional<RightOfWay::Takeover> takeover;
+  if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
+  if (takeover && lost_) lost_->read_ahead(bid.lease);
+  Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+  if (outcome.kind == Kind::kWon && lost_ && !co_await ask_wills(id, bid))
+    outcome.kind = Kind::kOutdated;
+  if (outcome.awaits_drain() && lost_) prepare_wills(id, bid, outcome.undrained);
+  takeover.reset();
+  if (manner.hurry && bid.stage != Stage::kClaiming) {
+    if (bid.stage != Stage::kWon) member_->mirror().hurry();
+    manner.hurry.reset();
+  }
+  outcome.unconfirmed = contention_->may_be_outdated(bid, manner, outcome);
+  co_return outcome;
+}
+
+void Leases::note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle) {
+  refuse(lease, obstacle);
+  lease.changed.notify();
+  if (!is_pending(id)) return;
+  Request& request = requests_.at(id);
+  request.obstacle = obstacle;
+  const bool awaits_drain =
+      obstacle.awaits_drain() && scheduler_.defends("waiter-lets-its-own-host-by");
+  const bool yields = (awaits_drain || request.is_early()) && bid.stage != Stage::kWon;
+  advance(id, yields ? Request::State::kYielding : Request::State::kBackingOff);
+}
+
+void Leases::conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end) {
+  const AcquireRequest asked = requests_.at(id).asked;
+  if (end.kind != Kind::kWon) return withdraw(id)(explain(end, asked));
+  if (shut_ || !member_->live())
+    return withdraw(id)(unavailable(shut_.value_or("this host's ID has expired")));
+  if (!lost_ && asked.if_lost != 0) return withdraw(id)(refused(std::string(kNoRoomForWills)));
+  if (!ballots_->may_grant(bid) ||
+      !scheduler_.check(!lease.is_held(), "a lease is granted only while nobody here holds it"))
+    return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
+  if (const Result<> within = check_queues_for(asked); !within)
+    return withdraw(id)(refused(within.error()));
+  handovers_->grant(bid);
+  asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
+}
+
+}  // namespace tenure
