@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-478 fixed, 40 open, 14 no fix possible.
+480 fixed, 38 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -494,7 +494,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T112](T112.md) | 4 | fixed | A template gets no external snapshot while other guests read it | `test_a_template_gets_a_snapshot_beside_readers_but_no_writer` in `tests/test_libvirt_overwrites.py`; `test_a_whole_gets_no_snapshot_while_a_part_of_it_is_written` in `tests/test_libvirt_shareable_disks.py` |
 | [T122](T122.md) | 4 | fixed | A repair waits for the word of a host that only the repair could save | `UrgentRepairs.SaveAHostThatHasLostASecondDisk`, `UrgentRepairs.SaveItThoughTheArrayWasDownAtItsLastRenewal` in `tools/sim/stories/urgent_repairs_test.cc` |
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
-| [T204](T204.md) | 4 | open | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/one_slow_disk_test.cc` |
+| [T204](T204.md) | 4 | fixed | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T205](T205.md) | 4 | fixed | On slow arrays, reading the cordons makes `who` time out | `Cordons.LeaveSlowDisksTimeToSayWhoHoldsALease` in `tools/sim/stories/cordons_test.cc` |
 | [T234](T234.md) | 4 | open | Power cuts make `tenure-ha` give up on every guest | `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py` |
 | [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
@@ -526,7 +526,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W23](W23.md) | 4 | open | A high queue bound makes failovers late on slow arrays | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [X1](X1.md) | 4 | fixed | A change of the timers loses to a host that has just joined | `Retiming.OutranksAHostThatAsksForALongerSpanAtThatMoment` in `tools/sim/stories/retiming_test.cc` |
-| [Y4](Y4.md) | 4 | open | A failover took 66 s with one array slow and another down | `test_leases_move_in_a_minute_when_one_array_is_slow_and_another_goes` in `tests/slow/test_busy_fleets.py` |
+| [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |

@@ -88,8 +88,11 @@ Expected<Status> Client::status(std::vector<std::string> leases, const Canceller
 
 Expected<std::vector<Status::Lease>> Client::who_holds(std::vector<std::string> leases,
                                                        const Canceller* canceller) {
+  const auto ask = [&](Turn& turn) {
+    return turn.await<Status>([&](auto done) { return turn->who_holds(std::move(leases), done); });
+  };
   return check_count(leases.size())
-      .and_then([&] { return status(std::move(leases), canceller); })
+      .and_then([&] { return connection_->use(canceller, ask); })
       .and_then(leases_in);
 }
 

@@ -108,7 +108,7 @@ Result<> Host::open_report() {
 }
 
 Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done,
-                      size_t most_listed) {
+                      StatusScope scope) {
   std::unordered_set<std::string_view> seen;
   for (const std::string& lease : leases) {
     if (Result<> checked = check_lease_name(lease); !checked) return checked;
@@ -128,7 +128,7 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
         done(std::move(complete));
       });
     };
-    node_.status(std::move(leases), std::move(finish), most_listed);
+    node_.status(std::move(leases), std::move(finish), scope);
   });
 }
 

@@ -136,7 +136,7 @@ class Host {
 
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done,
-                  size_t most_listed = 0);
+                  StatusScope scope = {});
   Result<> read_events(const wire::AskEvents& question, monitor::Monitor::OnEvents done);
   // As in AsyncClient.
   Result<> record_rescue(const LostLease& guest, bool runs);

@@ -180,6 +180,12 @@ struct LeaseStatus {
   bool operator==(const LeaseStatus&) const = default;
 };
 
+// What a status may leave out.
+struct StatusScope {
+  size_t most_listed = 0;     // Unless it is 0, no lease is listed if the hosts count more.
+  bool only_holders = false;  // It need list no host that has none of the named leases.
+};
+
 struct ClusterStatus {
   std::optional<HostId> own_id;  // Unset until joined.
   // With this host's own span, once it has joined. Unset until a majority of disks has answered.

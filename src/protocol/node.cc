@@ -82,8 +82,8 @@ class Node::Impl {
   }
 
   void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
-              size_t most_listed) {
-    errands_.spawn(report(std::move(leases), std::move(done), most_listed));
+              StatusScope scope) {
+    errands_.spawn(report(std::move(leases), std::move(done), scope));
   }
 
   Vitals vitals() const {
@@ -336,7 +336,7 @@ class Node::Impl {
   }
 
   Task<> report(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
-                size_t most_listed) {
+                StatusScope scope) {
     co_await scheduler_.yield();
     ClusterStatus status;
     // Only one at a time may take long, or their reads would crowd out the ballots.
@@ -350,7 +350,7 @@ class Node::Impl {
     };
     bool read = false;
     const auto reading = [&]() -> Task<Chore<>> {
-      read = co_await read_status(leases, most_listed, status);
+      read = co_await read_status(leases, scope, status);
       co_return {};
     };
     Tasks meanwhile;
@@ -383,7 +383,7 @@ class Node::Impl {
     done(std::move(status));
   }
 
-  Task<bool> read_status(const std::vector<std::string>& leases, size_t most_listed,
+  Task<bool> read_status(const std::vector<std::string>& leases, StatusScope scope,
                          ClusterStatus& status) {
     // What this host has just been granted should show.
     if (member_ && !ended_)
@@ -391,7 +391,7 @@ class Node::Impl {
                                                 scheduler_.now() + kStatusPatience / 3);
     for (;;) {
       const bool read =
-          co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, most_listed, status);
+          co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, scope, status);
       if ((read && status.problem.empty()) || scheduler_.now() >= reconnects_until_) co_return read;
       co_await scheduler_.sleep(kRestWhileReconnecting);
       status = {};
@@ -588,8 +588,8 @@ Time Node::expiry() const { return impl_->expiry(); }
 Result<> Node::leave(std::function<void()> done) { return impl_->leave(std::move(done)); }
 
 void Node::status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
-                  size_t most_listed) {
-  impl_->status(std::move(leases), std::move(done), most_listed);
+                  StatusScope scope) {
+  impl_->status(std::move(leases), std::move(done), scope);
 }
 
 void Node::record(events::Event event) { impl_->chronicle().record(std::move(event)); }

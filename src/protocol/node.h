@@ -133,10 +133,9 @@ class Node {
   // Waiting requests end as unavailable.
   Result<> leave(std::function<void()> done);
 
-  // Reports on the named leases, or on all that can be listed if there are none. It lists none
-  // if the hosts count more than `most_listed`, unless that is 0.
+  // Reports on the named leases, or on all that can be listed if there are none.
   void status(std::vector<std::string> leases, std::function<void(ClusterStatus)> done,
-              size_t most_listed = 0);
+              StatusScope scope = {});
   // Adds it to this host's log of events, in the background.
   void record(events::Event event);
 

@@ -70,7 +70,7 @@ auto fields(OneOf<Release> auto& v) {
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
 auto fields(OneOf<AskStatus> auto& v) {
-  return std::tie(v.id, v.leases, v.images, v.only_images, v.most_listed);
+  return std::tie(v.id, v.leases, v.images, v.only_images, v.most_listed, v.only_holders);
 }
 auto fields(OneOf<AskEvents> auto& v) { return std::tie(v.id, v.since_us, v.first); }
 auto fields(OneOf<RecordRescue> auto& v) { return std::tie(v.id, v.guest, v.runs); }
@@ -158,7 +158,7 @@ constexpr size_t kOptionalFields<Acquire> = 3;
 template <>
 constexpr size_t kOptionalFields<LeaseRequest> = 5;
 template <>
-constexpr size_t kOptionalFields<AskStatus> = 3;
+constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
 constexpr size_t kOptionalFields<ForProcess> = 2;
 

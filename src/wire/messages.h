@@ -107,6 +107,7 @@ struct AskStatus {
   std::vector<Located> images;
   bool only_images = false;  // `leases` are their paths, and no leases' names.
   uint32_t most_listed = 0;  // Unless it is 0, no lease is listed if the hosts have more than this.
+  bool only_holders = false;  // Hosts that have none of the leases may be left out.
 };
 struct AskMetrics {
   Id id = 0;

@@ -95,7 +95,8 @@ void Session::report_on_images(wire::AskStatus request, std::function<void(Statu
     const auto answer = [question, done](Status status) {
       done(question.answer(std::move(status)));
     };
-    refuse_if_failed(request.id, host_.status(question.leases(), answer));
+    refuse_if_failed(request.id, host_.status(question.leases(), answer,
+                                              {.only_holders = request.only_holders}));
   };
   host_.image_finder().find(std::move(locations), peer_->privileged(), lifetime_.guard(ask));
 }

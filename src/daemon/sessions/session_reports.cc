@@ -25,7 +25,8 @@ void Session::handle(wire::AskStatus& request) {
   if (!request.leases.empty() && (request.only_images || !request.images.empty() ||
                                   std::ranges::any_of(request.leases, is_an_images)))
     return report_on_images(std::move(request), done);
-  refuse_if_failed(request.id, host_.status(std::move(request.leases), done, request.most_listed));
+  refuse_if_failed(request.id, host_.status(std::move(request.leases), done,
+                                            {request.most_listed, request.only_holders}));
 }
 
 void Session::handle(wire::AskEvents& request) {

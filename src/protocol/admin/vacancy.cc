@@ -58,7 +58,8 @@ bool may_be_another_array(Disks& disks, Roster& roster, size_t place) {
 Task<Chore<std::optional<std::string>>> find_image(Disks& disks, Roster& roster, Areas& areas,
                                                    size_t place) {
   const std::vector<std::string> every_lease;
-  const auto leases = co_await read_directory(disks, roster, areas, every_lease);
+  const auto ids = co_await hosts_concerned(disks, roster, areas, every_lease, false);
+  const auto leases = co_await read_directory(disks, roster, areas, every_lease, ids);
   if (!leases) co_return setback(Setback::kUnavailable, leases.error());
   const std::optional<std::string> lease = leases->writer_to(place);
   if (!lease && !may_miss_a_holder(disks, roster, place)) co_return std::nullopt;

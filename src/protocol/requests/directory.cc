@@ -13,24 +13,6 @@ namespace {
 constexpr size_t kReadAhead = 16;
 constexpr int kMostRereads = 3;
 
-// Those that may show one of the leases, or that have any entry if none is named.
-Task<std::vector<HostId>> hosts_concerned(Scheduler& scheduler, const Roster& roster, Areas& areas,
-                                          const std::vector<std::string>& leases) {
-  std::set<HostId> ids;
-  const auto add_hosts_of = [&](LeaseKey lease) -> Task<> {
-    for (const HostId id : co_await areas.sifted(lease, kHoldingStates)) ids.insert(id);
-  };
-  std::vector<Task<>> searches;
-  searches.reserve(leases.size());
-  for (const std::string& lease : leases) searches.push_back(add_hosts_of(LeaseKey::of(lease)));
-  co_await run_together(scheduler, std::move(searches));
-  for (HostId id = 1; leases.empty() && id <= roster.size(); ++id) {
-    const Record& record = roster.record(id);
-    if (record.area_sectors > 0 || has_held(record.filter)) ids.insert(id);
-  }
-  co_return std::vector(ids.begin(), ids.end());
-}
-
 Holder holder_of(const Holder& host, const Entry& entry) {
   return {host.id, host.epoch, host.host_name, entry.generation, entry.is_a_readers(), entry.pid};
 }
@@ -254,10 +236,29 @@ std::optional<std::string> Directory::writer_to(size_t place) const {
   return undrained_for_unknown_[place] ? std::optional<std::string>("") : std::nullopt;
 }
 
+Task<std::vector<HostId>> hosts_concerned(Disks& disks, const Roster& roster, Areas& areas,
+                                          const std::vector<std::string>& leases, bool searches) {
+  std::set<HostId> ids;
+  const auto add_hosts_of = [&](LeaseKey lease) -> Task<> {
+    Sight sight;
+    if (searches) sight = co_await areas.finder().find({.key = lease, .waiters = false});
+    for (const HostId id : co_await areas.sifted(lease, kHoldingStates, 0, sight)) ids.insert(id);
+  };
+  std::vector<Task<>> looks;
+  looks.reserve(leases.size());
+  for (const std::string& lease : leases) looks.push_back(add_hosts_of(LeaseKey::of(lease)));
+  co_await run_together(disks.scheduler(), std::move(looks));
+  for (HostId id = 1; leases.empty() && id <= roster.size(); ++id) {
+    const Record& record = roster.record(id);
+    if (record.area_sectors > 0 || has_held(record.filter)) ids.insert(id);
+  }
+  co_return std::vector(ids.begin(), ids.end());
+}
+
 Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
-                                       const std::vector<std::string>& leases) {
+                                       const std::vector<std::string>& leases,
+                                       std::vector<HostId> ids) {
   const auto undrained = [&](HostId id) { return disks.all() & ~roster.drained(id); };
-  std::vector<HostId> ids = co_await hosts_concerned(disks.scheduler(), roster, areas, leases);
   std::erase_if(ids, [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); });
   const auto only = leases.size() == 1 ? std::optional(LeaseKey::of(leases[0])) : std::nullopt;
   Directory directory;
@@ -277,12 +278,6 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
     directory.add(id, roster.record(id), *area, dead, undrained(id), leases);
   }
   co_return directory;
-}
-
-Task<Result<std::vector<LeaseStatus>>> look_up_holders(Disks& disks, Roster& roster, Areas& areas,
-                                                       const std::vector<std::string>& leases) {
-  const Result<Directory> directory = co_await read_directory(disks, roster, areas, leases);
-  co_return directory.map([&](const Directory& found) { return found.report(leases); });
 }
 
 }  // namespace tenure

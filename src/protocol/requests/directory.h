@@ -70,14 +70,14 @@ class Directory {
 // Says why a status cannot be given.
 std::string describe_damage(SectorNo sector, HostId id);
 
-// Reads the areas that may show the named leases, or any lease if there are no names. The roster
-// must have just read the table.
-Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
-                                       const std::vector<std::string>& leases);
+// The hosts that may show one of the named leases, or any lease if there are no names. Unless it
+// `searches` for each name, the roster must have just read the table.
+Task<std::vector<HostId>> hosts_concerned(Disks& disks, const Roster& roster, Areas& areas,
+                                          const std::vector<std::string>& leases, bool searches);
 
-// Says who holds or claims the named leases, or any lease if there are no names. As for an acquire,
-// a holder counts until its verdict. The roster must have just read the table.
-Task<Result<std::vector<LeaseStatus>>> look_up_holders(Disks& disks, Roster& roster, Areas& areas,
-                                                       const std::vector<std::string>& leases);
+// Reads those hosts' areas. As for an acquire, a holder counts until its verdict.
+Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& areas,
+                                       const std::vector<std::string>& leases,
+                                       std::vector<HostId> ids);
 
 }  // namespace tenure

@@ -24,13 +24,14 @@ void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
 
 // Returns the time as of which the roster then knows which hosts are late. The first slot has only
 // every other pulse, and none while it waits for a drain check, so it can only clear a host.
-Task<Time> read_pulses(Disks& disks, Roster& roster, From from) {
+Task<Time> read_pulses(Disks& disks, Roster& roster, From from,
+                       std::optional<std::vector<HostId>> only = {}) {
   const Timers& timers = disks.timers();
   // On slow disks a report has no time to spare, so it allows for a pulse in the second slot.
   const bool is_slow = disks.latency() > kSlowRead;
   const Time as_of =
       disks.scheduler().now() - (is_slow ? timers.refresh() - timers.slow_renew() : 0us);
-  co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
+  if (!only) co_await roster.read(Range{disks.layout().pulse(1, 0), roster.size()}, from);
 
   const auto is_on_time = [&](HostId id) {
     return !silence_after(roster.silence(id, as_of), timers);
@@ -38,7 +39,7 @@ Task<Time> read_pulses(Disks& disks, Roster& roster, From from) {
   const auto is_fresh = [&](HostId id) {
     return is_slow ? is_on_time(id) : roster.silence(id, as_of) < timers.renew + 2s;
   };
-  std::vector<HostId> ids = roster.live_ids();
+  std::vector<HostId> ids = only.value_or(roster.live_ids());
   std::erase_if(ids, is_fresh);
   if (ids.size() > kFewRings) {
     Ranges usual_slots;
@@ -67,12 +68,44 @@ size_t leases_of(const std::vector<HostStatus>& hosts) {
   return leases;
 }
 
+Task<> read_leases(Disks& disks, Roster& roster, Areas& areas,
+                   const std::vector<std::string>& leases, const std::vector<HostId>& ids,
+                   ClusterStatus& status) {
+  std::optional<HostId> stray = roster.strays().holder_of(leases);
+  const Result<Directory> found = co_await read_directory(disks, roster, areas, leases, ids);
+  if (!stray) stray = roster.strays().holder_of(leases);
+  if (stray) {
+    status.problem = describe_stray(*stray);
+  } else if (found) {
+    status.leases = found->report(leases);
+    for (LeaseStatus& lease : status.leases) note_unseen_holders(disks, roster, lease);
+  } else {
+    status.problem = found.error();
+  }
+}
+
+Task<> search_for_holders(Disks& disks, Roster& roster, Areas& areas,
+                          const std::vector<std::string>& leases, ClusterStatus& status) {
+  const std::vector<HostId> ids = co_await hosts_concerned(disks, roster, areas, leases, true);
+  std::vector<HostId> live = ids;
+  std::erase_if(live, [&](HostId id) { return !roster.in_use(id); });
+  status.hosts = hosts_as_of(roster, co_await read_pulses(disks, roster, From::kMajority, live));
+  std::erase_if(status.hosts,
+                [&](const HostStatus& host) { return !std::ranges::binary_search(ids, host.id); });
+  co_await read_leases(disks, roster, areas, leases, ids, status);
+}
+
 }  // namespace
 
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
-                                 const std::vector<std::string>& leases, size_t most_listed,
+                                 const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status) {
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
+  if (scope.only_holders && !leases.empty() && from == From::kMajority &&
+      disks.layout().has_cache()) {
+    co_await search_for_holders(disks, roster, areas, leases, status);
+    co_return true;
+  }
   const Reading reading = co_await roster.read(disks.layout().table(), from);
   const Time as_of = co_await read_pulses(disks, roster, from);
   // A disk that may have forgotten proves nothing, unless every other has answered too.
@@ -89,21 +122,12 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
     co_return true;
   }
   status.hosts = hosts_as_of(roster, as_of);
-  status.leases_are_left_out = leases.empty() && most_listed != 0 &&
-                               leases_of(status.hosts) > most_listed &&
+  status.leases_are_left_out = leases.empty() && scope.most_listed != 0 &&
+                               leases_of(status.hosts) > scope.most_listed &&
                                !roster.strays().holder_of(leases);
   if (status.leases_are_left_out) co_return true;
-  std::optional<HostId> stray = roster.strays().holder_of(leases);
-  Result<std::vector<LeaseStatus>> found = co_await look_up_holders(disks, roster, areas, leases);
-  if (!stray) stray = roster.strays().holder_of(leases);
-  if (stray) {
-    status.problem = describe_stray(*stray);
-  } else if (found) {
-    status.leases = std::move(*found);
-    for (LeaseStatus& lease : status.leases) note_unseen_holders(disks, roster, lease);
-  } else {
-    status.problem = found.error();
-  }
+  const std::vector<HostId> ids = co_await hosts_concerned(disks, roster, areas, leases, false);
+  co_await read_leases(disks, roster, areas, leases, ids, status);
   co_return true;
 }
 

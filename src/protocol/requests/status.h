@@ -10,7 +10,7 @@ namespace tenure {
 // Fills in the hosts and the named leases from a fresh read, or the problem if a sector is damaged.
 // Returns false if the disks that answered prove nothing.
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
-                                 const std::vector<std::string>& leases, size_t most_listed,
+                                 const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status);
 
 }  // namespace tenure

@@ -116,8 +116,8 @@ void Load::crash_holder(Boot& boot) { boot.clients().crash_holder(any_held(boot)
 
 void Load::status(Boot& boot) {
   const std::vector<std::string> named = random_.chance(0.5) ? leases_ : std::vector<std::string>();
-  boot.clients().status(named, [this, asked = world_.now(), held = held_now(world_, named),
-                                states = StateAudit(world_, named)](const ClusterStatus& status) {
+  const auto check = [this, asked = world_.now(), held = held_now(world_, named),
+                      states = StateAudit(world_, named)](const ClusterStatus& status) {
     audit_status(world_, asked, status);
     audit_holders(world_, held, status);
     states.check(status);
@@ -125,7 +125,8 @@ void Load::status(Boot& boot) {
       if (lease.value.empty()) continue;
       check_value(world_.context(), lease.lease, lease.holder->generation, lease.value);
     }
-  });
+  };
+  boot.clients().status(named, check, {.only_holders = true});
 }
 
 // Several clients of one host ask within the time of a ballot.

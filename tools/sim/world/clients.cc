@@ -218,15 +218,16 @@ void Clients::send_release(const std::string& lease, Generation generation, Imag
 }
 
 void Clients::status(std::vector<std::string> leases,
-                     std::function<void(const ClusterStatus&)> done) {
+                     std::function<void(const ClusterStatus&)> done, StatusScope scope) {
   ++status_calls_;
-  ask([this, leases = std::move(leases), done = std::move(done)](Call call) {
-    daemon_->node().status(leases, [this, call, done](ClusterStatus status) {
+  ask([this, scope, leases = std::move(leases), done = std::move(done)](Call call) {
+    const auto report = [this, call, done](ClusterStatus status) {
       answer(call, [this, done, status = std::move(status)] {
         --status_calls_;
         done(status);
       });
-    });
+    };
+    daemon_->node().status(leases, report, scope);
   });
 }
 

@@ -101,7 +101,8 @@ class Clients {
   void publish(const std::string& lease);
   void watch(const std::string& lease);
   void unwatch(const std::string& lease);
-  void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done);
+  void status(std::vector<std::string> leases, std::function<void(const ClusterStatus&)> done,
+              StatusScope scope = {});
   template <typename T>
   void call_lost(const std::function<void(LostCalls&, LostCalls::Done<T>)>& start,
                  const LostCalls::Done<T>& done) {
