@@ -92,6 +92,17 @@ class Cluster:
         for process in reversed(self.processes):
             process.kill()
             process.wait()
+        eventually(lambda: not self.detached_hooks())
+
+    def detached_hooks(self):
+        """The libvirt hook's copies of itself. Each ends once it sees that its guests have."""
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if ((process / "comm").read_text().startswith("tenure-libvirt")
+                        and bytes(self.folder) in (process / "environ").read_bytes()):
+                    found.append(process)
+        return found
 
     def add_disk(self, name, size=256 << 20, start=b""):
         path = self.folder / name
@@ -266,8 +277,7 @@ class RawClient:
 @pytest.fixture
 def cluster(bin_dir):
     # pytest's own folders are too long for socket paths.
-    # The libvirt hook's detached publisher can make its lock file again before it ends by itself.
-    with tempfile.TemporaryDirectory(prefix="tenure-", ignore_cleanup_errors=True) as folder:
+    with tempfile.TemporaryDirectory(prefix="tenure-") as folder:
         cluster = Cluster(bin_dir, Path(folder))
         yield cluster
         cluster.stop()

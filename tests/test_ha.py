@@ -183,7 +183,6 @@ def test_a_guest_whose_hosts_keep_dying_is_given_up(fleet):
     wait_until(lambda: story() == [("restart", "host-1"), ("give-up", "host-1")], "both events")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T234")
 def test_no_guest_is_blamed_for_a_power_cut(fleet):
     fleet.run(0, "vm")
     fleet.serve(1, "give_up_after = 2")

@@ -1,10 +1,9 @@
 # T234. Power cuts make `tenure-ha` give up on every guest
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py`
 - **Found by:** a tester of lost leases and `tenure-ha`
-- **Known issue:** After three power cuts in quick succession `tenure-ha` starts no guest. Raise `give_up_after` and restart the service.
 
 ## How it showed
 
@@ -13,3 +12,8 @@ The whole fleet lost power three times, less than 10 minutes apart. No guest was
 ## Cause
 
 A death counts against a guest even if every other host died at the same moment.
+
+## Fix
+
+A host that boots into an outage takes the deaths that most of its guests share for power cuts, and allows that many more for 20 minutes.
+It allows ten at most, since a guest that kills each host of a small cluster as it boots looks the same.

@@ -150,6 +150,31 @@ TEST(Fleet, AGuestThatKillsItsHostsIsGivenUpAndItsNeighboursAreNot) {
   EXPECT_GT(fleet.lines_with("giving up on \"vm-7\": 3 hosts died"), 0);
 }
 
+// T234.
+TEST(Fleet, PowerCutsDoNotCountAgainstGuestsEvenAtTheNextDeath) {
+  TestFleet fleet(6);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 10);
+  for (int cut = 0; cut < 5; ++cut) {
+    for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);
+    for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
+    EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 15);
+  }
+  fleet.kill(1);
+  EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 15);
+}
+
+TEST(Fleet, AGuestThatKillsEveryHostInTurnIsNoPowerCut) {
+  TestFleet fleet(3);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 3);
+  fleet.guests[0].kills_its_host = true;
+  fleet.kill(1);
+  for (int boots = 0; boots < 3; ++boots) {
+    fleet.env.run_for(5min);
+    for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
+  }
+  EXPECT_EQ(fleet.guests[0].starts, 2);
+}
+
 TEST(Fleet, ADefinitionThatWasChangingIsNotStarted) {
   TestFleet fleet(3);
   fleet.add_guest(1).lease.defined = Defined::kChanging;

@@ -21,6 +21,11 @@ constexpr Duration kLongestPause = 5min;
 constexpr Duration kPauseAfterClaim = 1s;
 constexpr Duration kLongestPausePerPlace = 2s;
 constexpr size_t kMostSetbacks = 4;
+// After a power cut, a host has seen the estates and the guests' counts have begun again by then.
+constexpr Duration kOutageSeenWithin = 2min;
+constexpr Duration kOutageCountsFor = 20min;
+// A guest that kills every host in turn looks like power cuts, and must be given up some time.
+constexpr uint32_t kMostPowerCuts = 10;
 
 // The first failures may be those hosts' own. More of them suggest that the guest is at fault.
 Duration pause_after(uint32_t tries) {
@@ -128,9 +133,23 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
                        .checked = query.unchecked ? kLongAgo : now});
   }
   if (!news.empty()) sort_guests();
+  count_power_cuts(now);
   for (const HostId id : query.estates) {
     if (query.unchecked) estates_.at(id).listed = now;
   }
+}
+
+// If this host has booted into an outage, the deaths that most guests share were power cuts.
+void Placer::count_power_cuts(Time now) {
+  if (now > joined_ + kOutageCountsFor) power_cuts_ = 0;
+  if (now > joined_ + kOutageSeenWithin) return;
+  std::vector<uint32_t> deaths;
+  for (const Guest& guest : guests_) {
+    if (estates_.at(guest.lost.estate).is_of_an_outage) deaths.push_back(guest.lost.hosts_lost);
+  }
+  if (deaths.empty()) return;
+  std::ranges::sort(deaths);
+  power_cuts_ = std::clamp(deaths[(deaths.size() - 1) / 2], power_cuts_, kMostPowerCuts);
 }
 
 void Placer::sort_guests() {

@@ -47,6 +47,7 @@ class Placer {
 
   explicit Placer(Rules rules) : rules_(std::move(rules)) {}
 
+  void note_join(Time now) { joined_ = now; }
   void set_view(View view);
   const View& view() const { return view_; }
   // Returns whether this host is near the head of some new line, and so needs a fresh view.
@@ -102,6 +103,8 @@ class Placer {
 
   size_t place_for(const LostLease& guest) const;
   void sort_guests();
+  void count_power_cuts(Time now);
+  uint32_t deaths_allowed() const { return rules_.give_up_after + power_cuts_; }
   bool is_given_up(const LostLease& guest) const;
   Obstacle obstacle_to(const Guest& guest, const Means& means) const;
   std::string describe(Obstacle obstacle, const Guest& guest, const Means& means) const;
@@ -116,6 +119,8 @@ class Placer {
   std::set<std::string> claimed_;
   std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
   Time last_failed_ = kLongAgo;
+  Time joined_ = kLongAgo;
+  uint32_t power_cuts_ = 0;  // In a row, before that.
 };
 
 }  // namespace tenure::ha

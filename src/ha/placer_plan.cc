@@ -52,14 +52,14 @@ Time Placer::Patience::run(Time from, size_t place, Duration turn) {
 }
 
 bool Placer::is_on_its_last_chance(const LostLease& guest) const {
-  return guest.hosts_lost > 1 && guest.hosts_lost + 1 == rules_.give_up_after;
+  return guest.hosts_lost > 1 && guest.hosts_lost + 1 == deaths_allowed();
 }
 
 Plan Placer::plan(Means means, Time now) {
   Plan plan;
   const auto wake_by = [&](Time time) { plan.next = std::min(plan.next, time); };
   const bool knows_the_culprit = std::ranges::any_of(guests_, [&](const Guest& guest) {
-    return guest.lost.hosts_lost >= rules_.give_up_after && now < guest.found + kCulpritClearsFor;
+    return guest.lost.hosts_lost >= deaths_allowed() && now < guest.found + kCulpritClearsFor;
   });
 
   std::vector<const Guest*> awaited;  // Those that may soon need room here.
@@ -127,7 +127,7 @@ Plan Placer::plan(Means means, Time now) {
 // Of the suspects that died on one host, the last to start is blamed. The others get one more
 // chance.
 bool Placer::is_given_up(const LostLease& guest) const {
-  if (guest.hosts_lost != rules_.give_up_after) return guest.hosts_lost > rules_.give_up_after;
+  if (guest.hosts_lost != deaths_allowed()) return guest.hosts_lost > deaths_allowed();
   const auto started_later = [&](const Guest& other) {
     return other.lost.hosts_lost == guest.hosts_lost && other.lost.host_id == guest.host_id &&
            other.lost.generation > guest.generation + kClearlyLater.count();

@@ -41,6 +41,7 @@ Task<> Service::serve() {
   tasks_.spawn(watch_estates());
   co_await changed_.until([this] { return woken_; });
   co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
+  placer_.note_join(scheduler_.now());
   scheduler_.log(LogLevel::kInfo, "watching for lost guests");
   for (;;) {
     woken_ = false;

@@ -21,6 +21,7 @@
 #include "images/storage.h"
 #include "libvirt/adoption.h"
 #include "libvirt/comeback/definitions.h"
+#include "libvirt/comeback/power_offs.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
@@ -147,6 +148,7 @@ int on_started(const std::string& name) {
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return 0;
+  watch_for_power_offs(name);
   if (!guest || !guest->is_arriving()) {
     const Result<> vetted =
         guest ? check_vetted(libvirtd, *guest) : failure("the guest's status cannot be read");
@@ -184,6 +186,7 @@ void on_reconnect(const std::string& name) {
     const Libvirtd libvirtd;
     return libvirtd.settings().locking ? protect(libvirtd, name) : Result<>();
   });
+  if (may_have_definition(Libvirtd(), name)) watch_for_power_offs(name);
   publish(Libvirtd(), name);
 }
 

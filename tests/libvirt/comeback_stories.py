@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -233,6 +234,27 @@ def test_guests_that_were_stopped_saved_or_moved_are_not_lost(defined_site):
     assert list(found) == [own_lease("last")]
     assert [name for host in site.hosts[1:]
             for name in host.virsh("list", "--name").split()] == ["last"]
+
+
+@with_leases
+def test_nor_is_one_that_powered_off_while_libvirtd_was_down(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    alpha.virsh("create", xml=guest("idle"))
+    for name in "vm", "idle":
+        await_definition(alpha, "ready", name)
+    alpha.stop_libvirtd()
+    [path] = alpha.file("/var/lib/libvirt/qemu").glob("domain-*-vm/monitor.sock")
+    with socket.socket(socket.AF_UNIX) as monitor:
+        monitor.connect(f"/proc/self/fd/{os.open(path, os.O_PATH)}")
+        monitor.sendall(b'{"execute": "qmp_capabilities"}{"execute": "system_powerdown"}')
+        assert any("SHUTDOWN" in line for line in monitor.makefile())
+    await_definition(alpha, None)
+    site.lab.do("kill_host", hosts=[alpha.number])
+    wait_until(lambda: lost(beta), "the verdict")
+    assert [lost(beta)[own_lease(name)]["definition"] for name in ("vm", "idle")] == [
+        "none", "ready"]
 
 
 @with_leases

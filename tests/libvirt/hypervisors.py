@@ -122,6 +122,10 @@ class Hypervisor:
         wait_until(lambda: pid_file.read_text() not in (pid, ""), "a new libvirtd")
         self.await_libvirtd()
 
+    def stop_libvirtd(self):
+        self.file("/run/no-libvirtd").touch()
+        os.kill(int(self.file("/run/libvirtd.pid").read_text()), signal.SIGKILL)
+
     def turn_on_lock_manager(self):
         self.file("/etc/libvirt/qemu.conf").write_text(QEMU_CONF + LOCK_MANAGER)
         self.crash_libvirtd()

@@ -155,6 +155,13 @@ Result<> unless_unheld(const Expected<>& outcome) {
   return failure("{}", outcome.error().message);
 }
 
+Result<> undefine(const std::string& lease) {
+  const Canceller impatience(
+      [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
+  return unless_unheld(Client::connect().and_then(
+      [&](Client client) { return client.undefine(lease, 0, &impatience); }));
+}
+
 }  // namespace
 
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
@@ -202,11 +209,12 @@ Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
   changes.forget_all();
   const std::string reason = libvirtd.reason_for_end(guest);
   if (!ran || reason == "failed" || reason == "crashed") return {};
-  const std::string lease = guest_lease(read_definition(definition, libvirtd.pools()));
-  const Canceller impatience(
-      [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
-  return unless_unheld(Client::connect().and_then(
-      [&](Client client) { return client.undefine(lease, 0, &impatience); }));
+  return undefine(guest_lease(read_definition(definition, libvirtd.pools())));
+}
+
+Result<> note_power_off(const Libvirtd& libvirtd, const std::string& name) {
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  return guest && guest->state == "running" ? undefine(guest_lease(*guest)) : Result<>();
 }
 
 }  // namespace tenure::libvirt

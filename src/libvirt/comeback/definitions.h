@@ -30,6 +30,8 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
 Result<> note_start(const Libvirtd& libvirtd, const std::string& guest);
 Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition);
+// The same, for a guest that has stopped running without libvirtd knowing.
+Result<> note_power_off(const Libvirtd& libvirtd, const std::string& guest);
 
 // A libvirtd that hung may carry out tenure-ha's start after the guest has run elsewhere, and been
 // changed or stopped. While the rescue is open, no other host can have had it.
