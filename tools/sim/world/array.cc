@@ -45,6 +45,7 @@ Duration Array::half_trip(const Request& request) {
 }
 
 void Array::submit(RequestPtr request) {
+  if (on_request) on_request(*request);
   request->deliverable = true;
   Duration& delay = paths_[request->host].next_write_delay;
   if (request->kind != Request::Kind::kWrite || delay == 0s) return cross_path(std::move(request));

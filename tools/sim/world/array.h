@@ -123,6 +123,8 @@ class Array {
 
   // The lock traffic since the last call.
   judge::IoRecord take_io();
+  // If set, it sees each request as it is sent.
+  std::function<void(const Request&)> on_request;
 
  private:
   // What faults do to each kind of request.

@@ -48,6 +48,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
 
   // These run in the daemon's process, and so do their callbacks.
   Time now() { return runtime_.now(); }
+  Scheduler& scheduler() { return runtime_.scheduler(); }
   Node& node() { return *node_; }
   Together& together() { return *together_; }
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
