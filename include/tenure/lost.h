@@ -52,7 +52,8 @@ struct LostLease {
   bool operator==(const LostLease&) const = default;
 };
 
-// A list reads a sector or two for each lease, so ask for no more than you need.
+// A list reads a sector or two for each lease, so ask for no more than you need. While estates are
+// being watched on this host, a list of some goes by the verdicts that the watch has heard.
 struct LostQuery {
   std::vector<uint32_t> estates;   // By host ID. Empty means all.
   std::vector<std::string> names;  // The same.

@@ -152,7 +152,7 @@ TEST(Fleet, AGuestThatKillsItsHostsIsGivenUpAndItsNeighboursAreNot) {
 
 // T234.
 TEST(Fleet, PowerCutsDoNotCountAgainstGuestsEvenAtTheNextDeath) {
-  TestFleet fleet(6);
+  TestFleet fleet(20);
   for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 10);
   for (int cut = 0; cut < 5; ++cut) {
     for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);

@@ -17,14 +17,14 @@ size_t place_in_fleet(const View& view, const Estate& estate, HostId host) {
 
 Line::Line(const View& view, const Estate& estate, bool awaits_home)
     : self_(view.self.id),
+      home_(view.find(estate.host_name)),
       place_in_fleet_(place_in_fleet(view, estate, self_)),
       kept_for_home_(awaits_home ? 2 : 0) {
-  if (view.self.name == estate.host_name) home_ = self_;
+  if (home_ != 0 && !awaits_home) kept_for_home_ = 1;
+  if (home_ == self_ || place_in_fleet_ >= kCrew) return;
   for (const View::Peer& peer : view.others) {
-    if (peer.name == estate.host_name && home_ == 0) home_ = peer.id;
     if (place_in_fleet(view, estate, peer.id) < kCrew) crew_.emplace_back(peer.id, peer.lacks);
   }
-  if (home_ != 0 && !awaits_home) kept_for_home_ = 1;
 }
 
 size_t Line::least_place() const {

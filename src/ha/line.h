@@ -25,7 +25,7 @@ class Line {
 
  private:
   HostId self_;
-  HostId home_ = 0;
+  HostId home_;
   size_t place_in_fleet_;
   size_t kept_for_home_;
   std::vector<std::pair<HostId, DiskSet>> crew_;  // Its other hosts, and the disks that they lack.

@@ -21,9 +21,12 @@ constexpr Duration kLongestPause = 5min;
 constexpr Duration kPauseAfterClaim = 1s;
 constexpr Duration kLongestPausePerPlace = 2s;
 constexpr size_t kMostSetbacks = 4;
+constexpr Duration kTimeToJoin = 10s;
 // After a power cut, a host has seen the estates and the guests' counts have begun again by then.
 constexpr Duration kOutageSeenWithin = 2min;
 constexpr Duration kOutageCountsFor = 20min;
+constexpr Duration kVerdictsWithin = 3s;
+constexpr size_t kSmallCluster = 12;
 // A guest that kills every host in turn looks like power cuts, and must be given up some time.
 constexpr uint32_t kMostPowerCuts = 10;
 
@@ -52,37 +55,58 @@ size_t Placer::place_for(const LostLease& guest) const {
                                          : std::min(failed->second, kMostSetbacks) * Line::kCrew);
 }
 
-void Placer::set_view(View view) {
-  view_ = std::move(view);
-  for (auto& [id, watched] : estates_)
+bool Placer::is_an_outage() const {
+  return 2 * std::max(estates_.size(), view_.silent) > view_.renewing + 1;
+}
+
+// After an outage, turns do not count while the guests' own host may still be joining.
+Time Placer::opens_at(const Watched& watched) {
+  return watched.found + (watched.is_of_an_outage ? kTimeToJoin : 0s);
+}
+
+void Placer::draw_lines() {
+  for (auto& [id, watched] : estates_) {
+    watched.is_of_an_outage |= is_an_outage();
     watched.line = Line(view_, watched.estate, watched.is_of_an_outage);
+  }
   for (Guest& guest : guests_) guest.place = place_for(guest.lost);
   sort_guests();
 }
 
-bool Placer::set_estates(const std::vector<Estate>& estates) {
-  const size_t lost_hosts = estates.size() - std::ranges::count(estates, 0U, &Estate::defined);
-  const bool is_an_outage = 2 * lost_hosts > view_.others.size() + 2;
-  bool is_needed = false;
+void Placer::set_view(View view, Time now) {
+  view_ = std::move(view);
+  viewed_ = now;
+  draw_lines();
+}
+
+bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
+  if (booted_ == kNever) booted_ = now;
   lost_guests_ = 0;
+  std::set<HostId> news;
   std::map<HostId, Watched> before = std::exchange(estates_, {});
   for (const Estate& estate : estates) {
     if (estate.defined == 0) continue;
     lost_guests_ += estate.defined;
     auto known = before.extract(estate.host_id);
-    const bool was_of_an_outage = known && known.mapped().is_of_an_outage;
-    if (known && known.mapped().estate.token == estate.token &&
-        (was_of_an_outage || !is_an_outage)) {
+    if (known && known.mapped().estate.token == estate.token) {
       estates_.insert(std::move(known));
       continue;
     }
-    const bool is_of_an_outage = is_an_outage || was_of_an_outage;
-    const Line line(view_, estate, is_of_an_outage);
-    is_needed |= line.least_place() < Line::kCrew;
-    estates_.emplace(estate.host_id, Watched{estate, is_of_an_outage, line});
+    news.insert(estate.host_id);
+    estates_.emplace(estate.host_id, Watched{estate, known && known.mapped().is_of_an_outage,
+                                             Line({}, estate, false), now});
   }
   std::erase_if(guests_, [&](const Guest& guest) { return !estates_.contains(guest.lost.estate); });
-  return is_needed;
+  if (news.empty()) return false;
+
+  // An old view still has the dead. With them, this host could miss that it is in a crew.
+  std::erase_if(view_.others, [&](const View::Peer& peer) {
+    return now > viewed_ + kTimeToJoin && news.contains(peer.id) &&
+           estates_.at(peer.id).estate.host_name == peer.name;
+  });
+  draw_lines();
+  return std::ranges::any_of(
+      news, [this](HostId id) { return estates_.at(id).line.least_place() < Line::kCrew; });
 }
 
 std::vector<HostId> Placer::to_list(Time now) const {
@@ -139,10 +163,23 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
   }
 }
 
+// Most hosts of a small cluster may have left guests for which there is no room, each in its day.
+// But some host usually joins in time to see whether the verdicts come together.
+bool Placer::died_together() const {
+  if (estates_.size() > kSmallCluster) return true;
+  return std::ranges::any_of(estates_, [this](const auto& first) {
+    const Time from = first.second.found;
+    const size_t count = std::ranges::count_if(estates_, [&](const auto& other) {
+      return other.second.found >= from && other.second.found < from + kVerdictsWithin;
+    });
+    return from > booted_ && 2 * count > view_.renewing + 1;
+  });
+}
+
 // If this host has booted into an outage, the deaths that most guests share were power cuts.
 void Placer::count_power_cuts(Time now) {
-  if (now > joined_ + kOutageCountsFor) power_cuts_ = 0;
-  if (now > joined_ + kOutageSeenWithin) return;
+  if (now > booted_ + kOutageCountsFor) power_cuts_ = 0;
+  if (now > booted_ + kOutageSeenWithin || !died_together()) return;
   std::vector<uint32_t> deaths;
   for (const Guest& guest : guests_) {
     if (estates_.at(guest.lost.estate).is_of_an_outage) deaths.push_back(guest.lost.hosts_lost);

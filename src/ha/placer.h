@@ -47,11 +47,12 @@ class Placer {
 
   explicit Placer(Rules rules) : rules_(std::move(rules)) {}
 
-  void note_join(Time now) { joined_ = now; }
-  void set_view(View view);
+  // Call it before the first set_estates, if this host has just booted.
+  void note_boot() { booted_ = kNever; }
+  void set_view(View view, Time now);
   const View& view() const { return view_; }
   // Returns whether this host is near the head of some new line, and so needs a fresh view.
-  bool set_estates(const std::vector<Estate>& estates);
+  bool set_estates(const std::vector<Estate>& estates, Time now);
   bool has_estates() const { return !estates_.empty(); }
 
   // The estates in which this host's turn may have come, and whose guests it has yet to list.
@@ -86,6 +87,7 @@ class Placer {
     Estate estate;
     bool is_of_an_outage;  // Most of the fleet went at once, so it has likely lost its power.
     Line line;
+    Time found;
     Patience patience;
     Time listed = kLongAgo;
   };
@@ -103,6 +105,10 @@ class Placer {
 
   size_t place_for(const LostLease& guest) const;
   void sort_guests();
+  bool is_an_outage() const;
+  bool died_together() const;
+  void draw_lines();
+  static Time opens_at(const Watched& watched);
   void count_power_cuts(Time now);
   uint32_t deaths_allowed() const { return rules_.give_up_after + power_cuts_; }
   bool is_given_up(const LostLease& guest) const;
@@ -112,6 +118,7 @@ class Placer {
 
   Rules rules_;
   View view_;
+  Time viewed_ = kLongAgo;
   Duration delay_{};
   std::map<HostId, Watched> estates_;
   size_t lost_guests_ = 0;     // At most so many, in all the estates.
@@ -119,7 +126,7 @@ class Placer {
   std::set<std::string> claimed_;
   std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
   Time last_failed_ = kLongAgo;
-  Time joined_ = kLongAgo;
+  Time booted_ = kLongAgo;
   uint32_t power_cuts_ = 0;  // In a row, before that.
 };
 

@@ -119,7 +119,8 @@ Plan Placer::plan(Means means, Time now) {
   for (auto& [id, watched] : estates_) {
     watched.patience.stop(now);
     if (watched.listed == kLongAgo && has_a_start_for(means, {}))
-      wake_by(watched.patience.run(now, watched.line.least_place(), turn()));
+      wake_by(watched.patience.run(std::max(now, opens_at(watched)), watched.line.least_place(),
+                                   turn()));
   }
   return plan;
 }

@@ -71,8 +71,13 @@ Task<> Rescues::rescue(LostLease guest) {
   if (won) {
     rescue.won = true;
     const Result<> started = co_await start(rescue, *won);
-    if (!started)
+    if (started) {
+      // The next need not wait for the disks.
+      rescue.started = kLongAgo;
+      starts_changed_.notify();
+    } else {
       scheduler_.log(LogLevel::kWarning, "failed to start {}: {}", title, started.error());
+    }
     runs = co_await conclude(guest.name, *won, started ? Duration() : kProofOfLife);
     if (runs) scheduler_.log(LogLevel::kInfo, "started {}", title);
     if (runs) record(guest, true);

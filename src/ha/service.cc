@@ -41,11 +41,13 @@ Task<> Service::serve() {
   tasks_.spawn(watch_estates());
   co_await changed_.until([this] { return woken_; });
   co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
-  placer_.note_join(scheduler_.now());
+  // A host that has guests already has not just booted.
+  if ((co_await guests_here()).empty()) placer_.note_boot();
   scheduler_.log(LogLevel::kInfo, "watching for lost guests");
   for (;;) {
     woken_ = false;
-    const bool is_needed = news_ && placer_.set_estates(std::exchange(news_, {})->estates);
+    const bool is_needed =
+        news_ && placer_.set_estates(std::exchange(news_, {})->estates, scheduler_.now());
     Time next = kNever;
     if (placer_.has_estates()) next = co_await take_a_step(is_needed);
     co_await changed_.until([this] { return woken_; }, next);
@@ -65,8 +67,7 @@ Task<Time> Service::take_a_step(bool is_needed) {
     co_await ask(std::move(list));
   }
 
-  const std::vector<LostLease> here =
-      co_await insist(scheduler_, "list this host's guests", [&] { return daemon_.guests_here(); });
+  const std::vector<LostLease> here = co_await guests_here();
   const Time now = scheduler_.now();
   Plan plan = placer_.plan(rescues_.means(here), now);
   for (const std::string& warning : plan.warnings)
@@ -80,6 +81,11 @@ Task<Time> Service::take_a_step(bool is_needed) {
   co_return now;
 }
 
+Task<std::vector<LostLease>> Service::guests_here() {
+  co_return co_await insist(scheduler_, "list this host's guests",
+                            [&] { return daemon_.guests_here(); });
+}
+
 Task<Expected<Time>> Service::look_around() {
   const Expected<Status> status = co_await daemon_.status();
   viewed_ = scheduler_.now();
@@ -88,7 +94,7 @@ Task<Expected<Time>> Service::look_around() {
     co_return tl::make_unexpected(
         Error{ErrorCode::kUnavailable, status->host_id ? status->problem : "this host has no ID"});
   }
-  placer_.set_view(View::of(*status));
+  placer_.set_view(View::of(*status), viewed_);
   co_return viewed_;
 }
 

@@ -15,6 +15,7 @@ class Service {
   Task<> watch_estates();
   Task<> serve();
   Task<Time> take_a_step(bool is_needed);
+  Task<std::vector<LostLease>> guests_here();
   Task<Expected<Time>> look_around();
   Task<> ask(LostQuery query);
   void wake();

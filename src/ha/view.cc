@@ -1,5 +1,7 @@
 #include "ha/view.h"
 
+#include <algorithm>
+
 namespace tenure::ha {
 
 View View::of(const Status& status) {
@@ -17,8 +19,16 @@ View View::of(const Status& status) {
     } else if (renews && !host.cordoned) {
       view.others.push_back({host.id, host.name, set_of(host.lacks)});
     }
+    if (host.state == "live") ++(renews ? view.renewing : view.silent);
   }
+  std::ranges::sort(view.others, {}, &Peer::name);
   return view;
+}
+
+HostId View::find(const std::string& name) const {
+  if (name == self.name) return self.id;
+  const auto found = std::ranges::lower_bound(others, name, {}, &Peer::name);
+  return found != others.end() && found->name == name ? found->id : 0;
 }
 
 DiskSet set_of(const std::vector<uint32_t>& disks) {

@@ -20,11 +20,15 @@ struct View {
 
   Peer self;
   bool cordoned = false;
-  std::vector<Peer> others;  // Those that renew, and are not cordoned.
+  std::vector<Peer> others;  // Those that renew, and are not cordoned, by name.
+  size_t renewing = 0;       // With this one, and those that are cordoned.
+  size_t silent = 0;         // Those that have no verdict yet.
   Duration drain{};
 
   // The host must have joined.
   static View of(const Status& status);
+  // The ID of this host or another with that name, or 0.
+  HostId find(const std::string& name) const;
 };
 
 DiskSet set_of(const std::vector<uint32_t>& disks);

@@ -11,6 +11,8 @@ constexpr Duration kListenEvery = 750ms;
 constexpr Duration kTimeToPost = 50ms;
 constexpr int kRoundTripsOfATakeover = 20;
 constexpr Duration kCountAfter = 1s;
+// A host that has taken so many at once counts at once, or others would come for them too.
+constexpr uint64_t kManyWrites = 16;
 // A bell may be missed, and whoever owes a count may die.
 constexpr Duration kLookAnywayEvery = 30s;
 // What all the hosts' reads of summaries may come to, in sectors.
@@ -58,11 +60,12 @@ Task<> EstateNews::count_if_last(HostId id) {
   Writes& writes = writes_.at(id);
   for (uint64_t covered = 0; covered < writes.count;) {
     co_await scheduler_.sleep(kTimeToPost + kRoundTripsOfATakeover * disks_.latency_in_a_crowd());
-    covered = writes.count;
-    if (!std::exchange(writes.gave_back, false)) {
+    const bool are_many = writes.count - std::exchange(covered, writes.count) >= kManyWrites;
+    if (!std::exchange(writes.gave_back, false) && !are_many) {
       const Stamp visit{0, scheduler_.random()};
       hints_.post(build_at(disks_.cluster(), sector).begin_sector(visit).finish());
       co_await scheduler_.sleep(kCountAfter);
+      if (covered < writes.count) continue;
       const Reading last = co_await read(disks_, sector, {From::kAll, Lane::kHint});
       const auto is_ours = [&](size_t d) { return stamp_of(last.copy(d, sector)) == visit; };
       if (covered < writes.count || std::ranges::none_of(places_in(last.intact(sector)), is_ours))
@@ -75,7 +78,7 @@ Task<> EstateNews::count_if_last(HostId id) {
 
 Task<> EstateNews::count(HostId id) {
   const Stamp counted{disks_.cluster().revision, estates_.clock()};
-  co_await estates_.read_verdicts();
+  if (!is_watching()) co_await estates_.read_verdicts();
   const uint64_t known = verdicts();
   const Estates::Size size = co_await estates_.count(id);
   ExtentBuilder out = build_at(disks_.cluster(), disks_.layout().estate_summary(id));

@@ -16,6 +16,7 @@ class EstateNews {
   void note_write(HostId estate, bool gave_back);
   // Returns once the token is not that one.
   Task<tenure::Estates> await_change(uint64_t seen);
+  bool is_watching() const { return known_.token != 0; }
 
  private:
   enum Bell : uint8_t { kVerdicts, kSummaries };

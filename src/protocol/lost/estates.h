@@ -39,7 +39,8 @@ class Estates {
   // The slots of those items that have one.
   Task<std::vector<Slot>> find_receipts(HostId id, std::vector<Item> items);
 
-  Task<LostList> list(LostQuery query);
+  // With `is_watching`, this host hears of each verdict within a second anyway.
+  Task<LostList> list(LostQuery query, bool is_watching);
   Task<std::optional<Lost>> look_up(std::string lease);
 
   struct Size {
@@ -76,6 +77,7 @@ class Estates {
     bool may_list(const Item& item) const;
     std::span<const Item> items_of(const std::string& lease) const;
   };
+  using Slots = std::shared_ptr<const Reading>;
   struct Known {
     Epoch ended = 0;
     Time read_at = kLongAgo;
@@ -84,6 +86,8 @@ class Estates {
     std::unordered_set<Names::Hash> cleared;         // Names that need no receipt here.
     std::set<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
     std::unique_ptr<Batcher<bool>> index_reads;
+    std::vector<Item> wanted_slots;
+    std::unique_ptr<Batcher<Slots>> slot_reads;
   };
   struct Checked {
     std::vector<Lost> lost;
@@ -104,6 +108,7 @@ class Estates {
   Task<std::optional<View>> open(HostId id);
   Task<> forget_index_later(std::weak_ptr<View> view);
   bool may_have(const Known& known, Names::Hash name) const;
+  Task<Slots> read_slots(HostId id, std::span<const Item> items);
   Task<Checked> check(HostId id, Wanted wanted, bool reads_receipts);
   std::optional<LostLease> judge(HostId id, const Item& item, const Reading* slots) const;
 

@@ -41,6 +41,23 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
   return lease;
 }
 
+// An estate's slots lie side by side, so rescues that come together share one request.
+Task<Estates::Slots> Estates::read_slots(HostId id, std::span<const Item> items) {
+  Known& known = known_.at(id);
+  const auto read = [](WillReader& reader, Ranges slots) -> Task<Slots> {
+    co_return std::make_shared<const Reading>(co_await reader.read_surely(slots, Lane::kBallot));
+  };
+  if (!known.slot_reads) {
+    known.slot_reads = std::make_unique<Batcher<Slots>>(scheduler_, [=, this, &known] {
+      return read(reader_,
+                  slots_of(std::exchange(known.wanted_slots, {}), disks_.layout().will(id)));
+    });
+  }
+  for (const Item& item : items)
+    known.wanted_slots.push_back({.receipt = item.receipt, .trial = item.trial});
+  co_return co_await known.slot_reads->next();
+}
+
 Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_receipts) {
   Checked checked;
   const Time read_at = known_.at(id).read_at;
@@ -53,9 +70,9 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
   std::erase_if(items, [&](const Item& item) { return !view->lists(item); });
 
   const Range space = disks_.layout().will(id);
-  std::optional<Reading> slots;
+  Slots slots;
   if (reads_receipts && !items.empty()) {
-    slots = co_await reader_.read_surely(slots_of(items, space), Lane::kBallot);
+    slots = co_await read_slots(id, items);
     if (scheduler_.now() > read_at + kSlotsStandFor) {
       co_await read_head(id);
       view = co_await open(id);
@@ -73,7 +90,7 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
       continue;
     }
     checked.open.add(item);
-    if (std::optional<LostLease> lease = judge(id, item, slots ? &*slots : nullptr))
+    if (std::optional<LostLease> lease = judge(id, item, slots.get()))
       checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});
   }
   co_return checked;
@@ -96,9 +113,10 @@ Task<std::optional<Estates::Lost>> Estates::look_up(std::string lease) {
   co_return last;
 }
 
-Task<LostList> Estates::list(LostQuery query) {
+Task<LostList> Estates::list(LostQuery query, bool is_watching) {
   const auto is_unknown = [this](HostId id) { return !known_.contains(id); };
-  if (!query.unchecked || query.estates.empty() || std::ranges::any_of(query.estates, is_unknown))
+  if ((!query.unchecked && !is_watching) || query.estates.empty() ||
+      std::ranges::any_of(query.estates, is_unknown))
     co_await read_verdicts();
   co_await refresh();
   const std::set<HostId> estates(query.estates.begin(), query.estates.end());

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSlowReceipt = 100ms;
 constexpr Duration kCopyAgainAfter = 1s;
+// Rescues that are settled within this time share two versions of the will.
+constexpr Duration kSettleTogether = 100ms;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -252,6 +254,9 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   const Rescue rescue = open;
   const Generation generation = rescue.trial.generation;
   if (!change) {
+    if (scheduler_.now() >= next_settling_) next_settling_ = scheduler_.now() + kSettleTogether;
+    if (holdings_.contains(lease) && !holdings_.at(lease).rests)
+      co_await released_.wait(next_settling_);
     co_await await_copy(rescue);
     if (find_rescue(lease, generation) == nullptr) co_return true;
     change.emplace();
@@ -355,6 +360,7 @@ Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation 
     } else if (const Rescue* rescue = find_rescue(lease, holding->second.generation);
                rescue != nullptr && !rescue->is_redefined) {
       found = rescue->found;
+      if (auto body = will_.recall(lease)) co_return Definition{found.item.guest, std::move(*body)};
     } else if (const Item* own = will_.item(lease)) {
       found.item = *own;
     }

@@ -45,7 +45,9 @@ class LostLeases {
   void read_ahead(const std::string& lease);
 
   // As in LostCalls.
-  Task<LostList> list(LostQuery query) { return estates_.list(std::move(query)); }
+  Task<LostList> list(LostQuery query) {
+    return estates_.list(std::move(query), news_.is_watching());
+  }
   Task<tenure::Estates> await_change(uint64_t seen) { return news_.await_change(seen); }
   Task<Answered<>> change(std::string lease, Generation generation,
                           std::optional<Will::Change> change);
@@ -99,6 +101,7 @@ class LostLeases {
   Will will_;
   EstateNews news_;
   Sweeper sweeper_;
+  Time next_settling_ = kLongAgo;
   Tasks tasks_;
 };
 

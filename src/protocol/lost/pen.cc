@@ -8,6 +8,19 @@ namespace {
 constexpr const char* kUnendedNote = "unended";
 constexpr Duration kLateRenewal = 2s;
 
+// Neighbours become one request.
+std::vector<Extent> joined(std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::first);
+  std::vector<Extent> runs;
+  std::shared_ptr<Bytes> run;
+  for (const Extent& extent : extents) {
+    if (runs.empty() || runs.back().first + run->size() / kSectorBytes != extent.first)
+      runs.push_back({extent.first, run = std::make_shared<Bytes>()});
+    run->insert(run->end(), extent.data->begin(), extent.data->end());
+  }
+  return runs;
+}
+
 }  // namespace
 
 Pen::Pen(Disks& disks, Membership& member) : disks_(disks), member_(member) {
@@ -38,7 +51,7 @@ Task<bool> Pen::write(size_t place, std::vector<Extent> extents, Lane lane,
     tasks_.spawn(note_end(place));
   }
   member_.notebook().commit();
-  co_return co_await disks_[place].write(std::move(extents), lane, contents);
+  co_return co_await disks_[place].write(joined(std::move(extents)), lane, contents);
 }
 
 void Pen::note(size_t place, bool unended) {

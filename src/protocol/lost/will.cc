@@ -357,6 +357,13 @@ bool Will::take_room(const Estates::Found& lost, Room room) {
   return fits;
 }
 
+std::optional<std::string> Will::recall(const std::string& lease) const {
+  if (!aside_.contains(lease)) return std::nullopt;
+  const Own& item = aside_.at(lease);
+  if (!item.part || !item.part->extent.data) return std::nullopt;
+  return decompress(decode_blob(item.body, *item.part->extent.data));
+}
+
 void Will::free_aside(const std::string& lease) {
   if (const auto copy = aside_.extract(lease)) free(copy.mapped());
 }

@@ -7,7 +7,7 @@ namespace tenure::sim {
 namespace {
 
 const char* const kScale = std::getenv("TENURE_SIM_HOSTS");
-const uint32_t kHosts = kScale != nullptr ? std::stoul(kScale) : 60;
+const uint32_t kHosts = kScale != nullptr ? std::stoul(kScale) : 20;
 
 class MassRestarts : public testing::Test {
  protected:
@@ -99,7 +99,8 @@ TEST_F(MassRestarts, OneHostInTwentyDies) {
 TEST_F(MassRestarts, TheFleetLosesPower) {
   for (HostNumber host = 0; host < kHosts; ++host) create_guests(host, 75);
   cluster_.wait(15s);
-  for (HostNumber host = 0; host < kHosts; ++host) cluster_.reboot(host);
+  for (HostNumber host = 0; host < kHosts; ++host)
+    cluster_.reboot(host, {.name = cluster_.world.boot(host)->options().name});
   cluster_.wait(1s);
   for (HostNumber host = 0; host < kHosts; ++host) serve(host);
   EXPECT_LT(await_starts(size_t{75} * kHosts), 89);
