@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-480 fixed, 38 open, 14 no fix possible.
+483 fixed, 37 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -388,6 +388,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V89](V89.md) | 3 | fixed | A link or a migration gets past the check of a host's own mounts | `test_a_guests_link_to_a_drive_may_lie_outside_dev`, `test_no_guest_arrives_with_a_device_that_this_host_has_mounted` in `tests/test_libvirt_mounted_devices.py` |
 | [V90](V90.md) | 3 | fixed | Just after a pivot, a `<shareable/>` disk can lack its handover lease | `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py` |
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
+| [X60](X60.md) | 3 | fixed | A guest that powers off while libvirtd is down is restarted at its host's death | `test_nor_is_one_that_powered_off_while_libvirtd_was_down` in `tests/libvirt/comeback_stories.py` |
+| [X61](X61.md) | 3 | fixed | A sweep and one restore lose all of a cut-off host's guests | `LostLeases.AVersionThatOnlyARestoredDiskHadHidesNoneBeforeIt` in `tools/sim/stories/lost_leases_test.cc` |
 | [Y2](Y2.md) | 3 | fixed | After every disk is restored, a lone survivor gives no verdict and no lease | `RestoredDisks.LetALoneSurvivorJudgeTheRest` in `tools/sim/stories/restored_together_test.cc` |
 | [Z1](Z1.md) | 3 | fixed | A destination refuses a migration for a stall of a few seconds | `test_a_destination_gives_an_image_disk_time_to_return` in `tests/test_libvirt_guests.py` |
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
@@ -496,7 +498,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T125](T125.md) | 4 | fixed | `nohup tenure run --offer` gives its offer up at a hang-up | `test_an_ignored_signal_ends_no_offer` in `tests/test_command_leases.py` |
 | [T204](T204.md) | 4 | fixed | One array that takes about a second puts a failover on another off by up to 3 s | `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T205](T205.md) | 4 | fixed | On slow arrays, reading the cordons makes `who` time out | `Cordons.LeaveSlowDisksTimeToSayWhoHoldsALease` in `tools/sim/stories/cordons_test.cc` |
-| [T234](T234.md) | 4 | open | Power cuts make `tenure-ha` give up on every guest | `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py` |
+| [T234](T234.md) | 4 | fixed | Power cuts make `tenure-ha` give up on every guest | `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py` |
 | [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |

@@ -167,7 +167,7 @@ Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> 
 // The head goes to the second of its two sectors, so that a late copy cannot undo its writer's
 // next.
 Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
-  const Head& head = *found.head;
+  Head& head = *found.head;
   const bool has_ended = reader_.has_ended(id, head.revision, head.epoch);
   const DiskSet lacking = has_ended ? disks & ~found.written_to : DiskSet();
   if (id == own_.id() && lacking.any()) {
@@ -187,8 +187,10 @@ Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
   }
   if (id == own_.id()) co_return true;
   ExtentBuilder out = build_at(disks_.cluster(), disks_.layout().will_heads(id).end() - 1);
+  head.is_bare = !has_ended && scheduler_.defends("a-live-head-is-copied-as-bare");
   encode_head(head, out);
-  co_return co_await write(disks & ~found.shown_by, {out.finish()});
+  co_return co_await write(disks & (~found.shown_by | (has_ended ? found.bare : DiskSet())),
+                           {out.finish()});
 }
 
 // The index goes last, so a disk that has it has been swept before.

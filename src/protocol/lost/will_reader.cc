@@ -120,18 +120,41 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
   }
 }
 
+// A live host's version can be swept before it is durable. If the only disk that had its index then
+// forgets, the version before it stands.
 FoundHead find_head(const Reading& reading, const Layout& layout, HostId id) {
+  struct Copy {
+    size_t place;
+    SectorNo sector;
+    Head head;
+  };
   const Range pair = layout.will_heads(id);
-  FoundHead found;
+  std::vector<Copy> copies;
+  DiskSet bare;
   for (SectorNo sector = pair.first; sector < pair.end(); ++sector) {
-    found.good |= reading.intact(sector);
     for (const size_t place : places_in(reading.intact(sector))) {
-      const std::optional<Head> head = decode_head(reading.copy(place, sector), layout);
-      if (!head || (found.head && head->order() < found.head->order())) continue;
-      if (!found.head || head->order() > found.head->order()) found = {head, found.good};
-      found.shown_by.set(place);
-      if (sector == pair.first) found.written_to.set(place);
+      std::optional<Head> head = decode_head(reading.copy(place, sector), layout);
+      if (!head) continue;
+      if (head->is_bare) bare.set(place);
+      copies.push_back({place, sector, std::move(*head)});
     }
+  }
+  const auto names_nothing = [&](const Head& head) {
+    return head.is_bare && reading.is_exhaustive(pair.first) &&
+           reading.is_exhaustive(pair.first + 1) &&
+           std::ranges::none_of(copies, [&](const Copy& other) {
+             return !other.head.is_bare && other.head.index.tag == head.index.tag;
+           });
+  };
+  FoundHead found{.good = reading.intact(pair.first) | reading.intact(pair.first + 1),
+                  .bare = bare};
+  for (const auto& [place, sector, head] : copies) {
+    if (names_nothing(head) || (found.head && head.order() < found.head->order())) continue;
+    if (!found.head || head.order() > found.head->order())
+      found = {.head = head, .good = found.good, .bare = bare};
+    found.head->is_bare = false;
+    found.shown_by.set(place);
+    if (sector == pair.first) found.written_to.set(place);
   }
   return found;
 }

@@ -22,6 +22,7 @@ struct FoundHead {
   DiskSet good;              // The disks that have a say.
   DiskSet shown_by;
   DiskSet written_to;  // By the ID's holder, which writes all that a head names first.
+  DiskSet bare;        // Those that have a bare head, of any version.
 };
 FoundHead find_head(const Reading& reading, const Layout& layout, HostId id);
 // Its sectors, each from any disk that has it. Null if one is missing.

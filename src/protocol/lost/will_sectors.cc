@@ -187,7 +187,7 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
 void encode_head(const Head& head, ExtentBuilder& out) {
   out.begin_sector(head.stamp).put(head.revision).put(head.epoch).put(head.salt);
   out.put(head.index.first).put(head.index.bytes).put(head.index.tag);
-  out.put<uint8_t>(head.confirmed);
+  out.put<uint8_t>((head.confirmed ? 1 : 0) | (head.is_bare ? 2 : 0));
   for (const Head::Count& count : {head.listed, head.inherited})
     out.put(count.leases).put(count.defined);
   out.put(head.unlisted).put_bytes(head.names.bytes).put<uint8_t>(head.dropped.size());
@@ -201,7 +201,9 @@ std::optional<Head> decode_head(SectorView sector, const Layout& layout) {
   FieldReader fields(sector);
   Head head{fields.get<uint32_t>(), stamp_of(sector), fields.get<Epoch>(), fields.get<uint32_t>()};
   head.index = {fields.get<uint32_t>(), fields.get<uint32_t>(), fields.get<uint64_t>()};
-  head.confirmed = fields.get<uint8_t>() != 0;
+  const auto flags = fields.get<uint8_t>();
+  head.confirmed = (flags & 1) != 0;
+  head.is_bare = (flags & 2) != 0;
   for (Head::Count* count : {&head.listed, &head.inherited})
     *count = {fields.get<uint16_t>(), fields.get<uint16_t>()};
   head.unlisted = fields.get<uint16_t>();

@@ -89,6 +89,7 @@ struct Head {
   uint32_t salt = 0;
   Blob index;
   bool confirmed = false;         // Every item is sure.
+  bool is_bare = false;           // A sweep has copied it without what it names.
   std::vector<uint16_t> dropped;  // The places of items that have left the list since the index.
   Count listed;                   // If there are none, `dropped` need not say so.
   Count inherited;                // Among those.

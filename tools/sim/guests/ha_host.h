@@ -71,6 +71,8 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
     co_return node_.lost().rescues();
   }
 
+  Task<Expected<>> record_rescue(LostLease /*guest*/, bool /*runs*/) override { co_return {}; }
+
   bool can_start(const std::string& /*kind*/) const override { return true; }
   uint64_t room(uint64_t /*promised*/, uint64_t /*unclaimed*/) const override { return 0; }
   Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) override {

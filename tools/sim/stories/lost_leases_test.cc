@@ -217,6 +217,22 @@ TEST(LostLeases, AGuestThatStopsBecauseItsHostIsCutOffIsListed) {
   EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
 }
 
+// X61.
+TEST(LostLeases, AVersionThatOnlyARestoredDiskHadHidesNoneBeforeIt) {
+  LostStage cluster;
+  for (const char* lease : {"other", "vm"}) cluster.run_guest(kHolder, lease, "x");
+  cluster.wait(1min);
+  const Storage old = cluster.contents(kB);
+  cluster.hide(kHolder, {kA, kC});
+  cluster.start_define(kHolder, "other", "y");
+  cluster.kill_daemon(kWitness, 10ms);  // Its successor sweeps.
+  cluster.wait(20s);
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old);
+  cluster.wait(2min);
+  EXPECT_EQ(cluster.body(kRival, "vm"), "x");
+}
+
 // Only disks A and B have had the dead host's will and the receipt for "taken", and B forgets both.
 class LostOnTwoDisks : public testing::TestWithParam<bool> {
  protected:
