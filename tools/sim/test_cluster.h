@@ -37,7 +37,8 @@ class TestCluster : public OwnsWorld, public Story {
  private:
   static Setup with_environment(Setup setup) {
     if (const char* shift = std::getenv("TENURE_SEED_SHIFT")) setup.seed += std::stoull(shift);
-    if (std::getenv("TENURE_SIM_CACHE") != nullptr) setup.grouping = kTinyGroups;
+    if (std::getenv("TENURE_SIM_CACHE") != nullptr && !setup.layout().has_cache())
+      setup.grouping = kTinyGroups;
     if (std::getenv("TENURE_TRACE") != nullptr)
       setup.tracing = {&std::cout, std::getenv("TENURE_TRACE") == std::string_view("io")};
     return setup;

@@ -79,7 +79,7 @@ class Areas {
   Scheduler& scheduler_ = disks_.scheduler();
   const uint64_t salt_ = scheduler_.random();
   Pages pages_{disks_, roster_, salt_};
-  Finder finder_{disks_, roster_};
+  Finder finder_{disks_, roster_, pages_};
   // Renewals share the connections, and must never queue behind many of these reads.
   Elevator reads_{scheduler_, 12};
   uint64_t drops_ = 0;

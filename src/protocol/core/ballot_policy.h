@@ -19,13 +19,19 @@ class BallotPolicy {
   virtual bool may_stand_in_line() const = 0;
 
   // Each of these runs the step, and returns its result.
-  virtual Task<Time> run_first_round(Bid& bid, Task<Time> round) = 0;
-  virtual Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) = 0;
-  virtual Task<Time> run_read(Task<Time> read) = 0;
+  virtual Task<Sight> run_first_round(Bid& bid, Task<Sight> round) = 0;
+  virtual Task<Sights> run_roll_call(Task<Sights> call_and_read) = 0;
+  virtual Task<Sights> run_read(Task<Sights> read) = 0;
+
+  // For rounds that use the cache: how many of the rows that wait the next may take, and whether it
+  // leaves their flags to a sweep. Each round tells of its Search::crowd.
+  virtual size_t rows_at_once(size_t rows) const = 0;
+  virtual bool calls_for_a_sweep(size_t rows) const = 0;
+  virtual void note_crowd(double crowd) = 0;
 
   // Whether pages are read while the claim is written, though some may prove needless or old.
   virtual bool reads_pages_early() const = 0;
-  // Whether one read of the table is quicker than waiting for each suspect in turn.
+  // Whether another round is quicker than waiting for each suspect in turn.
   virtual bool reads_table_again(const Bid& bid) const = 0;
   // Whether the bid keeps its claim open, and waits for this rival to withdraw.
   virtual bool outlasts(const Bid& bid, const Outcome& rival) const = 0;

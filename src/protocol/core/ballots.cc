@@ -10,10 +10,6 @@ namespace {
 using Kind = Outcome::Kind;
 using Stage = Bid::Stage;
 
-// How long a roll call may go on after its read. Giving up only repeats the round.
-constexpr Duration kRollCallPatience = 3ms;
-constexpr int kRollCallRoundTrips = 3;
-
 }  // namespace
 
 Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handovers,
@@ -27,16 +23,17 @@ Ballots::Ballots(Disks& disks, Roster& roster, Areas& areas, Handovers& handover
       scheduler_(disks.scheduler()),
       rivals_(scheduler_, roster, areas, duties_, member.id()),
       offer_check_(disks, roster, areas, rivals_, handovers),
-      rounds_(scheduler_, [this] { return write_then_read(); }) {}
+      rounds_(disks, areas.finder(), member, policy) {}
 
 // A bid that was stopped resumes at its stage.
 Task<Outcome> Ballots::attempt(Bid& bid) {
   do {
-    // 1. Write the claim to a majority, then read every record. Those that match are the suspects.
+    // 1. Write the claim to a majority, then search a majority for the suspects.
     if (bid.stage < Stage::kClaiming) {
       if (auto obstacle = co_await claim_and_read(bid)) co_return *obstacle;
     } else if (bid.stage == Stage::kClaiming && policy_.reads_table_again(bid)) {
-      bid.sight = {.read_at = co_await rounds_.next()};
+      bid.sight = co_await rounds_.next(bid);
+      std::erase_if(bid.suspects, [&](HostId id) { return !bid.sight.includes(id); });
     }
     // 2. Clear each suspect: it is dead, or has no such entry. Exceed every generation seen.
     if (bid.stage == Stage::kClaiming) {
@@ -69,9 +66,9 @@ Task<std::optional<Outcome>> Ballots::claim_and_read(Bid& bid) {
   if (!handovers_.enter(bid, Stage::kClaiming)) co_return Outcome{Kind::kFull};
   bid.stage = Stage::kClaiming;
   // A reader that joins others has no entry to write, but must still reach a majority.
-  claims_written_by_ = member_.mirror().touch();
-  if (policy_.reads_pages_early()) rivals_.sift_ahead(bid);
-  bid.sight = {.read_at = co_await policy_.run_first_round(bid, next_round())};
+  rounds_.note_claim();
+  if (policy_.reads_pages_early() && !areas_.finder().uses_cache()) rivals_.sift_ahead(bid);
+  bid.sight = co_await policy_.run_first_round(bid, rounds_.next(bid));
   bid.has_read_table = true;
   const std::map<HostId, Stamp> writers = possible_writers(bid);
   if (auto reader = co_await list_suspects(bid)) {
@@ -138,34 +135,7 @@ Outcome Ballots::await_drain(Bid& bid, Outcome undrained) {
   return undrained;
 }
 
-// One round serves every claim that this host has open. Returns when its read began.
-Task<Time> Ballots::write_then_read() {
-  const Mirror::Version claims = claims_written_by_;
-  for (;;) {
-    co_await member_.mirror().await_majority(claims);
-    if (auto read_at = co_await policy_.run_roll_call(read_with_roll_call(claims)))
-      co_return *read_at;
-    scheduler_.reached("ballots: a roll call failed");
-  }
-}
-
-// The read counts only if a majority had the claims when it began, which the roll call shows.
-Task<std::optional<Time>> Ballots::read_with_roll_call(Mirror::Version claims) {
-  Mirror& mirror = member_.mirror();
-  if (scheduler_.defends("claim-goes-to-every-disk")) co_await mirror.await_the_rest(claims);
-  const RollCall call = mirror.roll_call(claims);
-  const Time read_at = co_await policy_.run_read(
-      prove_records(disks_, roster_, disks_.layout().table(), call.holders()));
-  if (!scheduler_.defends("ballot-roll-call")) co_return read_at;
-  // The read may have waited minutes for the disks, and the roll call may be past answering.
-  Duration patience = std::min(scheduler_.now() - read_at, kDrain) + kRollCallPatience;
-  // Or it may have passed over a slow holder, which is asked only now.
-  patience += kRollCallRoundTrips * call.slowest_unanswered();
-  if (co_await call.hear_majority(scheduler_.now() + patience)) co_return read_at;
-  co_return std::nullopt;
-}
-
-// Call it after a read of the table. Returns a reader that is in the way, if any.
+// Call it after a round. Returns a reader that is in the way, if any.
 Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
   co_await rivals_.sift(bid);
   if (auto silent = co_await find_silent_reader(disks_, roster_, areas_, rivals_, bid))
@@ -199,9 +169,10 @@ bool Ballots::may_follow_a_writer(const Bid& bid, const std::map<HostId, Stamp>&
 }
 
 Task<std::optional<Outcome>> Ballots::find_obstacle(Bid& bid) {
+  const HostId lone_giver = co_await offer_check_.read_lone_giver(bid, member_.id());
   if (auto rival = co_await clear_suspects(bid)) co_return rival;
   if (std::exchange(bid.reads_again, false)) {
-    bid.sight = {.read_at = co_await rounds_.next()};
+    bid.sight = co_await rounds_.next(bid);
     if (auto reader = co_await list_suspects(bid)) co_return reader;
     if (auto rival = co_await clear_suspects(bid)) co_return rival;
   }
@@ -209,7 +180,7 @@ Task<std::optional<Outcome>> Ballots::find_obstacle(Bid& bid) {
       id && scheduler_.defends("a-stray-keeps-its-leases"))
     co_return Outcome{.kind = Kind::kUndrained, .undrained = disks_.all(), .stray = *id};
   if (bid.presents != 0) {
-    if (auto refusal = co_await offer_check_.check(bid)) co_return refusal;
+    if (auto refusal = co_await offer_check_.check(bid, lone_giver)) co_return refusal;
     // A presenter withdraws while it waits for a drain, so that the giver can take the lease back.
     if (scheduler_.defends("drain-for-a-presenters-other-disks")) co_return duties_.undrained(bid);
   } else if (bid.shared) {

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "base/batcher.h"
-#include "protocol/core/ballot_policy.h"
 #include "protocol/core/offer_check.h"
+#include "protocol/core/rounds.h"
 
 namespace tenure {
 
 // Decides who holds a lease. All of promises 1, 2 and 5 that concerns rivals is here.
 //
-// A host writes its claim to a majority, and then reads everybody's records from a majority. Of two
+// A host writes its claim to a majority, and then searches a majority for rivals' entries. Of two
 // claimants, the one whose write finished later sees the other. A claimant wins only when no live
 // host that it saw is left. It never adopts a rival's value: it yields to a live rival, and ignores
 // a fenced one. Readers run the same ballot, in which only writers are their rivals.
@@ -39,10 +38,6 @@ class Ballots {
   bool must_look_again(Bid& bid);
   Outcome await_drain(Bid& bid, Outcome undrained);
 
-  Task<Time> next_round() { co_return co_await rounds_.next(); }
-  Task<Time> write_then_read();
-  Task<std::optional<Time>> read_with_roll_call(Mirror::Version claims);
-
   Task<std::optional<Outcome>> list_suspects(Bid& bid);
   std::map<HostId, Stamp> possible_writers(const Bid& bid) const;
   bool may_follow_a_writer(const Bid& bid, const std::map<HostId, Stamp>& writers) const;
@@ -62,8 +57,7 @@ class Ballots {
   DrainDuties duties_{disks_, roster_, areas_};
   Rivals rivals_;
   OfferCheck offer_check_;
-  Mirror::Version claims_written_by_ = 0;
-  Batcher<Time> rounds_;
+  Rounds rounds_;
 };
 
 }  // namespace tenure

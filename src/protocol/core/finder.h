@@ -2,29 +2,50 @@
 
 #include <map>
 
-#include "base/batcher.h"
+#include "protocol/core/head.h"
 #include "protocol/core/pages.h"
+#include "protocol/core/search_queue.h"
 
 namespace tenure {
 
-// Finds the hosts that may have an entry for a lease. Calls that come together share their reads.
+class Membership;
+
+// Finds the hosts that may have an entry for a lease. Calls that come together share a Search.
 class Finder {
  public:
-  Finder(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+  Finder(Disks& disks, Roster& roster, Pages& pages)
+      : disks_(disks), roster_(roster), pages_(pages) {}
 
   // From a majority. It misses no holder, live or dead, whose grant came before the call.
-  Task<Sight> find(Sought sought);
+  Task<Sight> find(Sought sought) { return finds_.next(sought); }
   // From one disk, as a hint.
   Task<Sight> glance(Sought sought, Lane lane = Lane::kBallot);
 
+  // Whether a search of so many rows would begin with the cache. The table is always right.
+  bool uses_cache(size_t rows = 1) const;
+  // Only a member may claim, or mend the cells that it finds stale.
+  void set_member(Membership* member) { member_ = member; }
+
  private:
-  Task<Sight> read_table();
-  Task<Sight> glance_at_table(Lane lane);
+  friend class Search;
+
+  SearchQueue::Work searches(const ReadOptions& options);
+  Task<Sights> search(std::span<const Sought> sought, ReadOptions options);
+  void learn_head(const Reading& reading) {
+    if (head_.learn(reading)) head_changed_ = disks_.scheduler().now();
+  }
+  bool table_costs_less(size_t cost, size_t rows) const;
+  bool mends() const { return member_ != nullptr && disks_.scheduler().defends("readers-mend"); }
 
   Disks& disks_;
   Roster& roster_;
-  Batcher<Sight> finds_{disks_.scheduler(), [this] { return read_table(); }};
-  std::map<Lane, Batcher<Sight>> glances_;
+  Pages& pages_;
+  Membership* member_ = nullptr;
+  Head head_{disks_.layout()};
+  Time head_changed_ = kLongAgo;
+  Time board_read_ = kLongAgo;  // From a majority, by a read that began then.
+  SearchQueue finds_{disks_.scheduler(), searches(From::kWhole)};
+  std::map<Lane, SearchQueue> glances_;
 };
 
 }  // namespace tenure

@@ -197,6 +197,7 @@ void Handovers::grant(const Bid& bid) {
     // An offer of our own is safely closed: the claim that replaced it is durable.
     offers_.erase(bid.lease);
     debts_[bid.lease] = bid.presents;
+    givers_[bid.lease] = bid.sight;
     note(bid.lease);
     changed_.notify();
   }
@@ -215,19 +216,25 @@ Task<> Handovers::watch_offers() {
     std::erase_if(
         old, [this](const auto& o) { return offer(o.first).generation != o.second.generation; });
     rest = old.empty() ? kFirstLookAfter : std::min(2 * rest, kSlowestLook);
-    if (!old.empty()) co_await roster_.read(disks_.layout().table(), From::kMajority);
-    for (const auto& [lease, open] : old) {
-      if (!co_await is_taken(lease, open.generation)) continue;
-      scheduler_.reached("handovers: closed an offer that was taken");
-      on_taken_(lease, open.generation);
-    }
+    std::vector<Task<>> looks;
+    looks.reserve(old.size());
+    for (const auto& [lease, open] : old) looks.push_back(look_at_offer(lease, open.generation));
+    co_await run_together(scheduler_, std::move(looks));
   }
+}
+
+Task<> Handovers::look_at_offer(std::string lease, Generation generation) {
+  if (!co_await is_taken(lease, generation)) co_return;
+  scheduler_.reached("handovers: closed an offer that was taken");
+  on_taken_(lease, generation);
 }
 
 Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) {
   static constexpr std::array kSpent{EntryState::kSpent};
   const LeaseKey key = LeaseKey::of(lease);
-  for (const HostId id : co_await areas_.sifted(key, kSpent)) {
+  const Sight sight =
+      co_await areas_.finder().find({.key = key, .readers = false, .waiters = false});
+  for (const HostId id : co_await areas_.sifted(key, kSpent, 0, sight)) {
     const bool dead = !roster_.in_use(id);
     const std::shared_ptr<const Area> area = co_await areas_.read(id, key);
     const Entry* entry = area->find(lease);
@@ -237,7 +244,7 @@ Task<bool> Handovers::is_taken(const std::string& lease, Generation generation) 
   co_return co_await roster_.strays().has_taken(lease, generation);
 }
 
-// The ballot that took an offer read the table, so the roster knows every giver that matters.
+// The ballot that took an offer found every giver that matters. For older debts, the table does.
 Task<> Handovers::settle_debts() {
   if (!debts_.empty()) co_await prove_records(disks_, roster_, disks_.layout().table());
   for (;;) {
@@ -265,8 +272,8 @@ Task<> Handovers::settle_debts() {
 }
 
 Task<std::vector<HostId>> Handovers::givers_of(const std::string& lease) {
-  std::vector<HostId> givers =
-      co_await areas_.sifted(LeaseKey::of(lease), kExclusiveStates, member_.id());
+  std::vector<HostId> givers = co_await areas_.sifted(LeaseKey::of(lease), kExclusiveStates,
+                                                      member_.id(), find_or_zero(givers_, lease));
   std::erase(givers, member_.id());
   co_return givers;
 }
@@ -282,6 +289,10 @@ Task<bool> Handovers::may_offer(HostId giver, const std::string& lease, Generati
 }
 
 void Handovers::forget_debt(const std::string& lease) {
+  // A presenter that passes this host by its page reads no record, and so no clock.
+  if (disks_.layout().has_cache() && scheduler_.defends("dead-giver-raises-floor"))
+    member_.raise_floor(roster_.clock().next());
+  givers_.erase(lease);
   debts_.erase(lease);
   note(lease);
   Entry entry = *member_.ledger().find(lease);

@@ -64,6 +64,7 @@ class Handovers {
   void add_image_disks(const Bid& reader);
 
   Task<> watch_offers();
+  Task<> look_at_offer(std::string lease, Generation generation);
   Task<bool> is_taken(const std::string& lease, Generation generation);
 
   Task<> settle_debts();
@@ -79,7 +80,8 @@ class Handovers {
   Scheduler& scheduler_;
   OnTaken on_taken_;
   std::map<std::string, Offer> offers_;
-  Generations debts_;  // See taken().
+  Generations debts_;                    // See taken().
+  std::map<std::string, Sight> givers_;  // As seen by the ballot that ran up each debt.
   Signal changed_{scheduler_};
   Tasks tasks_;
 };

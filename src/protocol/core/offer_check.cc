@@ -54,8 +54,19 @@ Task<> OfferCheck::account_for_dead(Bid& bid, HostId id) {
   }
 }
 
+Task<HostId> OfferCheck::read_lone_giver(const Bid& bid, HostId own_id) {
+  if (!bid.takes_offer()) co_return 0;
+  std::vector<HostId> others = bid.suspects;
+  std::erase(others, own_id);
+  if (others.size() != 1 || !roster_.in_use(others[0])) co_return 0;
+  if (co_await roster_.strays().has_taken(bid.lease, bid.presents)) co_return 0;
+  areas_.prefetch(others[0], bid.key);
+  co_await prove_records(disks_, roster_, {disks_.layout().record(others[0])});
+  co_return others[0];
+}
+
 // Is the generation presented still the newest, and on offer?
-Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
+Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid, HostId lone_giver) {
   const Outcome outdated{Kind::kOutdated};
   if (std::max(bid.taken, handovers_.taken(bid.lease)) >= bid.presents) co_return outdated;
   if (co_await roster_.strays().has_taken(bid.lease, bid.presents)) co_return outdated;
@@ -69,7 +80,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid) {
     const HostId id = bid.giver;
     if (id == 0) co_return outdated;
     // A later holder leaves no trace once the offer is closed, so the offer is read last.
-    co_await prove_records(disks_, roster_, {disks_.layout().record(id)});
+    if (id != lone_giver) co_await prove_records(disks_, roster_, {disks_.layout().record(id)});
     bid.giver = 0;
     std::optional<Outcome> rival = co_await rivals_.examine(bid, id);
     if (!roster_.in_use(id) || (!rival && bid.giver == 0)) co_return outdated;

@@ -13,13 +13,16 @@ class OfferCheck {
 
   // Notes what a dead suspect took, or may have.
   Task<> account_for_dead(Bid& bid, HostId id);
+  // The offer must be read after every other suspect. If there is none, this does so at once,
+  // beside the read of the giver's area, and returns that host. Otherwise it returns 0.
+  Task<HostId> read_lone_giver(const Bid& bid, HostId own_id);
   // Call it once no rival is left. Returns what stands in the way, if anything.
-  Task<std::optional<Outcome>> check(Bid& bid) {
-    return bid.shared ? check_share(bid) : check_offer(bid);
+  Task<std::optional<Outcome>> check(Bid& bid, HostId lone_giver) {
+    return bid.shared ? check_share(bid) : check_offer(bid, lone_giver);
   }
 
  private:
-  Task<std::optional<Outcome>> check_offer(Bid& bid);
+  Task<std::optional<Outcome>> check_offer(Bid& bid, HostId lone_giver);
   Task<std::optional<Outcome>> check_share(Bid& bid);
   Task<std::optional<Outcome>> presented_share(Bid& bid, HostId id);
   std::optional<Outcome> doubt_about(const Bid& bid, HostId giver) const;

@@ -99,10 +99,7 @@ Ranges Pages::ranges_of(size_t row, std::span<const HostId> ids) const {
 
 size_t Pages::cost_of(const Wanted& wanted) const {
   size_t cost = 0;
-  for (const std::vector<HostId>& ids : by_row(wanted)) {
-    const Ranges ranges = ranges_of(0, ids);
-    cost += ranges.size() * kRequestCost + ranges.sectors();
-  }
+  for (const std::vector<HostId>& ids : by_row(wanted)) cost += tenure::cost_of(ranges_of(0, ids));
   return cost;
 }
 
@@ -142,13 +139,20 @@ Task<> Pages::read_piece(size_t row, std::vector<HostId> ids, DiskSet preferred)
       });
     };
     const Reading reading = co_await tenure::read(disks_, ranges_of(row, ids), options);
-    for (const HostId id : ids) {
-      if (const std::optional<SectorView> copy = copy_in(reading, id); copy && lacks(id, row))
-        learn(id, row, stamp_of(*copy), decode_page(*copy));
-    }
+    learn(reading, row, ids);
     std::erase_if(ids, [&](HostId id) { return !lacks(id, row); });
     if (ids.empty()) break;
     scheduler_.reached("pages: a copy was behind its record");
+  }
+}
+
+void Pages::learn(const Reading& reading, size_t row, std::span<const HostId> ids) {
+  for (const HostId id : ids) {
+    const SectorNo sector = disks_.layout().page(id, row);
+    if (!reading.contains(sector) || !roster_.record(id).page_stamp(row)) continue;
+    const std::optional<SectorView> copy = reading.newest(sector, roster_.incarnation(id));
+    if (copy && (lacks(id, row) || stamp_of(*copy) > rows_[row][id].as_of))
+      learn(id, row, stamp_of(*copy), decode_page(*copy));
   }
 }
 

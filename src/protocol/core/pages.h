@@ -13,6 +13,9 @@ namespace tenure {
 
 // What a request costs an array, in sectors that it could send in the same time.
 inline constexpr size_t kRequestCost = 40;
+inline size_t cost_of(const Ranges& ranges) {
+  return ranges.size() * kRequestCost + ranges.sectors();
+}
 
 // Reads other hosts' pages, and keeps them while they are in use.
 //
@@ -56,6 +59,8 @@ class Pages {
   Task<> read(Wanted wanted);
   // Of that read, in sectors.
   size_t cost_of(const Wanted& wanted) const;
+  // Keeps those hosts' pages of the row, if the reading has them and they are newer.
+  void learn(const Reading& reading, size_t row, std::span<const HostId> ids);
   // For a page that was worked out from the area of the record `as_of`. Its stamp is that of the
   // newest sector.
   void learn(HostId id, size_t row, Stamp as_of, Page page);

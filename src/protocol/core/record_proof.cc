@@ -23,12 +23,13 @@ Task<bool> is_harmless(Disks& disks, Roster& roster, HostId id) {
 Task<std::optional<HostId>> find_unknown_record(Disks& disks, Roster& roster,
                                                 const Reading& reading) {
   const SectorNo first = disks.layout().record(1);
-  const Range range = reading.range();
-  for (SectorNo sector = std::max(first, range.first); sector < range.end(); ++sector) {
-    const HostId id = sector - first + 1;
-    if (reading.proves(sector) || reading.is_exhaustive(sector)) continue;
-    const bool harmless = co_await is_harmless(disks, roster, id);
-    if (!harmless) co_return id;
+  for (const Range range : reading.ranges()) {
+    for (SectorNo sector = std::max(first, range.first); sector < range.end(); ++sector) {
+      const HostId id = sector - first + 1;
+      if (reading.proves(sector) || reading.is_exhaustive(sector)) continue;
+      const bool harmless = co_await is_harmless(disks, roster, id);
+      if (!harmless) co_return id;
+    }
   }
   co_return std::nullopt;
 }
@@ -37,9 +38,9 @@ std::string describe_unknown_record(HostId id) {
   return fmt::format("too few disks have a good copy of the record of ID {}", id);
 }
 
-Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred) {
+Task<Time> prove_records(Disks& disks, Roster& roster, Ranges ranges, DiskSet preferred) {
   for (std::shared_ptr<const HostId> awaited;;) {
-    const Reading reading = co_await roster.read(range, {From::kWhole, Lane::kBallot, preferred});
+    const Reading reading = co_await roster.read(ranges, {From::kWhole, Lane::kBallot, preferred});
     const std::optional<HostId> unknown = co_await find_unknown_record(disks, roster, reading);
     if (!unknown) co_return reading.started();
     disks.scheduler().reached("records: waited for a bad record to be rewritten");

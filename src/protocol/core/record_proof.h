@@ -12,8 +12,8 @@ Task<std::optional<HostId>> find_unknown_record(Disks& disks, Roster& roster,
 
 std::string describe_unknown_record(HostId id);
 
-// Reads `range` of the table from a majority and every other disk that keeps up, until each record
-// in it is proved or known not to matter. Returns when the reading that did so started.
-Task<Time> prove_records(Disks& disks, Roster& roster, Range range, DiskSet preferred = {});
+// Reads `ranges` of the table from a majority and every other disk that keeps up, until each record
+// in them is proved or known not to matter. Returns when the reading that did so started.
+Task<Time> prove_records(Disks& disks, Roster& roster, Ranges ranges, DiskSet preferred = {});
 
 }  // namespace tenure

@@ -44,8 +44,13 @@ class Roster {
   // How many IDs have a holder or a claimant, as far as doors, records and pulses have shown.
   size_t hosts_without_verdict() const;
   const FilterIndex& filters() const { return filters_; }
-  // At least every generation of a lease that no record's filter covers.
+  // After a search for a lease, at least every generation of it that no suspect's filter covers.
   Generation floor() const { return std::max({floor_, board_.highest(), strays_.floor()}); }
+  // For a floor that a page or a note has shown.
+  void raise_floor(Generation floor) {
+    floor_ = std::max(floor_, floor);
+    clock_.observe(floor, scheduler_.now());
+  }
   GenerationClock& clock() { return clock_; }
   const GenerationClock& clock() const { return clock_; }
   HiddenRecords& hidden() { return hidden_; }

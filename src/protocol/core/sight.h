@@ -28,5 +28,6 @@ struct Sight {
   Time read_at = kLongAgo;  // None of its reads began before this.
   bool watched = false;     // With `suspects`: some host may be watching the lease.
 };
+using Sights = std::vector<Sight>;
 
 }  // namespace tenure

@@ -12,6 +12,8 @@ using Cost = IoQueue::Cost;
 // A sliver of a large request would cost the disk as much as this.
 constexpr Cost kLeastWindow = 32;
 constexpr Cost kMostWindow = 576;
+// Four writes, the head, and the notes of 4,000 hosts.
+constexpr Cost kWindowForAClaim = 160;
 // An array that serves hosts by turns may answer a large request at once, and then serve that host
 // nothing until the others have had as much. The quick answer brings on a second such request. A
 // pulse must wait out both, and leave the next time to get past what has queued up meanwhile.
@@ -141,8 +143,9 @@ uint32_t IoQueue::room(Lane lane, uint32_t sectors) const {
   return free >= std::min(cost_of(sectors), kLeastWindow) ? std::min(sectors, free) : 0;
 }
 
-bool IoQueue::admits_a_page(Lane lane) const {
-  return delay_ < kQuick && !is_slow() && state(lane).in_flight < 2 * kLeastWindow;
+bool IoQueue::admits_a_page(Lane lane, uint32_t sectors) const {
+  return delay_ < kQuick && !is_slow() &&
+         state(lane).in_flight + cost_of(sectors) <= kWindowForAClaim;
 }
 
 Task<uint32_t> IoQueue::admit(Lane lane, uint32_t sectors) {

@@ -38,8 +38,9 @@ class IoQueue {
   // Waits for a turn, and returns how many of the sectors may be sent. Send them before the next
   // co_await.
   Task<uint32_t> admit(Lane lane, uint32_t sectors = 1);
-  // An idle host has room for two writes. On a quick disk, a claim's page need not wait for those.
-  bool admits_a_page(Lane lane) const;
+  // An idle host has room for two writes. On a quick disk, a claim's page need not wait for those,
+  // nor its flag and its row's notes.
+  bool admits_a_page(Lane lane, uint32_t sectors = 1) const;
   void sent(Lane lane, Cost cost);
   void ended(Lane lane, Cost cost);
   // Call it before `ended`, for a request that the disk has answered or that was given up.

@@ -154,7 +154,9 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
   for (std::vector wanted(ranges.begin(), ranges.end());;) {
     for (Range rest : wanted) {
       while (rest.count > 0 && tally->ok) {
-        const uint32_t room = co_await queue().admit(lane, rest.count);
+        uint32_t room = rest.count;
+        if (!is_cache(rest) || !queue().admits_a_page(lane, room))
+          room = co_await queue().admit(lane, room);
         if (!may_go_on()) co_return nullptr;
         if (tally->ok) read_part(rest.take(room), lane, tally);
       }

@@ -19,6 +19,11 @@ class RollCall {
   RollCall(Disks& disks, DiskSet holders, const Sessions& sessions);
 
   DiskSet holders() const { return holders_; }
+  RollCall without(DiskSet disks) const {
+    RollCall call = *this;
+    call.holders_ &= ~disks;
+    return call;
+  }
   bool majority_answered() const;
   // The latency of the slowest holder that has yet to answer.
   Duration slowest_unanswered() const;

@@ -19,6 +19,8 @@ std::array<uint16_t, kMostProbes> bits_of(Slot::Key key) {
   return bits;
 }
 
+uint8_t role_bit(Slot::Key key) { return 1 << key % 4; }
+
 NoteBits decode_bits(FieldReader& fields) {
   NoteBits bits;
   std::ranges::copy(fields.get_bytes(NoteBits::kBytes), bits.bytes.begin());
@@ -32,6 +34,7 @@ Note Note::of(Nonce nonce, std::span<const std::optional<Page>> pages) {
   std::vector<Slot::Key> keys;
   for (const std::optional<Page>& page : pages) {
     if (!page) {
+      note.roles = 0xf;
       note.filter.bytes.fill(0xff);
       continue;
     }
@@ -44,6 +47,7 @@ Note Note::of(Nonce nonce, std::span<const std::optional<Page>> pages) {
   note.probes =
       std::clamp<size_t>((kBestProbesInAll + keys.size() / 2) / keys.size(), 1, kMostProbes);
   for (const Slot::Key key : keys) {
+    note.roles |= role_bit(key);
     const auto bits = bits_of(key);
     for (const uint16_t bit : std::span(bits).first(note.probes)) note.filter.set(bit);
   }
@@ -51,6 +55,7 @@ Note Note::of(Nonce nonce, std::span<const std::optional<Page>> pages) {
 }
 
 bool Note::matches(Slot::Key key) const {
+  if ((roles & role_bit(key)) == 0) return false;
   const auto bits = bits_of(key);
   return std::ranges::all_of(std::span(bits).first(probes),
                              [this](uint16_t bit) { return filter.has(bit); });
@@ -66,15 +71,20 @@ Flag decode_flag(SectorView sector) {
 
 // With one less than the probes, a note whose fields are all zero matches nothing.
 void encode_note(const Note& note, ExtentBuilder& out) {
-  out.begin_sector({.version = note.nonce}).put(note.floor).put<uint8_t>(note.probes - 1);
+  out.begin_sector({.version = note.nonce})
+      .put(note.floor)
+      .put<uint8_t>(note.roles << 4 | (note.probes - 1));
   out.put_bytes(note.filter.bytes);
 }
 
 Note decode_note(SectorView sector) {
   FieldReader fields(sector);
+  const auto floor = fields.get<Generation>();
+  const auto shape = fields.get<uint8_t>();
   return {.nonce = nonce_of(sector),
-          .floor = fields.get<Generation>(),
-          .probes = static_cast<uint8_t>(fields.get<uint8_t>() % kMostProbes + 1),
+          .floor = floor,
+          .probes = static_cast<uint8_t>(shape % kMostProbes + 1),
+          .roles = static_cast<uint8_t>(shape >> 4),
           .filter = decode_bits(fields)};
 }
 

@@ -44,6 +44,8 @@ struct Note {
   Nonce nonce = 0;
   Generation floor = 0;  // The highest of those pages'.
   uint8_t probes = 1;
+  // A bit for each role that occurs at all. That spares a crowded note most of its false matches.
+  uint8_t roles = 0;
   NoteBits filter;
 };
 

@@ -36,7 +36,7 @@ struct Grouping {
   uint16_t group_size = 64;
   uint16_t gate_span = 1024;  // In IDs. It is a whole number of groups.
   // While no more IDs than this are open, a ballot does better to read the table.
-  uint16_t cache_above = 192;
+  uint16_t cache_above = 256;
 
   bool is_sound() const {
     return group_size >= 1 && group_size <= Grouping().group_size && gate_span >= group_size &&

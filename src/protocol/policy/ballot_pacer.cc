@@ -48,12 +48,12 @@ bool BallotPacer::may_stand_in_line() const {
          voting_.can_vote() && !roster_.is_on_probation();
 }
 
-Task<Time> BallotPacer::run_first_round(Bid& bid, Task<Time> round) {
+Task<Sight> BallotPacer::run_first_round(Bid& bid, Task<Sight> round) {
   const Time began = scheduler_.now();
-  const Time read_at = co_await round;
+  Sight sight = co_await round;
   bid.round = last_round_ = scheduler_.now() - began;
   last_round_ended_ = scheduler_.now();
-  co_return read_at;
+  co_return sight;
 }
 
 Duration BallotPacer::round(const Bid& bid) const {
@@ -62,7 +62,7 @@ Duration BallotPacer::round(const Bid& bid) const {
 }
 
 // The claims are on a majority by now, so a round that stands still holds up their rivals.
-Task<std::optional<Time>> BallotPacer::run_roll_call(Task<std::optional<Time>> call_and_read) {
+Task<Sights> BallotPacer::run_roll_call(Task<Sights> call_and_read) {
   std::optional<Disks::Hurry> hurry;
   if (way_.might_rest_on_a_minority() && scheduler_.defends("claim-rests-on-no-minority"))
     hurry.emplace(disks_);

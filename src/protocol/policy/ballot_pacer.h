@@ -3,6 +3,7 @@
 #include "protocol/core/ballot_policy.h"
 #include "protocol/policy/can_vote.h"
 #include "protocol/policy/right_of_way.h"
+#include "protocol/policy/row_window.h"
 
 namespace tenure {
 
@@ -18,9 +19,14 @@ class BallotPacer final : public BallotPolicy {
 
   Task<> await_turn_to_claim(const Bid& bid) override;
   bool may_stand_in_line() const override;
-  Task<Time> run_first_round(Bid& bid, Task<Time> round) override;
-  Task<std::optional<Time>> run_roll_call(Task<std::optional<Time>> call_and_read) override;
-  Task<Time> run_read(Task<Time> read) override { return voting_.watch(std::move(read)); }
+  Task<Sight> run_first_round(Bid& bid, Task<Sight> round) override;
+  Task<Sights> run_roll_call(Task<Sights> call_and_read) override;
+  Task<Sights> run_read(Task<Sights> read) override { return voting_.watch(std::move(read)); }
+  size_t rows_at_once(size_t rows) const override { return window_.admit(rows); }
+  bool calls_for_a_sweep(size_t rows) const override {
+    return rows >= RowWindow::kRowsOfALargeBatch;
+  }
+  void note_crowd(double crowd) override { window_.note_crowd(crowd); }
   bool reads_pages_early() const override { return !disks_.is_majority(disks_.slow()); }
   bool reads_table_again(const Bid& bid) const override;
   bool outlasts(const Bid& bid, const Outcome& rival) const override;
@@ -43,6 +49,7 @@ class BallotPacer final : public BallotPolicy {
   const Time began_ = scheduler_.now();
   CanVote voting_;
   RightOfWay way_;
+  RowWindow window_;
   Duration last_round_{};
   Time last_round_ended_ = kLongAgo;
 };

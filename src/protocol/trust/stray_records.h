@@ -38,6 +38,7 @@ class StrayRecords {
   // The ID of a stray that may be running, and may hold one of those leases: see may_hold_any.
   std::optional<HostId> holder_of(std::span<const std::string> leases) const;
   bool may_run(HostId id) const;
+  std::vector<HostId> running() const;
   bool contains(HostId id) const {
     return strays_.lower_bound({id, {}}) != strays_.lower_bound({id + 1, {}});
   }
@@ -71,7 +72,6 @@ class StrayRecords {
   void add(HostId id, const Record& record);
   void post_if_stranded(HostId id, Incarnation host);
   DiskSet drain(const Stray& stray, DiskSet wanted);
-  std::vector<HostId> running() const;
   Task<> keep_watching();
   void watch(const Reading& reading, HostId id, Stray& stray);
   void revive_if_renewing(HostId id);

@@ -74,7 +74,7 @@ TEST(HungDisk, IsUsedAtFullPaceAfterALongAbsence) {
 
 // A host that got a quick answer from it may only have been the first of the fleet to ask.
 TEST(HungDisk, IsNotSentWholeTablesAsSoonAsItIsBack) {
-  Stage cluster({.hosts = 200});
+  Stage cluster({.hosts = 200, .grouping = kNoCache});
   cluster.wait(150s);
   int reads = 0;
   const Traps::Action count = [&](DiskNumber disk) {

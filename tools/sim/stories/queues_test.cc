@@ -176,7 +176,7 @@ void race(Stage& cluster, uint32_t racers, const std::string& lease, Duration ho
 TEST(QueueCosts, ACrowdReadsFourTablesForEachGrant) {
   constexpr uint32_t kRacers = 10;
   constexpr int kRaces = 10;
-  Stage cluster({.hosts = 200});
+  Stage cluster({.hosts = 200, .grouping = kNoCache});
   cluster.wait(5s);
   race(cluster, kRacers, "first", 1ms);
   Load load(cluster);

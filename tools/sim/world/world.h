@@ -13,6 +13,7 @@ namespace tenure::sim {
 using Hosts = std::vector<HostNumber>;
 using Disks = std::vector<DiskNumber>;
 
+inline constexpr Grouping kNoCache{.cache_above = 0xffff};
 // With this, even three hosts use the cache.
 inline constexpr Grouping kTinyGroups{.group_size = 2, .gate_span = 2, .cache_above = 0};
 

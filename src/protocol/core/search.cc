@@ -1,0 +1,264 @@
+#include "protocol/core/search.h"
+
+#include "protocol/core/announcement.h"
+#include "protocol/core/record_proof.h"
+#include "protocol/core/rings.h"
+#include "protocol/trust/page_audit.h"
+
+namespace tenure {
+namespace {
+
+constexpr int kMostLooks = 4;
+// A flag that has had no note for so long will get none from its writer.
+constexpr Duration kOrphanedAfter = 1s;
+// An older head is likely to have changed, which would cost a second look.
+constexpr Duration kHeadLasts = 10s;
+// A grant must know of its last holder's verdict, to answer that host's will. Once an heir has
+// written over the pages, only the board tells. So it first raises the table's flag, and waits.
+constexpr Duration kHeirsWaitAtLeast = 1500ms;
+
+void sort_and_unite(std::vector<HostId>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+void append(std::vector<HostId>& ids, std::span<const HostId> more) {
+  ids.insert(ids.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Search::Search(Finder& finder, std::span<const Sought> sought, ReadOptions options)
+    : finder_(finder),
+      sought_(sought),
+      options_(std::move(options)),
+      sights_(sought.size(), Sight{std::vector<HostId>()}) {
+  options_.takes_any_copy = true;
+  if (!finder.uses_cache(rows_of(sought).count())) return;
+  std::map<size_t, std::vector<Screen::Quarry>> rows;
+  for (size_t i = 0; i < sought.size(); ++i)
+    rows[row_of(sought[i].key)].push_back({sought[i], &sights_[i]});
+  for (auto& [row, quarries] : rows)
+    screens_.emplace_back(disks_, row, layout_.group_of(open_ids_) + 1, std::move(quarries));
+}
+
+Task<Sights> Search::run(Announcement* claim) {
+  claim_ = claim;
+  if (early_) co_await notes_read_.until([this] { return has_notes_; });
+  const Time began = scheduler_.now();
+  const bool by_cache = co_await read_cache();
+  if (claim != nullptr && claim->has_fallen()) co_return Sights();
+  if (!by_cache) co_return std::vector(sought_.size(), Sight{.read_at = co_await read_table()});
+  scheduler_.reached("search: by the cache");
+  mend();
+  if (!is_hint() && scheduler_.now() > began + kHeirsWaitAtLeast)
+    co_await roster_.read(layout_.board(), From::kWhole);
+  co_await read_suspects();
+  for (Sight& sight : sights_) sight.read_at = is_hint() ? kLongAgo : began;
+  co_return std::move(sights_);
+}
+
+Task<> Search::read_notes() {
+  Ranges ranges;
+  const bool reads_head = finder_.head_.read_at() + kHeadLasts < scheduler_.now();
+  if (reads_head) ranges.add(layout_.head());
+  const bool too_early = !scheduler_.defends("flags-after-claim");
+  for (const Screen& screen : screens_) ranges.add(too_early ? screen.cells() : screen.notes());
+  const Reading reading = co_await tenure::read(disks_, std::move(ranges), options_);
+  if (reads_head) finder_.learn_head(reading);
+  for (Screen& screen : screens_) screen.take_notes(reading);
+  if (too_early) screens_.front().take_flags(reading);
+  has_notes_ = true;
+  notes_read_.notify();
+}
+
+// Returns false if the table must be read after all.
+Task<bool> Search::read_cache() {
+  if (screens_.empty() || !finder_.uses_cache(screens_.size())) co_return false;
+  for (const size_t place : places_in(disks_.cached()))
+    eras_[place] = disks_[place].standing().era();
+  if (!co_await look() || !co_await await_notes() || !co_await read_open_groups()) {
+    scheduler_.reached("search: gave the cache up");
+    co_return false;
+  }
+  if (!scheduler_.defends("search-takes-floors")) co_return true;
+  for (const Screen& screen : screens_) roster_.raise_floor(screen.floor());
+  co_return true;
+}
+
+// Unset if too few of the disks that answered have had a voucher since the search began.
+Task<std::optional<Reading>> Search::read(Ranges ranges) {
+  Reading reading = co_await roster_.read(std::move(ranges), options_);
+  options_.preferred = reading.answered();
+  const DiskSet unbroken =
+      disks_.where([this](size_t d) { return eras_[d] == disks_[d].standing().era(); });
+  const bool counts = disks_.is_majority(reading.answered() & disks_.cached() & unbroken);
+  if (!counts && !is_hint()) co_return std::nullopt;
+  co_return reading;
+}
+
+// Reads the head, the flags, and the pages that are known to be needed, in one round trip.
+Task<bool> Search::look() {
+  for (int looks = 0; looks < kMostLooks; ++looks) {
+    // A later note may leave out a host whose pages came only after the rows were read.
+    const Head assumed = finder_.head_;
+    const bool has_notes = std::exchange(has_notes_, false);
+    const bool reads_board = !is_hint() && finder_.head_changed_ > finder_.board_read_ &&
+                             scheduler_.defends("new-table-flag-reads-board");
+    Ranges ranges = reads_board ? layout_.board() : Ranges();
+    ranges.add(layout_.marks_and_head());
+    for (Screen& screen : screens_) {
+      if (looks > 0) screen.begin_again();
+      Screen::Groups groups = screen.matching();
+      if (claim_ != nullptr && claim_->awaits_note(screen.row()))
+        groups.push_back(layout_.group_of(finder_.member_->id()));
+      std::ranges::sort(groups);
+      for (const uint32_t group : groups) ranges.add(layout_.pages(screen.row(), group));
+    }
+    for (const Screen& screen : screens_) ranges.add(has_notes ? screen.flags() : screen.cells());
+    const std::optional<Reading> reading = co_await read(std::move(ranges));
+    if (!reading) co_return false;
+    if (reads_board) finder_.board_read_ = reading->started();
+    if (claim_ != nullptr) claim_->show(*reading);
+    finder_.learn_head(*reading);
+    if ((claim_ != nullptr && claim_->has_fallen()) || roster_.size() != open_ids_) break;
+    for (Screen& screen : screens_) {
+      if (!has_notes) screen.take_notes(*reading);
+      screen.take_flags(*reading);
+    }
+    const bool is_strict = !is_hint() && scheduler_.defends("table-note-first");
+    const auto ids = (is_strict ? assumed : finder_.head_).unpaged(*reading, open_ids_);
+    if (ids || !scheduler_.defends("head-after-claim")) {
+      unpaged_ = ids.value_or(unpaged_);
+      take_pages(*reading);
+      co_return true;
+    }
+    scheduler_.reached("search: the head had changed");
+    const DiskSet stale = finder_.head_.stale_in(*reading);
+    const SectorNo flag = layout_.table_flag();
+    const DiskSet orphaned = stale & disks_.where([&](size_t d) {
+      return !reading->intact(flag)[d] ||
+             decode_flag(reading->copy(d, flag)).date <= orphaned_before();
+    });
+    for (const size_t place : places_in(finder_.mends() ? orphaned : DiskSet()))
+      finder_.member_->cells().mend_table(place);
+    if (orphaned.any()) break;
+    if (stale.any()) co_await rest(looks);
+  }
+  co_return false;
+}
+
+// In a crowd, the stale groups' notes are on their way, and cost less to read than their pages.
+Task<bool> Search::await_notes() {
+  for (const Screen& screen : screens_)
+    crowd_ += static_cast<double>(screen.awaiting_notes(orphaned_before())) / screens_.size();
+  for (int looks = 0; looks < kMostLooks; ++looks) {
+    Ranges ranges;
+    std::vector<Screen*> crowded;
+    for (Screen& screen : screens_) {
+      const size_t cheaper_to_read = std::max(screen.cells().count / Grouping().group_size, 1U);
+      if (screen.awaiting_notes(orphaned_before()) <= cheaper_to_read) continue;
+      ranges.add(screen.cells());
+      crowded.push_back(&screen);
+    }
+    if (crowded.empty()) break;
+    scheduler_.reached("search: looked again for notes");
+    co_await rest(looks);
+    const std::optional<Reading> reading = co_await read(std::move(ranges));
+    if (!reading) co_return false;
+    for (Screen* screen : crowded) {
+      screen->take_notes(*reading);
+      screen->take_flags(*reading);
+    }
+  }
+  co_return true;
+}
+
+Task<> Search::rest(int looks) { co_await scheduler_.sleep((2 << looks) * disks_.latency()); }
+
+Generation Search::orphaned_before() const {
+  const Generation now = roster_.clock().at(scheduler_.now());
+  return now - std::min<Generation>(now, kOrphanedAfter.count());
+}
+
+Task<bool> Search::read_open_groups() {
+  Ranges ranges;
+  for (const Screen& screen : screens_) {
+    for (const uint32_t group : screen.open()) ranges.add(layout_.pages(screen.row(), group));
+  }
+  if (ranges.size() == 0) co_return true;
+  if (finder_.table_costs_less(cost_of(ranges), screens_.size())) co_return false;
+  std::optional<Reading> reading = co_await read(std::move(ranges));
+  if (reading) take_pages(std::move(*reading));
+  co_return reading.has_value();
+}
+
+// A claimant knows its own entries, but only its record speaks for its ID's earlier holders.
+void Search::take_pages(Reading reading) {
+  std::optional<std::pair<HostId, Incarnation>> self;
+  if (claim_ != nullptr && finder_.member_->inherited().empty())
+    self = {finder_.member_->id(), finder_.member_->incarnation()};
+  for (Screen& screen : screens_) screen.take_pages(reading, self);
+  const auto has_suspects = [](const Sight& sight) { return !sight.suspects->empty(); };
+  if (std::ranges::any_of(sights_, has_suspects)) pages_.push_back(std::move(reading));
+}
+
+void Search::mend() {
+  if (!finder_.mends()) return;
+  for (const Screen& screen : screens_) {
+    for (const uint32_t group : screen.groups_read()) {
+      for (const size_t place : places_in(screen.worth_refreshing(group, orphaned_before())))
+        finder_.member_->cells().mend(place, screen.row(), group);
+    }
+  }
+}
+
+// No page speaks for an ID that is unpaged, or whose pages or record too few disks have.
+Task<> Search::read_suspects() {
+  std::vector<HostId> proved;
+  for (;;) {
+    // The notices that are read can tell of more of those.
+    std::vector<HostId> always = unpaged_;
+    append(always, posted_laggards(roster_));
+    append(always, roster_.hidden().ids());
+    std::vector<HostId> ids;
+    for (Sight& sight : sights_) {
+      append(*sight.suspects, always);
+      sort_and_unite(*sight.suspects);
+      std::ranges::set_difference(*sight.suspects, proved, std::back_inserter(ids));
+    }
+    if (ids.empty()) break;
+    sort_and_unite(ids);
+    co_await read_records(ids);
+    append(proved, ids);
+    sort_and_unite(proved);
+  }
+  for (size_t i = 0; i < sought_.size(); ++i) {
+    for (const Reading& reading : pages_)
+      finder_.pages_.learn(reading, row_of(sought_[i].key), *sights_[i].suspects);
+  }
+}
+
+Task<> Search::read_records(std::span<const HostId> ids) {
+  Ranges ranges;
+  add_records(add_notices(ranges, layout_, ids), layout_, ids);
+  if (ids.size() > kRequestCost && cost_of(ranges) > cost_of(layout_.table()))
+    ranges = layout_.table();
+  if (is_hint()) {
+    co_await roster_.read(std::move(ranges), options_);
+  } else {
+    co_await prove_records(disks_, roster_, std::move(ranges), options_.preferred);
+  }
+}
+
+Task<Time> Search::read_table() {
+  if (is_hint()) {
+    co_await roster_.read(layout_.table(), options_);
+    co_return kLongAgo;
+  }
+  finder_.board_read_ =
+      co_await prove_records(disks_, roster_, layout_.table(), options_.preferred);
+  co_return finder_.board_read_;
+}
+
+}  // namespace tenure

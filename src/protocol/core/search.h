@@ -1,0 +1,65 @@
+#pragma once
+
+#include "protocol/core/finder.h"
+#include "protocol/core/screen.h"
+
+namespace tenure {
+
+class Announcement;
+
+// One search for some leases, which reads the cache if it can and otherwise the table.
+//
+// A note's pages were read after its nonce had landed for the last time. So while the flag has that
+// nonce, the note covers every page that was announced on that disk. Such a note passes its group
+// if it matches nothing that is sought. The other groups' pages are read, and name the suspects.
+class Search {
+ public:
+  // `from` is kWhole, or kOne for a hint.
+  Search(Finder& finder, std::span<const Sought> sought, ReadOptions options);
+
+  // Reads the notes meanwhile, so that `run` has only the flags left.
+  void read_notes_early() { early_.emplace(read_notes()).start(); }
+  // With a claim, that must have been gathered. If a flag of it has fallen, the result is empty.
+  Task<Sights> run(Announcement* claim = nullptr);
+
+  // How many groups of the mean row were awaiting their notes: a measure of the crowd.
+  double crowd() const { return crowd_; }
+
+ private:
+  bool is_hint() const { return options_.from == From::kOne; }
+  Task<> read_notes();
+  Task<bool> read_cache();
+  Task<bool> look();
+  Task<bool> await_notes();
+  Task<bool> read_open_groups();
+  Task<std::optional<Reading>> read(Ranges ranges);
+  void take_pages(Reading reading);
+  Task<> rest(int looks);
+  void mend();
+  Task<> read_suspects();
+  Task<> read_records(std::span<const HostId> ids);
+  Task<Time> read_table();
+  Generation orphaned_before() const;
+
+  Finder& finder_;
+  Disks& disks_ = finder_.disks_;
+  Roster& roster_ = finder_.roster_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  const Layout& layout_ = disks_.layout();
+  const std::span<const Sought> sought_;
+  ReadOptions options_;
+  Announcement* claim_ = nullptr;
+  const HostId open_ids_ = roster_.size();
+  Sights sights_;
+  std::vector<Screen> screens_;  // By row. It is empty if the table is the better choice.
+  // Of the disks whose caches counted when the search began.
+  std::array<std::optional<uint64_t>, kMaxDisks> eras_;
+  bool has_notes_ = false;
+  std::vector<HostId> unpaged_;
+  std::vector<Reading> pages_;
+  double crowd_ = 0;
+  Signal notes_read_{scheduler_};
+  std::optional<Task<>> early_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,241 @@
+// A ballot that uses the cache reads the records of only those hosts that it points to.
+
+#include "protocol/layout/cell.h"
+#include "protocol/layout/record.h"
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+const size_t kRow = row_of(LeaseKey::of("vm"));
+
+std::vector<std::string> others_in_the_row(size_t count) {
+  std::vector<std::string> names;
+  for (int number = 0; names.size() < count; ++number) {
+    std::string name = fmt::format("other-{}", number);
+    if (row_of(LeaseKey::of(name)) == kRow) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+// The holder shares a group with its neighbour, and the rival is in another.
+struct Searches : Stage, testing::Test {
+  Searches() : Stage({.hosts = 12, .grouping = kTinyGroups}) {
+    for (const HostNumber one : world.all_hosts()) {
+      for (HostNumber other = 0; other < one; ++other) {
+        if (group_of(one) == group_of(other)) std::tie(holder, neighbour) = std::pair(one, other);
+      }
+    }
+    while (group_of(rival) == group_of(holder)) ++rival;
+    wait(1min);
+    for (const HostNumber host : {holder, neighbour, rival}) take_and_release(host, "first");
+  }
+
+  uint32_t group_of(HostNumber host) { return layout().group_of(*id_of(host)); }
+  Range page_of(HostNumber host) { return {layout().page(*id_of(host), kRow)}; }
+  Range flag_of(HostNumber host) { return {layout().flag(kRow, group_of(host))}; }
+  Range note_of(HostNumber host) { return {layout().note(kRow, group_of(host))}; }
+  template <typename Decode>
+  auto on_disk(SectorNo sector, Decode decode) {
+    return decode(sector_at(*contents(kA).read(sector, 1), 0));
+  }
+  bool is_fresh(SectorNo flag, SectorNo note) {
+    return on_disk(flag, nonce_of) == on_disk(note, nonce_of);
+  }
+  bool is_unpaged(HostNumber host) {
+    return on_disk(layout().record(*id_of(host)), decode_record).unpaged;
+  }
+  void corrupt_everywhere(Range sector) {
+    for (const DiskNumber disk : world.all_disks()) corrupt(disk, sector.first);
+  }
+
+  Generation take_and_release(HostNumber host, const std::string& lease) {
+    const AcquireResult result = await(ask(host, Ask{.lease = lease}));
+    EXPECT_THAT(result, granted());
+    EXPECT_TRUE(release(host, lease));
+    wait(10ms);
+    return result.generation;
+  }
+  // One more than a page has room for.
+  std::vector<std::string> fill_the_row(HostNumber host) {
+    const std::vector<std::string> leases = others_in_the_row(Page::kMostSlots + 1);
+    for (const std::string& lease : leases) ask(host, Ask{.lease = lease});
+    wait(100ms);
+    EXPECT_TRUE(is_unpaged(host));
+    return leases;
+  }
+  // Its flag lands, and then the neighbour's flag and note, all before its page.
+  const Call& claim_and_be_overtaken(HostNumber host) {
+    hold_up(host, page_of(host));
+    const Call& call = ask(host, "vm");
+    wait(10ms);
+    take_and_release(neighbour, others_in_the_row(1).front());
+    return call;
+  }
+
+  HostNumber holder = 0;
+  HostNumber neighbour = 0;
+  HostNumber rival = 0;
+};
+
+TEST_F(Searches, ALoneAcquireTakesTwoRoundTripsAndReadsNoRecord) {
+  slow(world.all_disks(), {.latency = 4ms, .jitter = 0ms}, 1min);
+  wait(3s);
+  hold_up(rival, {layout().record(*id_of(holder))}, Traffic::kAll);
+  const Instant asked = now();
+  const Call& call = ask(rival, Ask{.lease = "vm"});
+  EXPECT_THAT(await(call), granted());
+  EXPECT_LT(call.returned - asked, 3 * 4ms);
+}
+
+TEST_F(Searches, AClaimWhoseFlagWasOvertakenIsAnnouncedAgain) {
+  const Call& call = claim_and_be_overtaken(holder);
+  let_go(holder);
+  ASSERT_THAT(await(call), granted());
+  EXPECT_THAT(acquire(rival, "vm"), busy());
+}
+
+TEST_F(Searches, ARivalThatWinsBeforeTheSecondFlagIsFound) {
+  const Call& call = claim_and_be_overtaken(holder);
+  hold_up(holder, flag_of(holder));
+  wait(10ms);
+  ASSERT_THAT(acquire(rival, "vm"), granted());
+  let_go(holder);
+  EXPECT_THAT(await(call), busy());
+}
+
+TEST_F(Searches, AHolderThatWinsWhileTheClaimIsOnItsWayIsFound) {
+  hold_up(rival, page_of(rival));
+  const Call& call = ask(rival, "vm");
+  wait(10ms);
+  ASSERT_THAT(acquire(holder, "vm"), granted());
+  let_go(rival);
+  EXPECT_THAT(await(call), busy());
+}
+
+TEST_F(Searches, AnOldGuessIsRaisedAboveAGenerationThatOnlyAFloorShows) {
+  for (const bool by_a_note : {false, true}) {
+    cut({rival}, world.all_disks(), Cut::kHoldRequests, 100ms);
+    const Call& call = ask(rival, Ask{.lease = "vm"});
+    wait(30ms);
+    const Generation earlier = take_and_release(holder, "vm");
+    if (by_a_note) take_and_release(neighbour, others_in_the_row(1).front());
+    EXPECT_GT(await(call).generation, earlier);
+    ASSERT_TRUE(release(rival, "vm"));
+    wait(1min);
+  }
+}
+
+TEST_F(Searches, AWriterFindsAReader) {
+  ASSERT_THAT(await(ask(holder, Ask{.lease = "vm", .shared = true})), granted());
+  EXPECT_THAT(acquire(rival, "vm"), busy());
+}
+
+TEST_F(Searches, ABadCellPassesNoGroup) {
+  ASSERT_THAT(acquire(holder, "vm"), granted());
+  wait(10ms);
+  corrupt_everywhere(flag_of(holder));
+  corrupt_everywhere(note_of(holder));
+  EXPECT_THAT(acquire(rival, "vm"), busy());
+}
+
+TEST_F(Searches, ABadPageMakesASuspect) {
+  ASSERT_THAT(acquire(holder, "vm"), granted());
+  wait(10ms);
+  corrupt_everywhere(page_of(holder));
+  EXPECT_THAT(acquire(rival, "vm"), busy());
+}
+
+TEST_F(Searches, AHolderThatHasDroppedItsPagesSinceTheLastSearchIsFound) {
+  fill_the_row(holder);
+  ASSERT_THAT(acquire(holder, "vm"), granted());
+  EXPECT_THAT(acquire(rival, "vm"), busy());
+}
+
+TEST_F(Searches, AHolderThatTakesUpPagesBetweenTheReadsOfTheRowAndTheHeadIsFound) {
+  const std::vector<std::string> ballast = fill_the_row(holder);
+  ASSERT_THAT(acquire(holder, "vm"), granted());
+  take_and_release(rival, "first");
+  // It has had no room in its page, and now cannot write that.
+  hold_up(holder, page_of(holder));
+  for (const std::string& lease : ballast) clients(holder).release(lease);
+  const auto names_the_page = [&] {
+    return on_disk(layout().record(*id_of(holder)), decode_record).page_stamp(kRow).has_value();
+  };
+  ASSERT_TRUE(world.run_until(names_the_page, 1min, 1ms));
+  take_and_release(rival, "first");
+
+  hold_up(rival, {layout().marks()}, Traffic::kAll);
+  // A presenter goes straight to its ballot, and is told of a holder only if it finds one.
+  const Call& call =
+      ask(rival, Ask{.lease = "vm", .presents = holder_of("vm", neighbour)->generation});
+  wait(10ms);
+  let_go(holder);
+  const auto is_unlisted = [&] {
+    return is_fresh(layout().table_flag(), layout().table_note()) &&
+           !on_disk(layout().table_note(), decode_table_note).lists(*id_of(holder));
+  };
+  ASSERT_TRUE(world.run_until(is_unlisted, 1s, 1ms));
+  wait(10ms);
+  let_go(rival);
+  EXPECT_THAT(await(call), busy());
+}
+
+// Only the board then tells of the verdict on its predecessor, whose will a grant must answer.
+TEST_F(Searches, TheFirstGrantAfterAnHeirHasJoinedWaitsForTheBoard) {
+  const HostId id = *id_of(holder);
+  reboot(holder, {.host_id = id});
+  ASSERT_TRUE(joins(holder));
+  wait(20s);
+  ASSERT_FALSE(is_unpaged(holder));
+
+  hold_up(rival, {layout().notice_page(id)}, Traffic::kAll);
+  const Call& call = ask(rival, Ask{.lease = "vm"});
+  wait(100ms);
+  EXPECT_FALSE(call.result);
+  let_go(rival);
+  EXPECT_THAT(await(call), granted());
+}
+
+TEST_F(Searches, ACellWhoseNoteNeverCameIsMended) {
+  hold_up(holder, note_of(holder));
+  ASSERT_THAT(acquire(holder, others_in_the_row(1).front()), granted());
+  kill_host(holder);
+  wait(1100ms);
+  const auto is_mended = [&] {
+    return is_fresh(flag_of(neighbour).first, note_of(neighbour).first);
+  };
+  ASSERT_FALSE(is_mended());
+  take_and_release(rival, "vm");
+  EXPECT_TRUE(is_mended());
+}
+
+TEST_F(Searches, ANoteLosesANameThatHasMovedOn) {
+  const auto has_the_name = [&] {
+    return on_disk(note_of(holder).first, decode_note)
+        .matches(Slot::key_of(LeaseKey::of("vm"), Slot::Role::kAny));
+  };
+  take_and_release(holder, "vm");
+  ASSERT_TRUE(has_the_name());
+  take_and_release(rival, "vm");
+  EXPECT_FALSE(has_the_name());
+}
+
+// That floor is all that a later presenter need see of the death.
+TEST_F(Searches, AReceiverThatForgetsADeadGiversOfferLeavesAFloorPastItsDeadline) {
+  const Generation generation = acquire(holder, "vm").generation;
+  const SectorNo givers_record = layout().record(*id_of(holder));
+  clients(holder).offer("vm", [](const auto& offer) { EXPECT_TRUE(offer); });
+  wait(20ms);
+  ASSERT_THAT(await(ask(rival, Ask{.lease = "vm", .presents = generation})), granted());
+  kill_host(holder);
+  ASSERT_TRUE(release(rival, "vm"));
+  wait(2min);
+
+  const Page page = on_disk(page_of(rival).first, decode_page);
+  ASSERT_THAT(page.slots, testing::IsEmpty());
+  EXPECT_GE(page.floor, on_disk(givers_record, decode_record).deadline());
+}
+
+}  // namespace
+}  // namespace tenure::sim
