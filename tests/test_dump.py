@@ -231,3 +231,24 @@ def test_a_damaged_cell_is_named_by_its_group_and_row(cluster):
     assert [(sector["part"], sector["group"], sector.get("row")) for sector in found] == [
         ("note", 2, 0), ("flag", 1, 7), ("reply", 2, None)]
     assert "! group 1 row 7 flag at" in cluster.tenure("dump", *cluster.disks).stdout
+
+
+def test_a_leases_note_says_whether_it_is_fresh_on_each_disk(cluster):
+    cluster.format("--grouping=2,2,0")
+    cluster.join("alpha")[0].hold("--wait=30", "vm")
+    files = [cluster.folder / f"copy{number}" for number in range(3)]
+
+    def freshness():
+        notes = sectors(dump(cluster, *files, "--lease", "vm"), "note")
+        return {disk: copy["fields"] and copy["fields"].get("fresh")
+                for note in notes for copy in note["copies"] for disk in copy["disks"]}
+
+    def copy_fresh_disks():
+        for number, file in enumerate(files):
+            file.write_bytes(cluster.start_of(f"disk{number}"))
+        return freshness() == {0: True, 1: True, 2: True}
+
+    eventually(copy_fresh_disks)
+    [flag] = sectors(dump(cluster, *files, "--lease", "vm"), "flag")
+    overwrite(files[1], flag["sector"])
+    assert freshness() == {0: True, 1: False, 2: True}
