@@ -121,9 +121,7 @@ void Ambush::forget_unseen() {
   go(victim_);
   story_.wait(50ms);
 
-  world_.context().trace("FAULT disk {} is rolled back, and no connection breaks", shared_);
-  story_.begin_doubt(shared_);
-  world_.array(shared_).storage() = before;
+  story_.roll_back_unseen(shared_, before);
   story_.kill_host(victim_);
   story_.wait(renew + 1s);
   go(rival_);

@@ -54,7 +54,9 @@ BootOptions Caretaker::pick_options(HostNumber host) {
   if (world_.setup().longer_fence > 0s && random_.chance(0.4))
     options.watchdog = {.step = Seconds(random_.between(1, 3)), .counts = random_.pick({1, 2})};
   if (clones_ && random_.chance(0.7)) options.name = "clone";
-  if (ids_ == Ids::kOwn) options.host_id = host + 1;
+  // The last IDs may lie behind gates.
+  const HostId last = world_.setup().ids;
+  if (ids_ == Ids::kOwn) options.host_id = last != 0 ? last - host : host + 1;
   if (ids_ == Ids::kShared && world_.now() < healed_ && random_.chance(0.8)) {
     options.host_id = random_.between(1, 2);
   }

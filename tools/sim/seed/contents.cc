@@ -68,6 +68,23 @@ bool ContentFaults::may_forget(DiskNumber disk) {
   return !busy_ && MinorityWatch(world_, {disk}).assumption_holds();
 }
 
+// Only some regions may go back, and only some of their sectors.
+Storage ContentFaults::torn(DiskNumber disk, Storage old) {
+  const Layout layout = world_.setup().layout();
+  Storage now = world_.array(disk).storage();
+  Random& random = context_.random;
+  if (!layout.has_cache() || now.label() != old.label() || random.chance(0.3)) return old;
+  context_.reach("sim: a restore is torn");
+  if (random.chance(0.6)) std::swap(old, now);
+  for (const Range region : {layout.head(), layout.pages(), layout.cells(), layout.calls()}) {
+    const double share = random.pick({0.0, 0.5, 1.0});
+    for (SectorNo sector = region.first; sector < region.end(); ++sector) {
+      if (random.chance(share)) old.write(sector, *now.read(sector, 1));
+    }
+  }
+  return old;
+}
+
 void ContentFaults::old_disk(DiskNumber disk, Duration age) {
   if (!may_forget(disk)) return;
   busy_ = true;
@@ -77,7 +94,7 @@ void ContentFaults::old_disk(DiskNumber disk, Duration age) {
     if (!may_forget(disk)) return;
     context_.trace("FAULT disk {} is restored from the copy", disk);
     context_.reach("sim: a disk comes back old");
-    replace(disk, copy, [this] { returned_ = true; });
+    replace(disk, torn(disk, copy), [this] { returned_ = true; });
     follow(disk, true);
   });
 }
@@ -94,13 +111,13 @@ void ContentFaults::two_old_disks(DiskNumber first, DiskNumber second, Duration 
     watch_.emplace(world_, Disks{first, second});
     faults_.begin_doubt(second);
     returned_ = false;
-    replace(second, copy, [this] { returned_ = true; });
+    replace(second, torn(second, copy), [this] { returned_ = true; });
   });
 }
 
 void ContentFaults::restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice) {
   if (!may_forget(disk)) return;
-  faults_.restore_disk(disk, copy, notice);
+  faults_.restore_disk(disk, torn(disk, copy), notice);
   returned_ = true;
   follow(disk, true);
 }
@@ -113,13 +130,24 @@ void ContentFaults::empty_disk(DiskNumber disk) {
   follow(disk, true);
 }
 
+// Most pages and cells stay as they were formatted, and nobody reads those.
+SectorNo ContentFaults::any_sector(Storage& storage) {
+  const Layout layout = world_.setup().layout();
+  for (;;) {
+    const SectorNo sector = storage.any_sector(context_.random);
+    if (!Range::between(layout.pages().first, layout.calls().end()).contains(sector) ||
+        stamp_of(sector_at(*storage.read(sector, 1), 0)) != Stamp() || context_.random.chance(0.01))
+      return sector;
+  }
+}
+
 void ContentFaults::corrupt_sector(DiskNumber disk) {
   if (!may_forget(disk) && !context_.random.chance(0.2)) return;
   Storage& storage = world_.array(disk).storage();
   if (busy_ && !catching_up()) return;
   if (storage.blank()) return;
   const SectorNo sector =
-      context_.random.chance(0.6) ? storage.last_written() : storage.any_sector(context_.random);
+      context_.random.chance(0.6) ? storage.last_written() : any_sector(storage);
   context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
   context_.reach("sim: a sector is corrupted");
   storage.corrupt(sector, context_.random);

@@ -39,6 +39,8 @@ class ContentFaults {
 
  private:
   bool may_forget(DiskNumber disk);
+  Storage torn(DiskNumber disk, Storage old);
+  SectorNo any_sector(Storage& storage);
   void replace(DiskNumber disk, Storage contents, Step returned);
   void follow(DiskNumber disk, bool lost_writes);
   void operate(DiskNumber disk);

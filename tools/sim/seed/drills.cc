@@ -160,10 +160,8 @@ void Drills::roll_back_unseen() {
   if (random_.chance(0.5)) story_.release(hosts[0], lease);
   story_.wait(2 * setup.timers.renew);
 
-  world_.context().trace("FAULT disk {} is rolled back, and no connection breaks", *middle);
   world_.context().reach("sim: a disk is rolled back unseen");
-  story_.begin_doubt(*middle);
-  world_.array(*middle).storage() = copy;
+  story_.roll_back_unseen(*middle, copy);
   story_.wait(3 * setup.timers.fence);
   story_.end_doubt(*middle);
 

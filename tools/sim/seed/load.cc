@@ -1,5 +1,6 @@
 #include "sim/seed/load.h"
 
+#include "protocol/layout/page.h"
 #include "sim/world/audit.h"
 #include "sim/world/state_audit.h"
 
@@ -28,6 +29,8 @@ Load::Load(World& world, const Plan& plan)
     acts_.insert(acts_.end(), {&Load::present_early, &Load::hand_over, &Load::status});
   if (sharing_ > 0) acts_.push_back(&Load::read_in_company);
   if (watching_) acts_.insert(acts_.end(), {&Load::watch, &Load::watch, &Load::publish});
+  if (plan.has_cache() && !plan.drills && random_.chance(0.25))
+    acts_.push_back(&Load::acquire_many);
 }
 
 void Load::start() { act_later(++run_); }
@@ -75,6 +78,22 @@ void Load::acquire_and_cancel(Boot& boot) {
 
 void Load::acquire_batch(Boot& boot) {
   for (const std::string& lease : leases_) boot.clients().acquire(make_ask(lease));
+}
+
+// Names in many rows call for a sweep. Too many in one row leave the host unpaged for a while.
+void Load::acquire_many(Boot& boot) {
+  constexpr size_t kMostInASeed = 300;
+  if (extras_taken_ >= kMostInASeed) return;
+  const bool fills_a_row = random_.chance(0.25);
+  const Duration hold = random_.any_scale(1ms, world_.setup().timers.fence);
+  for (size_t left = fills_a_row ? Page::kMostSlots + 1 : 40; left > 0;) {
+    const std::string name = fmt::format("extra-{}", random_.next());
+    if (fills_a_row && row_of(LeaseKey::of(name)) != 0) continue;
+    boot.clients().acquire({.lease = name, .hold = hold});
+    ++extras_taken_;
+    --left;
+  }
+  acquire_batch(boot);
 }
 
 void Load::acquire_together(Boot& boot) {

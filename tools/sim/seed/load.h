@@ -38,6 +38,7 @@ class Load {
   void read_in_company(Boot& boot);
   void watch(Boot& boot);
   void publish(Boot& boot);
+  void acquire_many(Boot& boot);
   void shift_ballast(Boot& boot);
 
   Duration any_delay();
@@ -64,6 +65,7 @@ class Load {
   Faults* faults_ = nullptr;
   std::map<const Boot*, std::vector<std::string>> ballast_;
   size_t ballast_taken_ = 0;
+  size_t extras_taken_ = 0;
 };
 
 }  // namespace tenure::sim

@@ -21,6 +21,9 @@ Nemesis::Nemesis(World& world, Strikes& strikes, const Plan& plan)
       if (random_.chance(0.6)) kinds_.push_back(kind);
     }
   }
+  for (const Strikes::Kind& kind : Strikes::cache_kinds()) {
+    if (plan.has_cache() && random_.chance(0.5)) kinds_.push_back(kind);
+  }
 
   std::vector<std::string_view> names(kinds_.size());
   std::ranges::transform(kinds_, names.begin(), &Strikes::Kind::name);

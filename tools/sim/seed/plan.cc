@@ -45,6 +45,13 @@ std::vector<std::string> pick_leases(Random& random) {
   return leases;
 }
 
+// A few groups will do, and each costs time.
+void add_a_cache(Random& random, Setup& setup) {
+  const auto size = static_cast<uint16_t>(random.between(2, 4) + setup.hosts / 4);
+  setup.grouping = {size, static_cast<uint16_t>(size * random.between(1, 2)), 0};
+  if (random.chance(0.5)) setup.ids = host_ids_for(setup.hosts) + random.between(size, 2 * size);
+}
+
 }  // namespace
 
 Plan make_plan(uint64_t seed, Tracing tracing) {
@@ -72,6 +79,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.rare = seed >= kFirstRareSeed && !plan.drills && random.chance(0.6);
   if (plan.rare && plan.forgetting && random.chance(0.3)) plan.setup.disks = 5;
   plan.dense = seed >= kFirstDenseSeed && !plan.drills;
+  if (random.chance(0.5)) add_a_cache(random, plan.setup);
   return plan;
 }
 

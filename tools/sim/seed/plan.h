@@ -26,6 +26,9 @@ struct Plan {
   bool rare = false;
   // Whether hosts also hold enough other leases to fill their filters, and so keep pages.
   bool dense = false;
+
+  // If so, it also draws bad and late cells, torn restores, wide batches and full rows.
+  bool has_cache() const { return setup.layout().has_cache(); }
 };
 
 inline constexpr uint64_t kFirstDenseSeed = 1'000'000;

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "protocol/layout/pulse.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -83,6 +85,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (!demand([&] { return unfinished_call(); }, 3 * round())) return;
   if (!demand([&] { return false_status(); }, 3 * round(), round() / 10)) return;
   if (!demand([&] { return distrusted_disk(); }, round())) return;
+  if (!demand([&] { return unvouched_cache(); }, 3 * round())) return;
   for (const std::string& lease : usable_leases()) {
     if (!demand([&] { return false_busy(lease); }, round(), 1s)) return;
   }
@@ -92,6 +95,19 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (!world_.halted() && plan_.watching) watch_a_leader_come_and_go();
   if (!world_.halted()) hand_a_lease_over();
   if (lost_.none()) demand([&] { return stuck_entry(); }, round(), 1s);
+}
+
+std::string Recovery::unvouched_cache() {
+  const Layout layout = plan_.setup.layout();
+  for (const HostNumber host : layout.has_cache() ? world_.members() : Hosts()) {
+    for (const DiskNumber disk : world_.all_disks()) {
+      const Buffer slot =
+          world_.array(disk).storage().read(layout.pulse(*story_.id_of(host), 0), 1);
+      if (!lost_[disk] && decode_pulse(sector_at(*slot, 0)).cache.word == Voucher::kNone)
+        return fmt::format("host {} has no voucher for the cache of disk {}", host, disk);
+    }
+  }
+  return "";
 }
 
 void Recovery::lose_a_minority() {

@@ -28,6 +28,7 @@ class Recovery {
   std::string undeclared_disk();
   std::string unsettled_host(Instant healed);
   bool is_at_its_best(DiskNumber disk, const DiskStatus& status);
+  std::string unvouched_cache();
   std::string distrusted_disk();
   std::string unfinished_call();
   std::string false_status();

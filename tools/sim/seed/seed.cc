@@ -10,6 +10,7 @@
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
 #include "sim/seed/retiming.h"
+#include "sim/world/instant_rival.h"
 #include "sim/world/lost_audit.h"
 
 namespace tenure::sim {
@@ -75,6 +76,7 @@ void add_up(World& world, Story& story, SeedResult& result) {
 
 void run_plan(uint64_t seed, const Plan& plan, SeedResult& result) {
   World world(plan.setup);
+  InstantRival rival(world);
   Story story(world);
   world.context().trace("seed {}: {}", seed, describe(plan));
   play(world, story, plan);
@@ -103,6 +105,7 @@ void lose_histories(Random& random, Setup setup, SeedResult& result) {
 // In another cluster, under the plan's faults.
 void run_guests(const Plan& plan, SeedResult& result) {
   World world(plan.setup);
+  InstantRival rival(world);
   Story story(world);
   world.context().trace("guests follow");
   ContentFaults contents(world, story);

@@ -27,6 +27,7 @@ class Strikes {
 
   static std::vector<Kind> kinds(bool forgetting);
   static std::vector<Kind> rare_kinds(bool forgetting);
+  static std::vector<Kind> cache_kinds();
   // Calls off the later steps of faults that have several.
   void stop() { stopped_ = true; }
   void restart(Target target);
@@ -66,6 +67,9 @@ class Strikes {
   void hide_a_forgotten_grant(Target target);
   void two_old_disks(Target target);
   Range sectors_of(HostNumber host);
+
+  void bad_cells(Target target);
+  void late_cells(Target target);
 
   Duration length();
   std::optional<Duration> length_or_never();

@@ -87,7 +87,7 @@ class Stage : public TestCluster {
   // The host's requests for those sectors reach no disk until `let_go`. Its others overtake them.
   void hold_up(HostNumber host, Range sectors, Traffic traffic = Traffic::kWrites) {
     for (const DiskNumber disk : world.all_disks())
-      world.array(disk).hold_sectors(host, sectors, traffic);
+      world.array(disk).hold_sectors(host, {sectors, traffic});
   }
   void let_go(HostNumber host) { hold_up(host, {0, 0}); }
 

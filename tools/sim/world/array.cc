@@ -5,6 +5,7 @@
 #include "inspect/parts.h"
 #include "protocol/layout/header.h"
 #include "sim/world/connection.h"
+#include "sim/world/instant_rival.h"
 
 namespace tenure::sim {
 namespace {
@@ -56,8 +57,10 @@ void Array::submit(RequestPtr request) {
 
 void Array::cross_path(RequestPtr request) {
   Path& path = paths_[request->host];
-  const bool is_held = path.held_sectors.overlaps({request->first, request->count}) &&
-                       (request->writes() || path.held_traffic == Traffic::kAll);
+  const bool is_held = path.hold.sectors.overlaps({request->first, request->count}) &&
+                       (request->writes() || path.hold.traffic == Traffic::kAll);
+  if (is_held && path.hold.refuses && request->writes() && !request->refused)
+    request->connection->refuse(request, 2 * half_trip(*request));
   if (path.has(Cut::kLoseRequests, *request)) {
     request->deliverable = false;
   } else if (path.has(Cut::kHoldRequests, *request) || is_held) {
@@ -193,6 +196,8 @@ void Array::apply_next_piece(Request& request) {
   Storage& storage = request.diversion ? *request.diversion : storage_;
   if (request.kind == Request::Kind::kWrite) {
     storage.write(request.first + piece.offset, part_of(*request.data));
+    if (context_.rival != nullptr && !request.diversion)
+      context_.rival->note_write(number_, request);
   } else if (request.kind == Request::Kind::kImageWrite) {
     context_.history.add(judge::WriteRecord{context_.now(), number_, ++image_writes_,
                                             request.tag->lease, request.tag->generation});
@@ -324,10 +329,9 @@ void Array::mend(HostNumber host, Cut cut, Traffic traffic) {
   for (RequestPtr& request : std::exchange(path.held_replies, {})) reply(std::move(request));
 }
 
-void Array::hold_sectors(HostNumber host, Range sectors, Traffic traffic) {
+void Array::hold_sectors(HostNumber host, Hold hold) {
   Path& path = paths_[host];
-  path.held_sectors = sectors;
-  path.held_traffic = traffic;
+  path.hold = hold;
   send_held_requests(path);
 }
 

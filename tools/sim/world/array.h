@@ -53,6 +53,13 @@ enum class Cut : uint8_t {
   kErrorsThatLand,  // The write fails, and lands later all the same.
 };
 
+// A host's requests that touch those sectors wait on the way.
+struct Hold {
+  Range sectors{0, 0};
+  Traffic traffic = Traffic::kAll;
+  bool refuses = false;  // The writes fail at once, and land all the same.
+};
+
 // Whose writes a drain check is long enough for: anybody's, or only some of its own host's.
 enum class Check : uint8_t { kFull, kOwnWrites, kOwnPulses };
 
@@ -102,8 +109,8 @@ class Array {
   void fail_sectors(HostNumber host, Range sectors, Traffic traffic, Instant until) {
     paths_[host].sector_faults.push_back({sectors, traffic, until});
   }
-  // The host's requests that touch those sectors wait on the way, until the next such call.
-  void hold_sectors(HostNumber host, Range sectors, Traffic traffic);
+  // It lasts until the next such call.
+  void hold_sectors(HostNumber host, Hold hold);
   // Other requests overtake it. Zero undoes this.
   void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
   // From its next connection, the host's address for this place leads to another disk, or to this
@@ -160,8 +167,7 @@ class Array {
 
     ByKind<Cuts> cuts;
     std::vector<SectorFault> sector_faults;
-    Range held_sectors{0, 0};
-    Traffic held_traffic = Traffic::kAll;
+    Hold hold;
     Instant reads_fail_until{};
     Duration next_write_delay{};
     std::shared_ptr<Storage> other;

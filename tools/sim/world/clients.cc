@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "sim/world/instant_rival.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -106,6 +108,8 @@ void Clients::hold(const Ask& ask, Generation generation) {
     return context_.fail("host {} was granted {} twice at once", name_.host, ask.lease);
   const auto holding = holdings_.emplace(ask.lease, Holding{generation, ask});
   const uint64_t number = holding->second.number = ++holdings_begun_;
+  if (context_.rival != nullptr && daemon_->id())
+    context_.rival->note_grant(name_, *daemon_->id(), ask, generation);
   if (ask.write_every) {
     Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
     const ImageTag tag{ask.lease, generation, ask.shared};

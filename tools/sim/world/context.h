@@ -17,6 +17,8 @@
 
 namespace tenure::sim {
 
+class InstantRival;
+
 struct Tracing {
   std::ostream* out = nullptr;  // Null for no trace.
   bool io = false;              // Add each disk request, and the nodes' debug logs.
@@ -74,6 +76,7 @@ struct Context {
   const Tracing tracing;
   judge::History history;
   Ledger ledger;
+  InstantRival* rival = nullptr;
   std::map<HostNumber, Duration> wall_errors;  // How far ahead each host's wall clock is.
   DiskSet destroyed;                           // Arrays that will never write again.
   std::set<std::string> ordered_to_reset;      // By host name.

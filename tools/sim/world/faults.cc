@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sim/world/endurance.h"
+#include "sim/world/instant_rival.h"
 
 namespace tenure::sim {
 namespace {
@@ -78,6 +79,17 @@ void Faults::fail_sectors(const Hosts& hosts, const Disks& disks, Range sectors,
     for (const HostNumber host : hosts)
       world_.array(disk).fail_sectors(host, sectors, traffic, world_.now() + length);
   }
+}
+
+void Faults::hold_sectors(HostNumber host, const Disks& disks, Hold hold, Duration length) {
+  context_.trace("FAULT host {}'s requests for sectors {}+{} of disks {} wait for {} s{}{}", host,
+                 hold.sectors.first, hold.sectors.count, disks, to_seconds(length),
+                 aside(hold.traffic), hold.refuses ? ", and writes fail first" : "");
+  note(Trouble::Kind::kOtherDiskFault, {host}, disks, length);
+  for (const DiskNumber disk : disks) world_.array(disk).hold_sectors(host, hold);
+  context_.timeline.after(length, [=, this] {
+    for (const DiskNumber disk : disks) world_.array(disk).hold_sectors(host, {});
+  });
 }
 
 void Faults::stall(const Disks& disks, Duration length, Traffic traffic) {
@@ -190,6 +202,13 @@ void Faults::restore_disk(DiskNumber disk, const Storage& copy, const Notice& no
   array.storage() = copy;
   array.restart();
   for (const HostNumber host : world_.hosts_up()) world_.boot(host)->sever(disk, notice(host));
+}
+
+void Faults::roll_back_unseen(DiskNumber disk, const Storage& copy) {
+  context_.trace("FAULT disk {} is rolled back, and no connection breaks", disk);
+  begin_doubt(disk);
+  world_.array(disk).storage() = copy;
+  if (context_.rival != nullptr) context_.rival->note_unseen_loss(disk);
 }
 
 void Faults::begin_doubt(DiskNumber disk) {

@@ -49,6 +49,7 @@ class Faults {
   // Errors for only the requests that touch those sectors.
   void fail_sectors(const Hosts& hosts, const Disks& disks, Range sectors, Duration length,
                     Traffic traffic = Traffic::kWrites);
+  void hold_sectors(HostNumber host, const Disks& disks, Hold hold, Duration length);
   void stall(const Disks& disks, Duration length, Traffic traffic = Traffic::kAll);
   void slow(const Disks& disks, Speed speed, Duration length);
   // Holds up only the host's next write to each disk, if it is sent soon.
@@ -65,6 +66,8 @@ class Faults {
   void crash_disk(DiskNumber disk, Duration notice, Duration length);
   // It restarts at once, as the copy is, and is in doubt.
   void restore_disk(DiskNumber disk, const Storage& copy, const Notice& notice);
+  // The same, but no connection breaks.
+  void roll_back_unseen(DiskNumber disk, const Storage& copy);
   // For what the disk's contents cause: it is as good as down until end_doubt().
   void begin_doubt(DiskNumber disk);
   void end_doubt(DiskNumber disk);
