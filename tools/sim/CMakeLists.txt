@@ -7,7 +7,7 @@ add_library(sim STATIC
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
   seed/handover_recovery.cc seed/lost_histories.cc seed/moves.cc seed/overhaul.cc seed/retiming.cc
-  seed/cache_strikes.cc world/instant_rival.cc
+  seed/cache_races.cc seed/cache_strikes.cc world/instant_rival.cc
   seed/guests.cc world/lost_audit.cc
   world/client_checks.cc world/client_guests.cc
   world/client_offers.cc world/client_restarts.cc world/client_together.cc world/handover.cc world/offer_conduct.cc

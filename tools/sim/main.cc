@@ -61,8 +61,9 @@ int run_seeds(const SweepOptions& options) {
   Stopwatch::time_point reported = start;
   const Totals totals = sweep(options, [&](uint64_t seed, const auto& result, const auto& so_far) {
     if (!result.failures.empty()) {
-      std::cout << fmt::format("tenure-sim seed {}{} --trace  # {}\n", seed,
-                               options.luns ? " --luns" : "", result.failures.front())
+      std::cout << fmt::format("tenure-sim seed {}{}{} --trace  # {}\n", seed,
+                               options.luns ? " --luns" : "", options.only_races ? " --races" : "",
+                               result.failures.front())
                 << std::flush;
     }
     if (Stopwatch::now() - reported < 30s) return;
@@ -79,7 +80,8 @@ int report(const std::vector<std::string>& failures) {
 }
 
 int run_one_seed(const Arguments& arguments) {
-  const SeedResult result = run_seed(arguments.seed, {arguments.tracing(), arguments.sweep.luns});
+  const SeedResult result = run_seed(
+      arguments.seed, {arguments.tracing(), arguments.sweep.luns, arguments.sweep.only_races});
   std::cout << fmt::format("seed {} {} after {:.1f} simulated seconds, with {} grants\n",
                            arguments.seed, result.failures.empty() ? "passed" : "failed",
                            to_seconds(result.simulated), result.grants);
@@ -130,6 +132,8 @@ int run(int argc, char** argv) {
 
   for (CLI::App* command : {seeds, seed, replay})
     command->add_flag("--luns", arguments.sweep.luns, "The disks are block devices, not NBD");
+  for (CLI::App* command : {seeds, seed})
+    command->add_flag("--races", arguments.sweep.only_races, "Run only the races for a cell");
   for (CLI::App* command : {seed, replay}) {
     command->add_flag("--trace", arguments.trace, "Print faults, requests, results and logs");
     command->add_flag("--trace-io", arguments.trace_io, "Add disk requests and debug logs");

@@ -11,6 +11,16 @@ constexpr Duration kWatchEvery = 25ms;
 
 }  // namespace
 
+Storage with_cache_of(Storage disk, Storage& other, const Layout& layout, Random& random) {
+  for (const Range region : {layout.head(), layout.pages(), layout.cells(), layout.calls()}) {
+    const double share = random.pick({0.0, 0.5, 1.0, 1.0});
+    for (SectorNo sector = region.first; sector < region.end(); ++sector) {
+      if (random.chance(share)) disk.write(sector, *other.read(sector, 1));
+    }
+  }
+  return disk;
+}
+
 // Crashes the disk, and starts it with other contents. `returned` runs once all hosts can know.
 void ContentFaults::replace(DiskNumber disk, Storage contents, Step returned) {
   const Duration notice = context_.random.any_scale(1ms, 3s);
@@ -68,21 +78,15 @@ bool ContentFaults::may_forget(DiskNumber disk) {
   return !busy_ && MinorityWatch(world_, {disk}).assumption_holds();
 }
 
-// Only some regions may go back, and only some of their sectors.
+// The cache may go back without the rest, or stay without it.
 Storage ContentFaults::torn(DiskNumber disk, Storage old) {
   const Layout layout = world_.setup().layout();
-  Storage now = world_.array(disk).storage();
+  Storage& now = world_.array(disk).storage();
   Random& random = context_.random;
   if (!layout.has_cache() || now.label() != old.label() || random.chance(0.3)) return old;
   context_.reach("sim: a restore is torn");
-  if (random.chance(0.6)) std::swap(old, now);
-  for (const Range region : {layout.head(), layout.pages(), layout.cells(), layout.calls()}) {
-    const double share = random.pick({0.0, 0.5, 1.0});
-    for (SectorNo sector = region.first; sector < region.end(); ++sector) {
-      if (random.chance(share)) old.write(sector, *now.read(sector, 1));
-    }
-  }
-  return old;
+  return random.chance(0.6) ? with_cache_of(now, old, layout, random)
+                            : with_cache_of(std::move(old), now, layout, random);
 }
 
 void ContentFaults::old_disk(DiskNumber disk, Duration age) {

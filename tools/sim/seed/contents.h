@@ -7,6 +7,9 @@
 
 namespace tenure::sim {
 
+// Takes from `other` none, some or all of each region that a search reads.
+Storage with_cache_of(Storage disk, Storage& other, const Layout& layout, Random& random);
+
 // Faults that change what is on a disk. Each does nothing while another is under way.
 class ContentFaults {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/seed/cache_races.h"
 #include "sim/seed/drills.h"
 #include "sim/seed/guests.h"
 #include "sim/seed/hazards.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr double kChanceOfAHazard = 0.1;
 constexpr double kChanceOfLostHistories = 0.05;
 constexpr uint64_t kGuestsEvery = 7;
+constexpr uint64_t kCacheRacesEvery = 10;
 constexpr uint64_t kRetimedOneIn = 25;
 
 void play(World& world, Story& story, const Plan& plan) {
@@ -102,6 +104,17 @@ void lose_histories(Random& random, Setup setup, SeedResult& result) {
   add_up(world, story, result);
 }
 
+void race_for_cells(Random random, Setup setup, SeedResult& result) {
+  CacheRaces::prepare(random, setup);
+  World world(setup);
+  InstantRival rival(world);
+  Story story(world);
+  world.context().trace("races for a cell follow, with {} disks", setup.disks);
+  CacheRaces races(world, story);
+  races.run();
+  add_up(world, story, result);
+}
+
 // In another cluster, under the plan's faults.
 void run_guests(const Plan& plan, SeedResult& result) {
   World world(plan.setup);
@@ -140,6 +153,10 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   if (options.luns) put_on_luns(plan.setup);
   plan.setup.hostility.wrong_wall_clocks = seed % 4 != 0;
   SeedResult result;
+  if (options.only_races) {
+    race_for_cells(Random(seed), plan.setup, result);
+    return result;
+  }
   run_plan(seed, plan, result);
   Random random(~seed);
   if (result.failures.empty() && random.chance(kChanceOfAHazard))
@@ -147,6 +164,8 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
   if (result.failures.empty() && random.chance(kChanceOfLostHistories))
     lose_histories(random, plan.setup, result);
   if (result.failures.empty() && seed % kGuestsEvery == 0 && !plan.drills) run_guests(plan, result);
+  if (result.failures.empty() && seed % kCacheRacesEvery == 0)
+    race_for_cells(Random(seed), plan.setup, result);
   if (result.failures.empty() && seed % kRetimedOneIn == 0) {
     plan_retiming(plan);
     run_plan(seed, plan, result);

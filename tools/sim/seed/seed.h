@@ -10,7 +10,8 @@ namespace tenure::sim {
 
 struct SeedOptions {
   Tracing tracing;
-  bool luns = false;  // See put_on_luns.
+  bool luns = false;        // See put_on_luns.
+  bool only_races = false;  // See CacheRaces.
 };
 
 struct SeedResult {

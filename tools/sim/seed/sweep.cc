@@ -31,7 +31,8 @@ Totals sweep(const SweepOptions& options,
     while (started < options.count && totals.failed < options.most_failures) {
       in_progress = options.from + started++;
       lock.unlock();
-      const SeedResult result = run_seed(*in_progress, {.luns = options.luns});
+      const SeedResult result =
+          run_seed(*in_progress, {.luns = options.luns, .only_races = options.only_races});
       lock.lock();
       add(totals, result);
       each(*in_progress, result, totals);

@@ -13,6 +13,7 @@ struct SweepOptions {
   uint64_t count = 1000;
   uint32_t jobs = 1;
   bool luns = false;
+  bool only_races = false;
   uint64_t most_failures = 20;  // No more seeds are started after this many.
 };
 
