@@ -75,7 +75,7 @@ class Leases {
   Task<bool> await_idle(Time deadline);
 
  private:
-  using Request = LeaseRequest;
+  using Request = OpenRequest;
   // Requests with the same need wait for the same drains.
   struct Need {
     DiskSet image_disks;

@@ -18,7 +18,7 @@
 
 namespace tenure {
 
-struct LeaseRequest {
+struct OpenRequest {
   enum class State : uint8_t {
     kQueued,      // It waits for the turn.
     kTrying,      // Its bid looks for rivals, or runs a ballot.
