@@ -334,6 +334,20 @@ def test_locks_are_taken_and_converted_without_one_of_the_disks(machines, cluste
             assert machine.lock(name, "ex") == machine.unlock(name) == 0
 
 
+def test_a_release_drains_only_if_a_write_has_failed(machines, cluster):
+    alpha, beta = machines
+    show_luns(alpha)
+    write_metadata(alpha.root / "dev/sdb", ["pv1"])
+    for count in "ioerr_cnt", "iotmo_cnt":
+        alpha.put(f"sys/class/block/sdb/device/{count}", "0x0")
+    assert alpha.lock(LV, "ex") == alpha.lock(OTHER_LV, "ex") == 0
+    cluster.stop_disk(1)
+    assert alpha.unlock(OTHER_LV) == 0
+    alpha.put("sys/class/block/sdb/device/iotmo_cnt", "0x1")
+    alpha.send("unlock", LV)
+    eventually(lambda: beta.lease()["undrained"] == [1])
+
+
 def test_another_programs_calls_fail_with_a_line_that_names_them(library, capfd):  # noqa: F811
     for call in ["request", "read_resource_owners", "reg_event", "write_resource", "get_hosts",
                  "convert", "get_lvb", "set_lvb", "set_config", "rem_lockspace"]:

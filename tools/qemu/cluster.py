@@ -82,7 +82,8 @@ class Host(Guest):
         # Emulation takes minutes to make an initramfs, and QEMU boots its own copy anyway.
         self.run("echo update_initramfs=no >> /etc/initramfs-tools/update-initramfs.conf")
         self.run(f"dpkg -i /share/tenure.deb\n"
-                 f"sed -i 's|^#disks = .*|disks = {json.dumps(disks)}|' /etc/tenure/tenure.toml")
+                 f"sed -i 's|^#disks = .*|disks = {json.dumps(disks)}|' /etc/tenure/tenure.toml",
+                 600)
         wait_for("the disks", lambda: self.attempt("ls -L " + " ".join(disks)).status == 0)
 
     def status(self) -> Any:

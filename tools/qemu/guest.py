@@ -117,9 +117,11 @@ class Guest:
         return int(started["pid"])
 
     def attempt(self, script: str, patience: float = PATIENCE) -> Ran:
-        pid = self.start(script)
+        pid, began = self.start(script), time.monotonic()
 
         def ended() -> Any:
+            # Each question costs an emulated guest much of what a long script needs.
+            time.sleep(min(max(time.monotonic() - began - 2, 0) / 20, 1))
             state = self._ask("guest-exec-status", {"pid": pid})
             return state if state["exited"] else None
 
