@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-483 fixed, 37 open, 14 no fix possible.
+484 fixed, 37 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -528,6 +528,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W23](W23.md) | 4 | open | A high queue bound makes failovers late on slow arrays | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [X1](X1.md) | 4 | fixed | A change of the timers loses to a host that has just joined | `Retiming.OutranksAHostThatAsksForALongerSpanAtThatMoment` in `tools/sim/stories/retiming_test.cc` |
+| [X80](X80.md) | 4 | fixed | A shutdown waits many minutes for a mounted shared volume | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
 | [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |

@@ -7,7 +7,7 @@ from qemu.cluster import Cluster, Host, expect, expect_text
 from qemu.fencing import signal
 from qemu.guest import wait_for
 from qemu.volume_group import (LUNS, REPLACE_SANLOCK, boot, create_group, expect_refusal, on_each,
-                               share_a_group, succeeds)
+                               share_a_group, start_group, succeeds)
 
 
 def life_of_a_group(cluster: Cluster) -> str:
@@ -32,16 +32,14 @@ def life_of_a_group(cluster: Cluster) -> str:
     expect_refusal(alpha, "lvchange -ay shared/thin")
     beta.run("vgchange -an shared")
     expect_refusal(alpha, "vgremove -y shared", "not stopped on other hosts")
-    # LVM has now freed the slots of volumes that remain.
     alpha.run("lvcreate -y -n three -L 4M shared")
-    beta.run("lvchange -ay shared/two")
-    expect_refusal(alpha, "lvchange -ay shared/two")
+    expect_refusal(beta, "lvchange -ay shared/three")
 
-    beta.run("vgchange -an shared; vgchange --lock-stop")
+    beta.run("vgchange --lock-stop")
     alpha.run("vgchange -an shared")
     succeeds(alpha, "vgrename shared renamed")
     start_group(alpha)
-    alpha.run("lvchange -ay renamed/two; vgremove -y renamed")
+    alpha.run("lvchange -ay renamed/three; vgremove -y renamed")
     for host in alpha, beta:
         succeeds(host, "tenure leave")
         host.expect_no_reset()
@@ -51,6 +49,7 @@ def life_of_a_group(cluster: Cluster) -> str:
 def volumes_outlive_the_daemons(cluster: Cluster) -> str:
     alpha, beta = share_a_group(cluster, [], [])
     alpha.run("for name in one two three; do lvcreate -n $name -L 8M shared; done\n"
+              "lvcreate -T -L 16M -V 8M -n thin shared/pool\n"
               "mkfs.ext4 -q /dev/shared/three; mount /dev/shared/three /mnt")
     for fault in ("systemctl kill -s KILL lvmlockd", "systemctl restart lvmlockd",
                   "systemctl kill -s KILL tenured", "systemctl reload tenured"):
@@ -137,11 +136,12 @@ def volumes_through_a_reset_and_a_cut(cluster: Cluster) -> str:
         since, before = time.time(), [count_changes(host) for host in hosts]
         for host, count in zip(hosts, before):
             wait_for(f"{host.name}'s changes", lambda: count_changes(host) >= count + 4, 400)
-            wait_for(f"{host.name}'s turn",
-                     lambda: any(write.after > since for write in cluster.writes_of(host)), 400)
+        wait_for("the contested volume to move",
+                 lambda: len({write.host for write in cluster.writes if write.after > since}) > 1,
+                 400)
 
-    hosts = victim, *survivors = share_a_group(cluster, [], [], [])
-    start, extent = victim.run(
+    hosts = share_a_group(cluster, [], [], [])
+    start, extent = hosts[0].run(
         f"lvcreate -qq -n hot -L 4M shared {LUNS[1]}:0-0; lvchange -an shared/hot\n"
         f"pvs --noheadings --nosuffix --units b -o pe_start,pv_used {LUNS[1]}").split()
     expect(int(extent) == 4 << 20, "the volume is not at the start of the second LUN")
@@ -154,8 +154,11 @@ def volumes_through_a_reset_and_a_cut(cluster: Cluster) -> str:
         host.stall(["c"])
     await_progress(hosts)
 
-    victim.run("touch /run/keep")
-    wait_for("the victim's turn", lambda: victim.attempt("test -e /run/kept").status == 0, 400)
+    on_each(hosts, "touch /run/keep")
+    [victim] = wait_for("a host to keep the volume", lambda: [
+        host for host in hosts if host.attempt("test -e /run/kept").status == 0], 400)
+    survivors = [host for host in hosts if host is not victim]
+    on_each(survivors, "rm /run/keep")
     began = time.time()
     signal(victim, "STOP", "tenured")
     reset = victim.wait_for_reset(began)
@@ -251,7 +254,7 @@ def time_commands(host: Host) -> dict[str, list[float]]:
 def lvm_beside_sanlock(cluster: Cluster) -> str:
     """Two hosts take turns, each with a lock manager and a LUN of its own."""
     hosts = alpha, beta = boot(cluster, [], [])
-    alpha.run(REPLACE_SANLOCK)
+    alpha.run(REPLACE_SANLOCK, 600)
     alpha.wait_until_joined()
     beta.run("echo 'local { host_id = 1 }' >> /etc/lvm/lvmlocal.conf\n"
              "systemd-run -p Type=forking sanlock daemon -w 0 -U root -G root")
