@@ -32,7 +32,7 @@ Rounds::Rounds(Disks& disks, Finder& finder, Membership& member, BallotPolicy& p
 Task<Sight> Rounds::next(const Bid& bid) {
   const bool readers = bid.shared ? bid.image_disks.any() || bid.presents != 0
                                   : scheduler_.defends("writer-seeks-readers");
-  return queue_.next({bid.key, readers, bid.shared || bid.queues});
+  return queue_.next({bid.key, readers, bid.shared});
 }
 
 // Each try returns nothing unless it counts.

@@ -64,6 +64,8 @@ Task<bool> Queues::join(Bid& bid, Manner& manner, const Outcome& rival) {
   // If a later request has the lease, the waiter has let its turn go by.
   const Outcome& waiter = manner.deferred_to;
   if (waiter.ticket != 0 && waiter.ticket < rival.ticket) pass(waiter);
+  // A writer's ballot seeks no waiters, as it would have to read most groups' pages at each turn.
+  if (bid.sight.is_proof() && bid.sight.suspects && !bid.shared) co_await scout_.glance(bid);
   if (const auto ahead = co_await find_place(bid)) {
     co_await wait_behind(bid, manner, *ahead);
     co_return true;
