@@ -212,6 +212,10 @@ Task<> ContentionPolicy::await_rival(Bid& bid, Manner& manner, const Outcome& ri
     scheduler_.reached("contention: takes its turn after a death");
     bid.queues = false;
     co_await poller_.await_other_verdicts();
+    if (crowd && co_await front_.await_lone_batch(bid, member_.id())) {
+      manner.next = Next::kClaim;
+      co_return;
+    }
     co_await take_turn(bid, manner, kLastTakeoverTurn);
   } else if (crowd && !hot) {
     co_await take_turn(bid, manner, kLastReleaseTurn);

@@ -18,6 +18,10 @@ constexpr Duration kTimeToWin = 3s;
 constexpr Duration kPatienceWithFront = 5s;
 // Each loser reads the table and the winners' areas, so the fleet takes turns of this length.
 constexpr Duration kTurnToLookLate = 8ms;
+// Of the few dozen hosts that each watches.
+constexpr int kManyDeaths = 5;
+// By then the other verdicts are in, and the drain check has yet to end.
+constexpr Duration kBatchAfter = 1500ms;
 
 }  // namespace
 
@@ -121,6 +125,40 @@ Task<bool> Front::read_peeked() {
   Ranges records;
   co_await roster_.read(add_records(records, disks_.layout(), ids), {From::kOne, Lane::kUrgent});
   co_return true;
+}
+
+Task<bool> Front::await_lone_batch(const Bid& bid, HostId own_id) {
+  if (!disks_.layout().has_cache() || !scheduler_.defends("lone-standby-claims-in-one-batch"))
+    co_return false;
+  if (firsts_.size() < kNearRanks) {
+    const Rank rank = rank_of(bid.key, own_id, roster_.live_ids());
+    if (rank.ahead > 0)
+      firsts_.emplace_back(rank.front.front(), bid.as(bid.state_at(Bid::Stage::kQueued)));
+  }
+  if (!co_await is_alone_.next()) co_return false;
+  scheduler_.reached("front: claimed in one batch");
+  if (batch_at_ < scheduler_.now()) batch_at_ = scheduler_.now() + kBatchAfter;
+  co_await scheduler_.sleep_until(batch_at_);
+  co_return true;
+}
+
+Task<bool> Front::is_a_lone_standby() {
+  const auto firsts = std::exchange(firsts_, {});
+  const Duration fence = disks_.timers().fence;
+  int deaths = 0;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    if (roster_.watched(id) < scheduler_.now() - fence || roster_.pulse(id).clock == 0) continue;
+    const Duration silence = roster_.silence(id, roster_.watched(id));
+    deaths += silence > fence / 2 && silence < 2 * fence ? 1 : 0;
+  }
+  if (deaths < kManyDeaths) co_return false;
+  for (const auto& [id, waiting] : firsts) peeked_.insert(id);
+  co_await peeks_.next();
+  // A few of them may be the standbys of other hosts, with full filters.
+  const auto racers = std::ranges::count_if(firsts, [this](const auto& first) {
+    return roster_.filters().matches(first.first, first.second);
+  });
+  co_return 4 * racers < std::ssize(firsts);
 }
 
 // The first quarter of the time is left to the winners.

@@ -25,6 +25,11 @@ class Front {
   // win.
   Task<std::optional<Outcome>> winner(Bid& bid, const Rank& rank);
 
+  // Turns split a takeover into a dozen searches, which is too many if much of a large fleet has
+  // died. So a standby that meets no racers then claims all its leases together. Returns true when
+  // it is time to, and otherwise false at once.
+  Task<bool> await_lone_batch(const Bid& bid, HostId own_id);
+
  private:
   struct Race {
     Bid& bid;
@@ -42,6 +47,7 @@ class Front {
   Task<> sample_unless_sure(const Race& race);
   Task<bool> peek(std::span<const HostId> ids);
   Task<bool> read_peeked();
+  Task<bool> is_a_lone_standby();
   Task<> let_the_storm_pass();
   Task<> await_leisure();
 
@@ -53,6 +59,10 @@ class Front {
   Elevator samples_{scheduler_, 1};
   std::set<HostId> peeked_;
   Batcher<bool> peeks_;
+  // The first in rank of a few leases, and how each would show that it waits.
+  std::vector<std::pair<HostId, Filter::Positions>> firsts_;
+  Batcher<bool> is_alone_{scheduler_, [this] { return is_a_lone_standby(); }};
+  Time batch_at_ = kLongAgo;
   int score_ = 0;  // The samples that showed a racer, less those that did not.
   Time sampled_at_ = kLongAgo;
   Time storm_ends_ = kLongAgo;

@@ -123,8 +123,10 @@ def slow_to_a_tenth(lines: list[Json]) -> None:
 ROWS = {
     "storm": failover_row(38.5, "storm"),
     "storm-fast": failover_row(24.5, "storm --timers fast"),
-    "storm-quick": failover_row(10, "storm --timers quick --settle 12 --length 24",
-                                "starts --timers quick --leases 0 --rate 1000 --length 24"),
+    # A new host's first deadline is 24 s after it claimed its ID.
+    "storm-quick": failover_row(
+        10, "storm --timers quick --settle 26 --length 14",
+        "starts --timers quick --leases 0 --rate 1000 --settle 24 --length 16"),
     "storm-40": failover_row(41.5, "storm --victims 40 --victim-leases 3500 --length 56"),
     "one-standby": failover_row(41.5, "storm --victim-leases 2000 --racers 1 --length 44"),
     "late": Row(["storm"], waits("late"), late_request),

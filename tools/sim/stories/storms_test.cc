@@ -37,6 +37,21 @@ TEST(Storm, OneHostChecksTheDrainForManyDeaths) {
   EXPECT_LT(stage.world.array(kA).take_io().writes, 2000);
 }
 
+// Returns whether some waiter claimed its leases in one batch.
+bool batches_after_many_deaths(HostNumber waiters) {
+  constexpr HostNumber kHosts = 80;
+  Storm storm({.hosts = kHosts, .grouping = kTinyGroups}, 40);
+  storm.wait(45s);
+  const Calls calls = storm.race(1, 1 + waiters);
+  for (HostNumber host = kHosts - 10; host < kHosts; ++host) storm.kill_host(host);
+  EXPECT_LT(storm.fail_over(kHolder, calls, 40), kFailover + 2s);
+  return storm.reached("front: claimed in one batch");
+}
+
+TEST(ManyDeaths, HaveALoneStandbyClaimInOneBatch) { EXPECT_TRUE(batches_after_many_deaths(1)); }
+
+TEST(ManyDeaths, LeaveRacersTheirTurns) { EXPECT_FALSE(batches_after_many_deaths(69)); }
+
 TEST(Storm, ItsLosersAreRefusedWithFewReads) {
   Storm storm({.hosts = 100}, 100);
   const Instant ends = storm.now() + 70s;
