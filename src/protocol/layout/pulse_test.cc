@@ -9,8 +9,9 @@ TEST(Pulse, IsReadAsItWasWritten) {
   Pulse pulse{.stamp = {3, 4}, .interval = 1s, .age = 24h * 3650, .lags = {1, 0, 255}, .level = 7};
   pulse.heard = 0b111;
   pulse.comparison = {0b101, 450};
-  pulse.sees.front() = 1;
-  pulse.sees.back() = 255;
+  pulse.sees.rests.front() = 1;
+  pulse.sees.rests.back() = 255;
+  pulse.sees.parts.set(63);
   pulse.seen_on = 0b110;
   pulse.watches.set(1).set(63);
   pulse.lately_used = 0b011;
@@ -27,7 +28,8 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.heard, pulse.heard);
   EXPECT_EQ(read.comparison.disks, pulse.comparison.disks);
   EXPECT_EQ(read.comparison.began, pulse.comparison.began);
-  EXPECT_EQ(read.sees, pulse.sees);
+  EXPECT_EQ(read.sees.rests, pulse.sees.rests);
+  EXPECT_EQ(read.sees.parts, pulse.sees.parts);
   EXPECT_EQ(read.seen_on, pulse.seen_on);
   EXPECT_EQ(read.watches, pulse.watches);
   EXPECT_EQ(read.lately_used, pulse.lately_used);
