@@ -116,7 +116,7 @@ class Announcements : public testing::Test {
     return writer.succeeded.value_or(false);
   }
   void hold_up(HostNumber host, Range sectors, Traffic traffic = Traffic::kWrites) {
-    world.array(kA).hold_sectors(host, sectors, traffic);
+    world.array(kA).hold_sectors(host, {sectors, traffic});
   }
   void let_go(HostNumber host) { hold_up(host, {0, 0}); }
   // The holder announces its claim while the neighbour's request is on the way.
