@@ -1,6 +1,6 @@
 # Flags and notes
 
-This is a design with two models. **None of it is built.** Every figure is from a model unless it says otherwise.
+This is a design with two models. Every figure is from a model unless it says otherwise. [Searching the cache](searching-the-cache.md) has what changed as it was built, and what it then measured.
 
 ## The problem
 
@@ -268,7 +268,7 @@ The simulator took 4.9 s for 800 that read every ID, and 27 s for 2,000 that boo
 
 ## Checks
 
-[The manual](../docs/dev/model.md#a-design-that-is-not-built) says how to run them.
+[The manual](../docs/dev/model.md#the-cache) says how to run them.
 
 - **The random model** has 1, 3 or 5 disks, 6 IDs in 3 groups, 2 rows and 4 names. Each sector is read at its own moment, and failed writes land late and often. It has deaths, heirs, shares, offers, bad sectors, cut paths and torn restores.
   None of 210,000 runs broke. Without any one of the 42 rules, a run breaks. `page-on-each-connection` needed a scripted story for that, as 40,000 random runs did not show it. `audit-checks-gates` needed 20,574.

@@ -1,4 +1,4 @@
-/* Flags and notes on one disk, as journal/flags-and-notes.md designs them. They are not built.
+/* Flags and notes on one disk, as journal/flags-and-notes.md designs them.
  *
  * Two hosts in different groups claim one name. Each announces its claim in any of four ways: a
  * flag with its page, a flag after it, a call for a sweep, or the table's flag and no page. Host 1

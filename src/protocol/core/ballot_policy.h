@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/task.h"
+#include "protocol/core/announcer.h"
 #include "protocol/core/bid.h"
 
 namespace tenure {
@@ -23,10 +24,8 @@ class BallotPolicy {
   virtual Task<Sights> run_roll_call(Task<Sights> call_and_read) = 0;
   virtual Task<Sights> run_read(Task<Sights> read) = 0;
 
-  // For rounds that use the cache: how many of the rows that wait the next may take, and whether it
-  // leaves their flags to a sweep. Each round tells of its Search::crowd.
-  virtual size_t rows_at_once(size_t rows) const = 0;
-  virtual bool calls_for_a_sweep(size_t rows) const = 0;
+  // For a cluster with a cache. Each round then tells of its Search::crowd.
+  virtual Announcer::Way way_to_announce(size_t rows) const = 0;
   virtual void note_crowd(double crowd) = 0;
 
   // Whether pages are read while the claim is written, though some may prove needless or old.

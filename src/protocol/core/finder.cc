@@ -1,8 +1,15 @@
 #include "protocol/core/finder.h"
 
+#include "protocol/core/publisher.h"
 #include "protocol/core/search.h"
 
 namespace tenure {
+namespace {
+
+constexpr Duration kOrphanedAfter = 1s;
+constexpr int kRoundTripsToANote = 8;
+
+}  // namespace
 
 Task<Sight> Finder::glance(Sought sought, Lane lane) {
   const auto made = glances_.try_emplace(lane, disks_.scheduler(), searches({From::kOne, lane}));
@@ -14,18 +21,36 @@ SearchQueue::Work Finder::searches(const ReadOptions& options) {
 }
 
 Task<Sights> Finder::search(std::span<const Sought> sought, ReadOptions options) {
+  // Names that are looked up by the dozen are mostly held, so their rows' pages would all be read.
+  const size_t rows = rows_of(sought).count();
   Search search(*this, sought, std::move(options));
+  if (table_costs_less(rows * 2 * open_groups(), rows)) search.keep_to_the_table();
   co_return co_await search.run();
 }
 
+Task<double> Finder::sample_crowd() {
+  Screen screen(disks_, disks_.scheduler().random() % Layout::kRows, open_groups(), {});
+  const Reading reading = co_await read(disks_, screen.cells(), From::kOne);
+  screen.take_notes(reading);
+  screen.take_flags(reading);
+  co_return screen.awaiting_notes(orphaned_before());
+}
+
+Generation Finder::orphaned_before() const {
+  const Generation now = roster_.clock().at(disks_.scheduler().now());
+  const Duration age = kOrphanedAfter + kRoundTripsToANote * disks_.latency();
+  return now - std::min<Generation>(now, age.count());
+}
+
 // A stray and the host that outranks it write over each other's pages. On slow disks, the cache's
-// further requests cost more than the table's sectors.
+// further requests cost more than a small table's sectors.
 bool Finder::uses_cache(size_t rows) const {
-  const Layout& layout = disks_.layout();
-  if (!layout.has_cache() || !disks_.is_majority(disks_.cached() & ~disks_.slow_for_long()) ||
+  if (!disks_.layout().has_cache() || !disks_.is_majority(disks_.cached()) ||
       !roster_.strays().running().empty())
     return false;
-  return !table_costs_less(rows * 2 * (layout.group_of(roster_.size()) + 1), rows);
+  if (roster_.size() > Publisher::kMostIdsInACheapTable) return true;
+  return disks_.is_majority(disks_.cached() & ~disks_.slow_for_long()) &&
+         !table_costs_less(rows * 2 * open_groups(), rows);
 }
 
 // After the table come the pages or areas of the hosts whose filters are full. Tests have small

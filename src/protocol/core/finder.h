@@ -21,6 +21,9 @@ class Finder {
   // From one disk, as a hint.
   Task<Sight> glance(Sought sought, Lane lane = Lane::kBallot);
 
+  // Search::crowd, for some row of one disk.
+  Task<double> sample_crowd();
+
   // Whether a search of so many rows would begin with the cache. The table is always right.
   bool uses_cache(size_t rows = 1) const;
   // Only a member may claim, or mend the cells that it finds stale.
@@ -34,7 +37,10 @@ class Finder {
   void learn_head(const Reading& reading) {
     if (head_.learn(reading)) head_changed_ = disks_.scheduler().now();
   }
+  uint32_t open_groups() const { return disks_.layout().group_of(roster_.size()) + 1; }
   bool table_costs_less(size_t cost, size_t rows) const;
+  // A flag with an earlier date, and no note, will get none from its writer.
+  Generation orphaned_before() const;
   bool mends() const { return member_ != nullptr && disks_.scheduler().defends("readers-mend"); }
 
   Disks& disks_;

@@ -15,7 +15,6 @@ constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
 // Each is a request, which the claims of that version would wait for.
 constexpr size_t kMostPagesOnSlowDisks = 2;
-constexpr HostId kMostIdsInACheapTable = 1280;
 // A read-back comes just ahead of a pulse, so that it also opens the WriteGate for it.
 constexpr Duration kLeastReadBackLead = 5ms;
 constexpr Duration kMostReadBackLead = 100ms;
@@ -346,7 +345,7 @@ void Membership::withhold_from(DiskSet disks) {
 bool Membership::is_cheaper_without_pages() const {
   return publisher_.spell().has_every_page &&
          ledger_.unpublished_rows().count() >= Publisher::kRowsOfALargeBatch &&
-         disks_.layout().open_ids() <= kMostIdsInACheapTable &&
+         disks_.layout().open_ids() <= Publisher::kMostIdsInACheapTable &&
          (ledger_.size() < Publisher::kEntriesThatNeedPages || disks_.is_majority(disks_.slow()));
 }
 
@@ -372,7 +371,10 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   if (is_cheaper_without_pages()) publisher_.hold_back_pages(true);
   const DiskSet slow = disks_.layout().has_cache() ? disks_.slow_for_long() : disks_.slow();
   const bool is_quick = disks_.is_majority(disks_.answering() & ~slow);
-  return publisher_.publish(ledger_, record_, is_quick ? Layout::kRows : kMostPagesOnSlowDisks);
+  const bool needs_pages =
+      disks_.layout().has_cache() && roster_.size() > Publisher::kMostIdsInACheapTable;
+  return publisher_.publish(ledger_, record_,
+                            is_quick || needs_pages ? Layout::kRows : kMostPagesOnSlowDisks);
 }
 
 }  // namespace tenure

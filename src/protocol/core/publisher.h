@@ -16,6 +16,8 @@ class Publisher {
   // cache, every host needs pages.
   static constexpr size_t kEntriesThatNeedPages = 128;
   static constexpr size_t kRowsOfALargeBatch = 24;
+  // With more IDs, a fleet that falls back to the table in a crowd never catches up.
+  static constexpr HostId kMostIdsInACheapTable = 1280;
 
   // A run of versions that all have a slot for every entry, or that all do not.
   struct Spell {

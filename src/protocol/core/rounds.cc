@@ -20,11 +20,8 @@ Rounds::Rounds(Disks& disks, Finder& finder, Membership& member, BallotPolicy& p
       finder_(finder),
       member_(member),
       policy_(policy),
-      queue_(
-          scheduler_, [this](std::span<const Sought> sought) { return write_then_read(sought); },
-          [this](size_t rows) {
-            return finder_.uses_cache() ? policy_.rows_at_once(rows) : rows;
-          }) {
+      queue_(scheduler_,
+             [this](std::span<const Sought> sought) { return write_then_read(sought); }) {
   finder.set_member(&member);
 }
 
@@ -64,13 +61,8 @@ Task<Sights> Rounds::announce_and_search(std::span<const Sought> sought, Mirror:
                                          bool is_first_try) {
   const Rows rows = rows_of(sought);
   Search search(finder_, sought, From::kWhole);
-  Way way = Way::kFlagsAfterPages;
-  if (is_first_try && policy_.calls_for_a_sweep(rows.count())) {
-    way = Way::kCall;
-  } else if (is_first_try && finder_.uses_cache(rows.count())) {
-    way = Way::kFlagsWithPages;
-    search.read_notes_early();
-  }
+  const Way way = is_first_try ? policy_.way_to_announce(rows.count()) : Way::kFlagsAfterPages;
+  search.read_early(way == Way::kFlagsWithPages);
   auto claim = std::make_unique<Announcement>(disks_, member_, claims, rows, way);
   co_await member_.mirror().await_majority(claims);
   Sights sights = co_await policy_.run_read(gather_and_search(*claim, search));

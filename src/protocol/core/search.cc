@@ -8,9 +8,10 @@
 namespace tenure {
 namespace {
 
-constexpr int kMostLooks = 4;
-// A flag that has had no note for so long will get none from its writer.
-constexpr Duration kOrphanedAfter = 1s;
+constexpr int kMostLooks = 6;
+constexpr Duration kLongestRest = 500ms;
+// A large fleet's roster knows few of the hosts whose areas would be read after the table.
+constexpr size_t kMarginInALargeFleet = 8;
 // An older head is likely to have changed, which would cost a second look.
 constexpr Duration kHeadLasts = 10s;
 // A grant must know of its last holder's verdict, to answer that host's will. Once an heir has
@@ -39,12 +40,12 @@ Search::Search(Finder& finder, std::span<const Sought> sought, ReadOptions optio
   for (size_t i = 0; i < sought.size(); ++i)
     rows[row_of(sought[i].key)].push_back({sought[i], &sights_[i]});
   for (auto& [row, quarries] : rows)
-    screens_.emplace_back(disks_, row, layout_.group_of(open_ids_) + 1, std::move(quarries));
+    screens_.emplace_back(disks_, row, finder.open_groups(), std::move(quarries));
 }
 
 Task<Sights> Search::run(Announcement* claim) {
   claim_ = claim;
-  if (early_) co_await notes_read_.until([this] { return has_notes_; });
+  if (early_) co_await read_early_.until([this] { return has_read_early_; });
   const Time began = scheduler_.now();
   const bool by_cache = co_await read_cache();
   if (claim != nullptr && claim->has_fallen()) co_return Sights();
@@ -58,18 +59,23 @@ Task<Sights> Search::run(Announcement* claim) {
   co_return std::move(sights_);
 }
 
-Task<> Search::read_notes() {
-  Ranges ranges;
-  const bool reads_head = finder_.head_.read_at() + kHeadLasts < scheduler_.now();
-  if (reads_head) ranges.add(layout_.head());
-  const bool too_early = !scheduler_.defends("flags-after-claim");
-  for (const Screen& screen : screens_) ranges.add(too_early ? screen.cells() : screen.notes());
+void Search::read_early(bool notes) {
+  const bool head = finder_.head_.read_at() + kHeadLasts < scheduler_.now();
+  if (!screens_.empty() && (head || notes)) early_.emplace(read_ahead(head, notes)).start();
+}
+
+Task<> Search::read_ahead(bool head, bool notes) {
+  const std::span screens = notes ? screens_ : std::span<Screen>();
+  const bool too_early = notes && !scheduler_.defends("flags-after-claim");
+  Ranges ranges = head ? layout_.head() : Ranges();
+  for (const Screen& screen : screens) ranges.add(too_early ? screen.cells() : screen.notes());
   const Reading reading = co_await tenure::read(disks_, std::move(ranges), options_);
-  if (reads_head) finder_.learn_head(reading);
-  for (Screen& screen : screens_) screen.take_notes(reading);
-  if (too_early) screens_.front().take_flags(reading);
-  has_notes_ = true;
-  notes_read_.notify();
+  if (head) finder_.learn_head(reading);
+  for (Screen& screen : screens) screen.take_notes(reading);
+  if (too_early) screens.front().take_flags(reading);
+  has_notes_ = notes;
+  has_read_early_ = true;
+  read_early_.notify();
 }
 
 // Returns false if the table must be read after all.
@@ -138,7 +144,7 @@ Task<bool> Search::look() {
     const SectorNo flag = layout_.table_flag();
     const DiskSet orphaned = stale & disks_.where([&](size_t d) {
       return !reading->intact(flag)[d] ||
-             decode_flag(reading->copy(d, flag)).date <= orphaned_before();
+             decode_flag(reading->copy(d, flag)).date <= finder_.orphaned_before();
     });
     for (const size_t place : places_in(finder_.mends() ? orphaned : DiskSet()))
       finder_.member_->cells().mend_table(place);
@@ -151,13 +157,14 @@ Task<bool> Search::look() {
 // In a crowd, the stale groups' notes are on their way, and cost less to read than their pages.
 Task<bool> Search::await_notes() {
   for (const Screen& screen : screens_)
-    crowd_ += static_cast<double>(screen.awaiting_notes(orphaned_before())) / screens_.size();
+    crowd_ +=
+        static_cast<double>(screen.awaiting_notes(finder_.orphaned_before())) / screens_.size();
   for (int looks = 0; looks < kMostLooks; ++looks) {
     Ranges ranges;
     std::vector<Screen*> crowded;
     for (Screen& screen : screens_) {
       const size_t cheaper_to_read = std::max(screen.cells().count / Grouping().group_size, 1U);
-      if (screen.awaiting_notes(orphaned_before()) <= cheaper_to_read) continue;
+      if (screen.awaiting_notes(finder_.orphaned_before()) <= cheaper_to_read) continue;
       ranges.add(screen.cells());
       crowded.push_back(&screen);
     }
@@ -174,11 +181,8 @@ Task<bool> Search::await_notes() {
   co_return true;
 }
 
-Task<> Search::rest(int looks) { co_await scheduler_.sleep((2 << looks) * disks_.latency()); }
-
-Generation Search::orphaned_before() const {
-  const Generation now = roster_.clock().at(scheduler_.now());
-  return now - std::min<Generation>(now, kOrphanedAfter.count());
+Task<> Search::rest(int looks) {
+  co_await scheduler_.sleep(std::min((2 << looks) * disks_.latency(), kLongestRest));
 }
 
 Task<bool> Search::read_open_groups() {
@@ -187,7 +191,9 @@ Task<bool> Search::read_open_groups() {
     for (const uint32_t group : screen.open()) ranges.add(layout_.pages(screen.row(), group));
   }
   if (ranges.size() == 0) co_return true;
-  if (finder_.table_costs_less(cost_of(ranges), screens_.size())) co_return false;
+  const bool is_unsure = claim_ != nullptr && open_ids_ > Publisher::kMostIdsInACheapTable;
+  const size_t cost = cost_of(ranges) / (is_unsure ? kMarginInALargeFleet : 1);
+  if (finder_.table_costs_less(cost, screens_.size())) co_return false;
   std::optional<Reading> reading = co_await read(std::move(ranges));
   if (reading) take_pages(std::move(*reading));
   co_return reading.has_value();
@@ -207,7 +213,8 @@ void Search::mend() {
   if (!finder_.mends()) return;
   for (const Screen& screen : screens_) {
     for (const uint32_t group : screen.groups_read()) {
-      for (const size_t place : places_in(screen.worth_refreshing(group, orphaned_before())))
+      for (const size_t place :
+           places_in(screen.worth_refreshing(group, finder_.orphaned_before())))
         finder_.member_->cells().mend(place, screen.row(), group);
     }
   }

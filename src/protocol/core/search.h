@@ -17,8 +17,9 @@ class Search {
   // `from` is kWhole, or kOne for a hint.
   Search(Finder& finder, std::span<const Sought> sought, ReadOptions options);
 
-  // Reads the notes meanwhile, so that `run` has only the flags left.
-  void read_notes_early() { early_.emplace(read_notes()).start(); }
+  // Starts on what may be of any age: the table's note if that is old, and if asked, the rows'.
+  void read_early(bool notes);
+  void keep_to_the_table() { screens_.clear(); }
   // With a claim, that must have been gathered. If a flag of it has fallen, the result is empty.
   Task<Sights> run(Announcement* claim = nullptr);
 
@@ -27,7 +28,7 @@ class Search {
 
  private:
   bool is_hint() const { return options_.from == From::kOne; }
-  Task<> read_notes();
+  Task<> read_ahead(bool head, bool notes);
   Task<bool> read_cache();
   Task<bool> look();
   Task<bool> await_notes();
@@ -39,7 +40,6 @@ class Search {
   Task<> read_suspects();
   Task<> read_records(std::span<const HostId> ids);
   Task<Time> read_table();
-  Generation orphaned_before() const;
 
   Finder& finder_;
   Disks& disks_ = finder_.disks_;
@@ -58,7 +58,8 @@ class Search {
   std::vector<HostId> unpaged_;
   std::vector<Reading> pages_;
   double crowd_ = 0;
-  Signal notes_read_{scheduler_};
+  bool has_read_early_ = false;
+  Signal read_early_{scheduler_};
   std::optional<Task<>> early_;
 };
 

@@ -15,28 +15,15 @@ Task<Sight> SearchQueue::next(Sought sought) {
   co_return co_await answer->get();
 }
 
-// The rows that have waited longest go first.
 Task<bool> SearchQueue::serve() {
-  std::erase_if(waiting_, [](const Asker& asker) { return asker.answer.expired(); });
-  if (waiting_.empty()) co_return false;
-  Rows rows;
-  for (const Asker& asker : waiting_) rows.set(row_of(asker.sought.key));
-  const size_t most = window_(std::exchange(rows, {}).count());
+  std::vector<Asker> askers = std::exchange(waiting_, {});
+  std::erase_if(askers, [](const Asker& asker) { return asker.answer.expired(); });
+  if (askers.empty()) co_return false;
   std::vector<Sought> sought;
-  std::vector<std::weak_ptr<Answer<Sight>>> answers;
-  for (Asker& asker : std::exchange(waiting_, {})) {
-    if (rows.count() < most) rows.set(row_of(asker.sought.key));
-    if (rows[row_of(asker.sought.key)]) {
-      sought.push_back(asker.sought);
-      answers.push_back(std::move(asker.answer));
-    } else {
-      waiting_.push_back(std::move(asker));
-      runs_.start();
-    }
-  }
+  std::ranges::transform(askers, std::back_inserter(sought), &Asker::sought);
   Sights sights = co_await work_(sought);
-  for (size_t i = 0; i < answers.size(); ++i) {
-    if (const auto answer = answers[i].lock()) answer->set(std::move(sights[i]));
+  for (size_t i = 0; i < askers.size(); ++i) {
+    if (const auto answer = askers[i].answer.lock()) answer->set(std::move(sights[i]));
   }
   co_return true;
 }

@@ -13,11 +13,8 @@ Rows rows_of(std::span<const Sought> sought);
 class SearchQueue {
  public:
   using Work = std::function<Task<Sights>(std::span<const Sought>)>;
-  // How many of so many waiting rows the next search may take.
-  using Window = std::function<size_t(size_t rows)>;
 
-  SearchQueue(Scheduler& scheduler, Work work, Window window = std::identity())
-      : scheduler_(scheduler), work_(std::move(work)), window_(std::move(window)) {}
+  SearchQueue(Scheduler& scheduler, Work work) : scheduler_(scheduler), work_(std::move(work)) {}
 
   // From a search that starts after this call.
   Task<Sight> next(Sought sought);
@@ -32,7 +29,6 @@ class SearchQueue {
 
   Scheduler& scheduler_;
   Work work_;
-  Window window_;
   std::vector<Asker> waiting_;
   Batcher<bool> runs_{scheduler_, [this] { return serve(); }};
 };

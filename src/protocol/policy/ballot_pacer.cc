@@ -22,9 +22,14 @@ constexpr Duration kRoundIsRecentFor = 2s;
 
 }  // namespace
 
+Task<> BallotPacer::await_turn_to_claim(const Bid& bid) {
+  co_await await_disks(bid);
+  if (!bid.urgent && co_await crowds_.await_room()) co_await await_disks(bid);
+}
+
 // Write no claim while this host cannot write to a majority, or read one. It could not win, and
 // would hold up those who see it.
-Task<> BallotPacer::await_turn_to_claim(const Bid& bid) {
+Task<> BallotPacer::await_disks(const Bid& bid) {
   const auto can_write = [this] {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };

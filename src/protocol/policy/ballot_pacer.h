@@ -2,8 +2,8 @@
 
 #include "protocol/core/ballot_policy.h"
 #include "protocol/policy/can_vote.h"
+#include "protocol/policy/crowds.h"
 #include "protocol/policy/right_of_way.h"
-#include "protocol/policy/row_window.h"
 
 namespace tenure {
 
@@ -15,18 +15,18 @@ class BallotPacer final : public BallotPolicy {
         roster_(roster),
         member_(member),
         voting_(disks, member),
-        way_(disks, areas) {}
+        way_(disks, areas),
+        crowds_(disks, roster, areas.finder()) {}
 
   Task<> await_turn_to_claim(const Bid& bid) override;
   bool may_stand_in_line() const override;
   Task<Sight> run_first_round(Bid& bid, Task<Sight> round) override;
   Task<Sights> run_roll_call(Task<Sights> call_and_read) override;
   Task<Sights> run_read(Task<Sights> read) override { return voting_.watch(std::move(read)); }
-  size_t rows_at_once(size_t rows) const override { return window_.admit(rows); }
-  bool calls_for_a_sweep(size_t rows) const override {
-    return rows >= RowWindow::kRowsOfALargeBatch;
+  Announcer::Way way_to_announce(size_t rows) const override {
+    return crowds_.way_to_announce(rows);
   }
-  void note_crowd(double crowd) override { window_.note_crowd(crowd); }
+  void note_crowd(double crowd) override { crowds_.note(crowd); }
   bool reads_pages_early() const override { return !disks_.is_majority(disks_.slow()); }
   bool reads_table_again(const Bid& bid) const override;
   bool outlasts(const Bid& bid, const Outcome& rival) const override;
@@ -40,6 +40,7 @@ class BallotPacer final : public BallotPolicy {
   RightOfWay& right_of_way() { return way_; }
 
  private:
+  Task<> await_disks(const Bid& bid);
   DiskSet writable() const;
 
   Disks& disks_;
@@ -49,7 +50,7 @@ class BallotPacer final : public BallotPolicy {
   const Time began_ = scheduler_.now();
   CanVote voting_;
   RightOfWay way_;
-  RowWindow window_;
+  Crowds crowds_;
   Duration last_round_{};
   Time last_round_ended_ = kLongAgo;
 };

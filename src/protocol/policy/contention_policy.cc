@@ -90,7 +90,7 @@ Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
-  if (crowd && co_await in_crowd()) {
+  if (crowd && co_await in_crowd() && co_await scout_.is_worth_a_glance(bid)) {
     co_await scout_.glance(bid);
     co_await ballots_.rivals().sift(bid);
     if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;

@@ -25,8 +25,10 @@ bool Queues::is_hot(const Bid& bid, const Outcome& rival) const {
 // Of a crowd's first ballots all but one are lost, and each reads the table from a majority. So a
 // host whose last request met rivals stands in line first, and reads it from one disk.
 Task<std::optional<Outcome>> Queues::first_look(Bid& bid) {
-  if (!bid.queues || bid.shared || scheduler_.now() > met_rivals_at_ + kExpectsRivalsFor)
+  if (!bid.queues || bid.shared || scheduler_.now() > met_rivals_at_ + kExpectsRivalsFor) {
+    if (!scout_.knows_the_line(bid)) co_return std::nullopt;
     co_return co_await waiter_ahead(bid);
+  }
   scheduler_.reached("contention: stood in line before its first claim");
   const Time began = scheduler_.now();
   ballots_.stand_in_line(bid);

@@ -10,6 +10,7 @@ using Kind = Outcome::Kind;
 
 // Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
 constexpr size_t kMostReadersTried = 4;
+constexpr size_t kSampledNames = 4;
 
 bool holds(const std::optional<Outcome>& rival) { return rival && rival->kind != Kind::kContended; }
 
@@ -34,6 +35,27 @@ Task<> Scout::time_a_glance(Sought sought) {
   is_timing_ = true;
   co_await voting_.watch(areas_.finder().glance(sought));
   is_timing_ = false;
+}
+
+Task<bool> Scout::is_worth_a_glance(const Bid& bid) {
+  if (!areas_.finder().uses_cache()) co_return true;
+  sample_.push_back(bid.key);
+  co_return co_await samples_.next();
+}
+
+Task<bool> Scout::glance_at_sample() {
+  const std::vector<LeaseKey> keys = std::exchange(sample_, {});
+  bool in_use = false;
+  const auto glance = [&](LeaseKey key) -> Task<> {
+    const Sight sight = co_await areas_.finder().glance({key});
+    const auto is_other = [this](HostId id) { return rivals_.is_other(id); };
+    in_use |= !sight.suspects || std::ranges::any_of(*sight.suspects, is_other);
+  };
+  std::vector<Task<>> glances;
+  for (size_t i = 0; i < keys.size(); i += keys.size() / kSampledNames + 1)
+    glances.push_back(glance(keys[i]));
+  co_await voting_.watch(run_together(disks_.scheduler(), std::move(glances)));
+  co_return in_use;
 }
 
 Task<bool> Scout::read_board() {

@@ -15,6 +15,12 @@ class Scout {
 
   // Searches one disk, for the bid's new Sight.
   Task<> glance(Bid& bid, Lane lane = Lane::kBallot);
+  // For one of a crowd of bids. With a cache, a few of their names tell whether any are in use.
+  Task<bool> is_worth_a_glance(const Bid& bid);
+  // With a cache, the records at hand are too old to tell who waits for a lease.
+  bool knows_the_line(const Bid& bid) const {
+    return bid.sight.suspects || !areas_.finder().uses_cache();
+  }
   Task<bool> glance_at_board() { return board_glances_.next(); }
 
   // A likely holder, if a majority read made after this call confirms it.
@@ -29,6 +35,7 @@ class Scout {
 
   Task<> time_a_glance(Sought sought);
   Task<bool> read_board();
+  Task<bool> glance_at_sample();
   Task<Hosts> weigh_matches();
 
   Disks& disks_;
@@ -41,6 +48,8 @@ class Scout {
   std::map<HostId, size_t> matches_;
   Batcher<Hosts> likely_holders_;
   bool is_timing_ = false;
+  std::vector<LeaseKey> sample_;
+  Batcher<bool> samples_{disks_.scheduler(), [this] { return glance_at_sample(); }};
   Tasks tasks_;
 };
 

@@ -1,0 +1,77 @@
+#include "protocol/policy/crowds.h"
+
+#include "base/backoff.h"
+
+namespace tenure {
+namespace {
+
+// In stale groups of a row.
+constexpr double kCrowd = 3;
+// Disks that take this long may have a crowd which this host has yet to meet.
+constexpr Duration kSuspectDelay = 20ms;
+constexpr Duration kFirstRest = 10ms;
+constexpr Duration kLongestRest = 1s;
+constexpr Duration kLeastPatience = 6s;
+// One flag that falls costs the whole round. So flags go with their pages only in small rounds, and
+// while that chance is low.
+constexpr size_t kFewRows = 4;
+constexpr double kLowChance = 0.05;
+constexpr Duration kRemembered = 10s;
+
+}  // namespace
+
+double Crowds::recent() const { return scheduler_.now() < noted_ + kRemembered ? crowd_ : 0; }
+
+void Crowds::note(double crowd) {
+  crowd_ = std::max(crowd, (crowd + recent()) / 2);
+  noted_ = scheduler_.now();
+}
+
+Task<bool> Crowds::await_room() {
+  const Time asked = scheduler_.now();
+  if (asked == let_in_) co_return false;
+  const Duration latency = disks_.latency();
+  least_latency_ = std::min(least_latency_, latency);
+  const bool seems_calm = recent() < kCrowd && latency < kSuspectDelay;
+  if (waiting_ == 0 && (seems_calm || !finder_.uses_cache())) co_return false;
+  if (++waiting_ == 1) tasks_.spawn(let_in());
+  co_return co_await opened_.until([&] { return let_in_ >= asked; });
+}
+
+Task<> Crowds::let_in() {
+  const Time deadline = scheduler_.now() + kLeastPatience + scheduler_.random_up_to(kLeastPatience);
+  if (scheduler_.defends("claims-wait-out-a-crowd"))
+    co_await with_deadline(scheduler_, deadline, find_room());
+  waiting_ = 0;
+  let_in_ = scheduler_.now();
+  opened_.notify();
+}
+
+// Guests may cause a delay, so a few claims go only by the cells. A batch heeds the delay too: after
+// a stall every host has one, and would find the cells fresh at the same moment.
+Task<bool> Crowds::find_room() {
+  for (Backoff rests(scheduler_, kFirstRest, kLongestRest);;) {
+    const Time sent = scheduler_.now();
+    crowd_ = co_await finder_.sample_crowd();
+    noted_ = scheduler_.now();
+    const bool is_queued = waiting_ > kFewRows && noted_ - sent > kSuspectDelay + 2 * least_latency_;
+    if (crowd_ < kCrowd && !is_queued) co_return true;
+    scheduler_.reached("crowds: held claims back");
+    // The more claims wait, the less each needs a prompt turn.
+    const Duration rest = std::min(rests.next() * static_cast<int64_t>(waiting_), kLongestRest);
+    co_await scheduler_.sleep(scheduler_.random_up_to(2 * rest));
+  }
+}
+
+// A flag is about as likely to fall as a cell is to be stale.
+Announcer::Way Crowds::way_to_announce(size_t rows) const {
+  using Way = Announcer::Way;
+  if (rows >= Publisher::kRowsOfALargeBatch) return Way::kCall;
+  const size_t groups = disks_.layout().group_of(roster_.size()) + 1;
+  const double falls = recent() * static_cast<double>(rows) / static_cast<double>(groups);
+  if (rows > kFewRows || falls > kLowChance || !finder_.uses_cache(rows))
+    return Way::kFlagsAfterPages;
+  return Way::kFlagsWithPages;
+}
+
+}  // namespace tenure

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/core/announcer.h"
+#include "protocol/core/finder.h"
+
+namespace tenure {
+
+// Keeps the fleet from having more claims in flight than the cache can bear.
+//
+// Each claim keeps a cell stale until its note lands, and every search of that row must meanwhile
+// wait or read the pages. So a longer queue makes each ballot dearer, and would never clear. A host
+// that finds a crowd therefore holds its claims back, and they go later as one cheaper batch.
+class Crowds {
+ public:
+  Crowds(Disks& disks, const Roster& roster, Finder& finder)
+      : disks_(disks), roster_(roster), finder_(finder) {}
+
+  // Returns whether it had to wait.
+  Task<bool> await_room();
+  Announcer::Way way_to_announce(size_t rows) const;
+  // See Search::crowd.
+  void note(double crowd);
+
+ private:
+  double recent() const;
+  Task<> let_in();
+  Task<bool> find_room();
+
+  Disks& disks_;
+  const Roster& roster_;
+  Finder& finder_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  double crowd_ = 0;
+  Time noted_ = kLongAgo;
+  Duration least_latency_ = disks_.latency();
+  size_t waiting_ = 0;
+  Time let_in_ = kLongAgo;
+  Signal opened_{scheduler_};
+  Tasks tasks_;
+};
+
+}  // namespace tenure

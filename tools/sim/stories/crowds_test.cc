@@ -1,0 +1,31 @@
+// A queue of claims keeps the cache stale, which makes each dearer. It must clear all the same.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(Crowds, ClearSoonAfterAnOverload) {
+  constexpr uint32_t kHosts = 96;
+  Stage cluster({.hosts = kHosts, .speed = {.iops = 3000}, .grouping = {3, 3, 0}});
+  cluster.wait(20s);
+  std::vector<std::pair<Instant, const Story::Call*>> calls;
+  const auto ask_every = [&](Duration interval, Duration length) {
+    for (const Instant end = cluster.now() + length; cluster.now() < end; cluster.wait(interval)) {
+      const Ask ask{.lease = std::to_string(calls.size()), .wait = 1min, .hold = 10ms};
+      calls.emplace_back(cluster.now(), &cluster.ask(scramble(calls.size()) % kHosts, ask));
+    }
+  };
+  ask_every(2ms, 3s);
+  ask_every(6ms, 12s);
+  const size_t first = calls.size();
+  ask_every(6ms, 1s);
+  cluster.wait(1s);
+  for (const auto& [asked, call] : std::span(calls).subspan(first)) {
+    ASSERT_TRUE(call->granted());
+    ASSERT_LT(call->returned - asked, 100ms);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
