@@ -206,6 +206,8 @@ void Handovers::grant(const Bid& bid) {
   entry.state = bid.state_at(Bid::Stage::kWon);
   entry.phase = Phase::kGranted;
   member_.write(entry);
+  // A busy array gains by each write less. But a name's past holders must not pile up as suspects.
+  if (bid.sight.crowded && bid.sight.suspects->empty()) member_.let_slot_linger(bid.lease);
 }
 
 Task<> Handovers::watch_offers() {

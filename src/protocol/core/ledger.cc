@@ -120,7 +120,9 @@ void Ledger::remove_item(Items& items, std::string_view lease) {
   std::erase(sectors_[item.sector].items, &item);
   sectors_[item.sector].free += item.entry.bytes();
   note_change(item.sector);
+  const Rows changed = unpublished_.rows;
   remove_slot(row_of(item.key), item.slot());
+  if (item.slot_lingers && item.entry.state == EntryState::kHeld) unpublished_.rows = changed;
   items.erase(found);
 }
 

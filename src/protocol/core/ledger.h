@@ -22,6 +22,9 @@ class Ledger {
   bool put(const Entry& entry, size_t sector = 0);
   // Returns whether there was an entry.
   bool drop(std::string_view lease);
+  // Its release is to write no page. Until the row next changes, the old slot makes this host a
+  // suspect, whose record then clears it and gives the floor.
+  void let_slot_linger(std::string_view lease) { items_.find(lease)->second.slot_lingers = true; }
 
   // They also go when anything else needs their room.
   void drop_bequests();
@@ -72,6 +75,7 @@ class Ledger {
     LeaseKey key;
     std::string value;
     bool offers = false;  // It is an offer, or a claim that stands in an offer's place.
+    bool slot_lingers = false;
 
     Slot slot() const { return Slot::of(entry, key, sector); }
   };

@@ -49,6 +49,7 @@ class Membership {
   // These change the ledger, and start to write it. `write` fails if there is no room.
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);
+  void let_slot_linger(std::string_view lease) { ledger_.let_slot_linger(lease); }
   void set_watching(const std::string& lease, bool watching);
   // Pages and records that are written from now on have it.
   void raise_floor(Generation floor);

@@ -55,7 +55,10 @@ Task<Sights> Search::run(Announcement* claim) {
   if (!is_hint() && scheduler_.now() > began + kHeirsWaitAtLeast)
     co_await roster_.read(layout_.board(), From::kWhole);
   co_await read_suspects();
-  for (Sight& sight : sights_) sight.read_at = is_hint() ? kLongAgo : began;
+  for (Sight& sight : sights_) {
+    sight.read_at = is_hint() ? kLongAgo : began;
+    sight.crowded = crowd_ > 0;
+  }
   co_return std::move(sights_);
 }
 

@@ -47,14 +47,15 @@ Task<> Crowds::let_in() {
   opened_.notify();
 }
 
-// Guests may cause a delay, so a few claims go only by the cells. A batch heeds the delay too: after
-// a stall every host has one, and would find the cells fresh at the same moment.
+// Guests may cause a delay, so a few claims go only by the cells. A batch heeds the delay too:
+// after a stall every host has one, and would find the cells fresh at the same moment.
 Task<bool> Crowds::find_room() {
   for (Backoff rests(scheduler_, kFirstRest, kLongestRest);;) {
     const Time sent = scheduler_.now();
     crowd_ = co_await finder_.sample_crowd();
     noted_ = scheduler_.now();
-    const bool is_queued = waiting_ > kFewRows && noted_ - sent > kSuspectDelay + 2 * least_latency_;
+    const bool is_queued =
+        waiting_ > kFewRows && noted_ - sent > kSuspectDelay + 2 * least_latency_;
     if (crowd_ < kCrowd && !is_queued) co_return true;
     scheduler_.reached("crowds: held claims back");
     // The more claims wait, the less each needs a prompt turn.

@@ -221,6 +221,17 @@ TEST_F(Searches, ANoteLosesANameThatHasMovedOn) {
   EXPECT_FALSE(has_the_name());
 }
 
+TEST_F(Searches, ASlotThatOutlastsAReleaseInACrowdKeepsNobodyOut) {
+  hold_up(rival, note_of(rival));
+  take_and_release(rival, others_in_the_row(1).front());
+  const Generation earlier = take_and_release(holder, "vm");
+  let_go(rival);
+  ASSERT_THAT(on_disk(page_of(holder).first, decode_page).slots, testing::SizeIs(1));
+
+  EXPECT_FALSE(holder_of("vm", neighbour));
+  EXPECT_GT(take_and_release(rival, "vm"), earlier);
+}
+
 // That floor is all that a later presenter need see of the death.
 TEST_F(Searches, AReceiverThatForgetsADeadGiversOfferLeavesAFloorPastItsDeadline) {
   const Generation generation = acquire(holder, "vm").generation;
