@@ -62,6 +62,7 @@ Task<std::optional<Outcome>> Ballots::claim_and_read(Bid& bid) {
   co_await areas_.pages().await_turn();
   co_await policy_.await_turn_to_claim(bid);
   bid.writers.clear();
+  bid.blind_since = disks_.blind_since();
   bid.generation = bid.joins != 0 ? bid.joins : roster_.clock().next();
   if (!handovers_.enter(bid, Stage::kClaiming)) co_return Outcome{Kind::kFull};
   bid.stage = Stage::kClaiming;
@@ -104,9 +105,15 @@ bool Ballots::must_look_again(Bid& bid) {
     withdraw(bid);
     return true;
   }
-  // An audit ended blind trust, and may have revealed new records. List the suspects again.
-  if (const Time blind = disks_.blind_since(); blind < std::exchange(bid.blind_since, blind))
+  // An audit ended blind trust, and may have revealed new records. List the suspects again. If the
+  // cache picked them, that takes another search.
+  if (const Time blind = disks_.blind_since(); blind < std::exchange(bid.blind_since, blind)) {
+    if (bid.sight.suspects && scheduler_.defends("an-audit-voids-a-blind-search")) {
+      withdraw(bid);
+      return true;
+    }
     bid.suspects = rivals_.suspects_of(bid);
+  }
   // A record that could not be read has come to light, or its ID has a new holder. Only its filter
   // now says whether the bid must wait for it, so it becomes a suspect.
   std::erase_if(bid.hidden, [&](HostId id) {
@@ -143,7 +150,7 @@ Task<std::optional<Outcome>> Ballots::list_suspects(Bid& bid) {
   // Whoever claims from now on will see our claim, so the suspects can only get fewer.
   bid.suspects = rivals_.suspects_of(bid);
   if (scheduler_.defends("hidden-record-becomes-a-suspect")) bid.hidden = roster_.hidden().ids();
-  bid.blind_since = disks_.blind_since();
+  bid.blind_since = std::max(bid.blind_since, disks_.blind_since());
   co_return std::nullopt;
 }
 

@@ -207,7 +207,8 @@ void Handovers::grant(const Bid& bid) {
   entry.phase = Phase::kGranted;
   member_.write(entry);
   // A busy array gains by each write less. But a name's past holders must not pile up as suspects.
-  if (bid.sight.crowded && bid.sight.suspects->empty()) member_.let_slot_linger(bid.lease);
+  if (bid.sight.crowded && bid.sight.suspects == std::vector<HostId>())
+    member_.let_slot_linger(bid.lease);
 }
 
 Task<> Handovers::watch_offers() {

@@ -248,5 +248,35 @@ TEST_F(Searches, AReceiverThatForgetsADeadGiversOfferLeavesAFloorPastItsDeadline
   EXPECT_GE(page.floor, on_disk(givers_record, decode_record).deadline());
 }
 
+// Only A still shows the dead holder's claim. The rival wins blind, by the caches of B and C, and
+// an audit then ends its duty to drain for the unknown.
+TEST(BlindSearch, IsFollowedByADrainForAHolderThatAnAuditReveals) {
+  Stage cluster({.hosts = 2, .hostility = kHostile, .grouping = kTinyGroups});
+  const std::string image = image_on(kA);
+  cluster.kill_host(kRival);
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kHolder);
+  const Storage old_b = cluster.contents(kB);
+  cluster.cut({kHolder}, {kC}, Cut::kErrors, kForGood);
+  ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old_b);
+  cluster.hide(kRival, {kA}, 5min);
+  cluster.cut({kRival}, {kA}, Cut::kErrors, kForGood, Traffic::kWrites);
+  cluster.fail_sectors({kRival}, {kA}, cluster.layout().cells(), kForGood, Traffic::kAll);
+  cluster.world.start(kRival);
+  cluster.wait(5min - 1s);
+
+  Array& a = cluster.world.array(kA);
+  a.hold_sectors(kRival, {cluster.layout().doors(1), Traffic::kAll});
+  a.take_io();
+  ASSERT_TRUE(cluster.world.run_until([&] { return a.take_io().reads > 0; }, 1min, 1ms));
+  cluster.wait(5ms);
+  const Story::Call& call = cluster.ask(kRival, image, 1min);
+  cluster.wait(20ms);
+  a.hold_sectors(kRival, {});
+  EXPECT_THAT(cluster.await(call), testing::Not(granted()));
+}
+
 }  // namespace
 }  // namespace tenure::sim
