@@ -10,14 +10,14 @@ namespace {
 
 using enum Standing::State;
 
-constexpr int kLatenciesInAPace = 20;
+constexpr int kLatenciesInAPace = 2;
 constexpr Duration kLongestRest = 2min;
 // These are in paces.
 constexpr int kJobLapsesAfter = 4;
 constexpr int kTimeToSeeAPeerVouch = 3;
 constexpr int kTimeToBelieveIt = 8;
 constexpr int kTimeForAnAudit = 12;
-constexpr int kQuickLooks = 20;
+constexpr int kQuickLooks = 60;
 
 }  // namespace
 
@@ -53,6 +53,7 @@ Task<> CacheVouching::listen(size_t place) {
   const uint64_t era = disks_[place].standing().era();
   Hearing hearing(disks_, roster_, place);
   std::map<HostId, Rises> slots;
+  heard_[place] = kLongAgo;
   for (int looks = 0;; looks += disks_.trusted()[place] ? 1 : 0) {
     while (!worthwhile()[place]) co_await scheduler_.sleep(pace());
     hearing.include(roster_.board().marks().auditor.id);
@@ -64,8 +65,8 @@ Task<> CacheVouching::listen(size_t place) {
     }
     if (disks_.takes(best.word) && disks_[place].standing().era() == era)
       co_await accept(place, best);
-    const bool is_due = looks < kQuickLooks && !disks_.slow()[place];
-    co_await scheduler_.sleep(is_due ? pace() : std::max(pace(), disks_.timers().refresh()));
+    co_await scheduler_.sleep(looks < kQuickLooks ? pace()
+                                                  : std::max(pace(), disks_.timers().refresh()));
   }
 }
 
@@ -157,9 +158,15 @@ Task<> CacheVouching::keep_the_job(HostId own_id) {
 
 // If only this host's connection is new, its peers still vouch.
 Task<> CacheVouching::do_the_job(Cells& cells) {
-  const Time began = scheduler_.now();
-  if (roster_.live_ids().size() > 1) co_await scheduler_.sleep(kTimeToSeeAPeerVouch * pace());
-  const DiskSet unheard = disks_.where([&](size_t d) { return heard_[d] < began; });
+  if (roster_.live_ids().size() > 1) {
+    co_await scheduler_.sleep(pace());
+    Time connected = kLongAgo;
+    for (const size_t place : places_in(to_audit()))
+      connected = std::max(connected, disks_[place].session_opened());
+    co_await scheduler_.sleep_until(connected + kTimeToSeeAPeerVouch * pace());
+  }
+  const Time lately = scheduler_.now() - 2 * pace();
+  const DiskSet unheard = disks_.where([&](size_t d) { return heard_[d] < lately; });
   if ((to_audit() & ~disks_.cached() & unheard).none())
     co_await scheduler_.sleep(kTimeToBelieveIt * pace());
   const Time give_up = scheduler_.now() + disks_.time_to_settle();
