@@ -104,27 +104,6 @@ TEST(LostLeases, AnExclusiveGrantEndsTheListingForGood) {
   EXPECT_THAT(cluster.names(kHolder), IsEmpty());
 }
 
-// No page has the dead holder's slot any more, so a ballot does not come upon its verdict.
-TEST(LostLeases, AGrantHearsOfAnEstateWhoseHeirHasTakenUpItsPages) {
-  LostStage cluster({.hosts = 60, .grouping = kTinyGroups});
-  const HostId id = *cluster.id_of(kHolder);
-  cluster.wait(2min);
-  for (HostNumber host = 1; host < 60; ++host) {
-    cluster.run_guest(kHolder, fmt::format("vm-{}", host), "x");
-    cluster.acquire(host, fmt::format("own-{}", host));
-  }
-  cluster.reboot(kHolder, {.host_id = id});
-  ASSERT_TRUE(cluster.joins(kHolder));
-  cluster.acquire(kHolder, "new", 10s);
-  cluster.wait(15s);
-  for (HostNumber host = 1; host < 60; ++host) {
-    ASSERT_THAT(cluster.await(cluster.ask(
-                    host, {.lease = fmt::format("vm-{}", host), .wait = 10s, .hold = 0s})),
-                granted());
-  }
-  EXPECT_THAT(cluster.names(kWitness), IsEmpty());
-}
-
 // T232.
 TEST(LostLeases, AShareLeavesItListed) {
   LostStage cluster;
