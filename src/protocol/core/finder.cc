@@ -28,6 +28,15 @@ Task<Sights> Finder::search(std::span<const Sought> sought, ReadOptions options)
   co_return co_await search.run();
 }
 
+void Finder::note_waiters(std::span<const Sought> sought, const Sights& sights) {
+  if (awaited_.size() > kMaxLeasesPerHost) awaited_.clear();
+  for (size_t i = 0; i < sought.size(); ++i) {
+    awaited_.erase(sought[i].key.low);
+    if (sights[i].awaited || sights[i].suspects != std::vector<HostId>())
+      awaited_.insert(sought[i].key.low);
+  }
+}
+
 Task<double> Finder::sample_crowd() {
   Screen screen(disks_, disks_.scheduler().random() % Layout::kRows, open_groups(), {});
   const Reading reading = co_await read(disks_, screen.cells(), From::kOne);

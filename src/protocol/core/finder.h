@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/core/head.h"
 #include "protocol/core/pages.h"
@@ -21,6 +22,9 @@ class Finder {
   // From one disk, as a hint.
   Task<Sight> glance(Sought sought, Lane lane = Lane::kBallot);
 
+  // Whether this host's last ballot for the lease may have passed hosts that want it too.
+  bool was_awaited(const LeaseKey& key) const { return awaited_.contains(key.low); }
+  void note_waiters(std::span<const Sought> sought, const Sights& sights);
   // Search::crowd, for some row of one disk.
   Task<double> sample_crowd();
 
@@ -50,6 +54,7 @@ class Finder {
   Head head_{disks_.layout()};
   Time head_changed_ = kLongAgo;
   Time board_read_ = kLongAgo;  // From a majority, by a read that began then.
+  std::set<uint64_t> awaited_;
   SearchQueue finds_{disks_.scheduler(), searches(From::kWhole)};
   std::map<Lane, SearchQueue> glances_;
 };

@@ -43,7 +43,9 @@ Task<Sights> Rounds::write_then_read(std::span<const Sought> sought) {
       co_await member_.mirror().await_majority(claims);
       sights = co_await policy_.run_roll_call(read_table(sought, claims));
     }
-    if (!sights.empty()) co_return sights;
+    if (sights.empty()) continue;
+    if (disks_.layout().has_cache()) finder_.note_waiters(sought, sights);
+    co_return sights;
   }
 }
 

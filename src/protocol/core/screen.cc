@@ -47,8 +47,10 @@ void Screen::take_notes(const Reading& reading) {
       if (!groups_[group].is_open || (!is_intact && heeds_damage)) continue;
       const Note note = is_intact ? decode_note(reading.copy(place, sector)) : Note();
       groups_[group].cells[place].note = {note.nonce, note.floor, matches(note)};
-      for (const auto& [sought, sight] : quarries_)
-        sight->watched = sight->watched || note.matches(Slot::key_of(sought.key, Role::kWatcher));
+      for (const auto& [sought, sight] : quarries_) {
+        sight->watched |= note.matches(Slot::key_of(sought.key, Role::kWatcher));
+        sight->awaited |= note.matches(Slot::key_of(sought.key, Role::kInLine));
+      }
     }
   }
 }
@@ -106,6 +108,7 @@ void Screen::search_page(HostId id, const std::optional<Page>& page) {
     for (const Slot slot : page ? page->slots_of(sought.key) : std::span<const Slot>()) {
       shows |= seeks(sought, slot.role());
       sight->watched |= slot.role() == Role::kWatcher;
+      sight->awaited |= slot.role() == Role::kInLine;
     }
     if (shows) sight->suspects->push_back(id);
   }

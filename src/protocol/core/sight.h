@@ -27,6 +27,7 @@ struct Sight {
   std::optional<std::vector<HostId>> suspects;
   Time read_at = kLongAgo;  // None of its reads began before this.
   bool watched = false;     // With `suspects`: some host may be watching the lease.
+  bool awaited = false;     // Or waiting for it, even if waiters were not sought.
   bool crowded = false;     // Other claims were under way in its row.
 };
 using Sights = std::vector<Sight>;

@@ -26,7 +26,7 @@ bool Queues::is_hot(const Bid& bid, const Outcome& rival) const {
 // host whose last request met rivals stands in line first, and reads it from one disk.
 Task<std::optional<Outcome>> Queues::first_look(Bid& bid) {
   if (!bid.queues || bid.shared || scheduler_.now() > met_rivals_at_ + kExpectsRivalsFor) {
-    if (!scout_.knows_the_line(bid)) co_return std::nullopt;
+    if (!co_await scout_.look_at_line(bid)) co_return std::nullopt;
     co_return co_await waiter_ahead(bid);
   }
   scheduler_.reached("contention: stood in line before its first claim");

@@ -37,6 +37,15 @@ Task<> Scout::time_a_glance(Sought sought) {
   is_timing_ = false;
 }
 
+Task<bool> Scout::look_at_line(Bid& bid) {
+  if (bid.sight.suspects || !areas_.finder().uses_cache()) co_return true;
+  if (!bid.queues || !areas_.finder().was_awaited(bid.key) ||
+      !disks_.scheduler().defends("last-holder-looks-at-the-line"))
+    co_return false;
+  co_await glance(bid);
+  co_return true;
+}
+
 Task<bool> Scout::is_worth_a_glance(const Bid& bid) {
   if (!areas_.finder().uses_cache()) co_return true;
   sample_.push_back(bid.key);

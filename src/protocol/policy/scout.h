@@ -17,10 +17,9 @@ class Scout {
   Task<> glance(Bid& bid, Lane lane = Lane::kBallot);
   // For one of a crowd of bids. With a cache, a few of their names tell whether any are in use.
   Task<bool> is_worth_a_glance(const Bid& bid);
-  // With a cache, the records at hand are too old to tell who waits for a lease.
-  bool knows_the_line(const Bid& bid) const {
-    return bid.sight.suspects || !areas_.finder().uses_cache();
-  }
+  // Returns whether the records at hand may show who waits for the lease. With a cache that takes a
+  // glance, which it makes only if the lease was in demand.
+  Task<bool> look_at_line(Bid& bid);
   Task<bool> glance_at_board() { return board_glances_.next(); }
 
   // A likely holder, if a majority read made after this call confirms it.

@@ -232,6 +232,19 @@ TEST_F(Searches, ASlotThatOutlastsAReleaseInACrowdKeepsNobodyOut) {
   EXPECT_GT(take_and_release(rival, "vm"), earlier);
 }
 
+TEST_F(Searches, AHostThatKeepsAskingAgainLetsAWaiterIn) {
+  slow(world.all_disks(), {.latency = 50us, .jitter = 0us}, 1min);
+  const Ask turn{.lease = "vm", .wait = 1min, .hold = 200ms};
+  ASSERT_THAT(await(ask(holder, turn)), granted());
+  wait(50ms);
+  const Call& waiter = ask(rival, turn);
+  for (int turns = 0; turns < 5; ++turns) {
+    wait(50ms);
+    ASSERT_THAT(await(ask(holder, turn)), granted());
+  }
+  EXPECT_TRUE(waiter.granted());
+}
+
 // That floor is all that a later presenter need see of the death.
 TEST_F(Searches, AReceiverThatForgetsADeadGiversOfferLeavesAFloorPastItsDeadline) {
   const Generation generation = acquire(holder, "vm").generation;
