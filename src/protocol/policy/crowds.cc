@@ -11,7 +11,7 @@ constexpr double kCrowd = 3;
 constexpr Duration kSuspectDelay = 20ms;
 constexpr Duration kFirstRest = 10ms;
 constexpr Duration kLongestRest = 1s;
-constexpr Duration kLeastPatience = 6s;
+constexpr Duration kLeastPatience = 12s;
 // One flag that falls costs the whole round. So flags go with their pages only in small rounds, and
 // while that chance is low.
 constexpr size_t kFewRows = 4;
@@ -47,15 +47,18 @@ Task<> Crowds::let_in() {
   opened_.notify();
 }
 
-// Guests may cause a delay, so a few claims go only by the cells. A batch heeds the delay too:
-// after a stall every host has one, and would find the cells fresh at the same moment.
+// Guests may cause a delay, so that alone holds nobody back. But a batch heeds it if other claims
+// are under way. It also does just after a stall, when every host would find the cells fresh at
+// once.
 Task<bool> Crowds::find_room() {
+  const Time wary_until =
+      disks_.latency() > kLongestRest ? scheduler_.now() + 3 * kLongestRest : kLongAgo;
   for (Backoff rests(scheduler_, kFirstRest, kLongestRest);;) {
     const Time sent = scheduler_.now();
     crowd_ = co_await finder_.sample_crowd();
     noted_ = scheduler_.now();
-    const bool is_queued =
-        waiting_ > kFewRows && noted_ - sent > kSuspectDelay + 2 * least_latency_;
+    const bool is_queued = waiting_ > kFewRows && (crowd_ > 0 || sent < wary_until) &&
+                           noted_ - sent > kSuspectDelay + 2 * least_latency_;
     if (crowd_ < kCrowd && !is_queued) co_return true;
     scheduler_.reached("crowds: held claims back");
     // The more claims wait, the less each needs a prompt turn.
