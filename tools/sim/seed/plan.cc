@@ -93,14 +93,14 @@ std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
       "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
-      "s; {} queues{}{}{}{}{}{}{}{}",
+      "s; {} queues{}{}{}{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), name_of(setup.queue), plan.drills ? "; drills" : "",
       plan.forgetting ? "; forgetting" : "", plan.sharing > 0 ? "; sharing" : "",
       plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
       plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "",
-      plan.dense ? "; dense" : "");
+      plan.dense ? "; dense" : "", plan.has_cache() ? "; cache" : "");
 }
 
 bool is_election(std::string_view lease) { return lease.starts_with(kElection); }

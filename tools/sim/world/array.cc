@@ -48,6 +48,8 @@ Duration Array::half_trip(const Request& request) {
 void Array::submit(RequestPtr request) {
   if (on_request) on_request(*request);
   request->deliverable = true;
+  if (context_.rival != nullptr && request->kind == Request::Kind::kWrite)
+    context_.rival->note_sending(*request);
   Duration& delay = paths_[request->host].next_write_delay;
   if (request->kind != Request::Kind::kWrite || delay == 0s) return cross_path(std::move(request));
   context_.timeline.after(std::exchange(delay, {}), [this, request = std::move(request)] {

@@ -45,6 +45,16 @@ void InstantRival::note_grant(BootName boot, HostId id, const Ask& ask, Generati
   check(grants.emplace_back(std::move(grant)));
 }
 
+// Nobody drains for a flag or a note, so only a reset keeps it from outlasting a maintenance.
+void InstantRival::note_sending(const Request& write) {
+  const SectorView sector = view(write.data);
+  if (!layout_.is_cache(write.first) || nonce_of(sector) <= 1) return;
+  Boot* const boot = world_.boot(write.host);
+  if (boot != nullptr && boot->fence().deadline() == kForever &&
+      is_intact(sector, cluster_, write.first))
+    world_.context().fail("host {} writes to the cache while it is not armed", write.host);
+}
+
 void InstantRival::note_write(DiskNumber disk, const Request& write) {
   const Range range{write.first, write.count};
   if (layout_.pulses().overlaps(range)) return note_pulse(disk, write);

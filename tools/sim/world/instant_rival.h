@@ -22,6 +22,7 @@ class InstantRival {
   ~InstantRival();
 
   void note_grant(BootName boot, HostId id, const Ask& ask, Generation generation);
+  void note_sending(const Request& write);
   void note_write(DiskNumber disk, const Request& write);
   // No voucher for that disk counts until its connections have broken.
   void note_unseen_loss(DiskNumber disk);
