@@ -13,7 +13,8 @@ class Call {
       : disks_(disks), cells_(cells), place_(place), group_(group) {}
 
   Task<bool> run(Rows rows) {
-    const bool swept_early = !scheduler_.defends("sweep-after-call") && co_await sweep();
+    const bool swept_early =
+        !scheduler_.defends("sweep-after-call") && scheduler_.random() % 2 == 0 && co_await sweep();
     const std::optional<Nonce> own = co_await cells_.raise(place_, session_, call_, Lane::kBallot);
     if (!own) co_return false;
 

@@ -253,14 +253,19 @@ TEST_F(Announcements, ACallWaitsForAPageThatIsLate) {
 }
 
 TEST_F(Announcements, ACallThatIsLateSweepsForThoseThatOvertookIt) {
-  hold_up(kRival, layout.calls());
-  neighbour.claim("db", Way::kCall);
-  settle();
-  holder.claim("vm", Way::kCall);
-  world.run_until([&] { return disk.read(layout.call(0), nonce_of) != 0; }, 1s, 100us);
-  let_go(kRival);
-  ASSERT_TRUE(succeeds(holder));
-  EXPECT_TRUE(disk.suspects(holder.id, "vm"));
+  for (int round = 0; round < 40; ++round) {
+    const std::string lease = fmt::format("vm-{}", round);
+    const Nonce earlier = disk.read(layout.call(0), nonce_of);
+    hold_up(kRival, layout.calls());
+    neighbour.claim("db", Way::kCall);
+    settle();
+    holder.claim(lease, Way::kCall);
+    world.run_until([&] { return disk.read(layout.call(0), nonce_of) != earlier; }, 1s, 100us);
+    let_go(kRival);
+    ASSERT_TRUE(succeeds(holder));
+    EXPECT_TRUE(disk.suspects(holder.id, lease));
+    settle();
+  }
 }
 
 TEST_F(Announcements, ACallerWhoseSweeperIsStuckRaisesItsOwnFlags) {
