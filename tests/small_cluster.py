@@ -18,7 +18,8 @@ import pytest
 # With more threads, nbdkit 1.32 aborts when a client hangs up with requests in flight.
 NBDKIT = ["nbdkit", "--threads=1"]
 PATIENCE = 30
-SIZE = ["--hosts", "4"]
+# With no spare IDs, so that tests can tell where a sector lies.
+SIZE = ["--hosts", "4", "--ids", "6"]
 # Longer than a drain check, which is all that delays the release of a dead client's lease.
 WRONG_RELEASE_SHOWS = 4
 

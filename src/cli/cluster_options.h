@@ -23,6 +23,14 @@ void add_hosts_option(CLI::App& command, Hosts& hosts, const std::string& shown)
       ->option_text(shown);
 }
 
+inline CLI::Option* add_ids_option(CLI::App& command, HostId& ids) {
+  return command
+      .add_option("--ids", ids, "Take spare host IDs to grow into, up to this many in all")
+      ->transform(decimal())
+      ->check(CLI::Range(HostId{1}, kMaxHostIds))
+      ->option_text(fmt::format("N={}", ids));
+}
+
 // Lets hosts use files, NBD exports and logical volumes. It is off because a host cannot tell
 // those from their snapshots, on which two hosts can hold one lease. Give it where no such copy is
 // ever shown to a host. See journal/bugs/L25.md.

@@ -22,14 +22,14 @@ struct Arguments : Config {
 };
 
 // The checks of the programs and of the labels have reported what cannot be reached.
-void check_cluster(const Config& config, doctor::Findings& findings) {
+void check_cluster(const Config& config, HostId all_ids, doctor::Findings& findings) {
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
     doctor::check_peers(*status, findings);
     for (const std::string& setting : status->unapplied)
       doctor::Check(findings, "settings")
           .warn("not applied: " + setting, "Do that, or undo the edit");
-    doctor::check_membership(*status, status->host_name, config.host_id, findings);
+    doctor::check_membership(*status, status->host_name, config.host_id, findings, all_ids);
     doctor::check_timers(*status, findings);
     return doctor::check_image_disks(*status, config.image_disks, findings);
   }
@@ -41,7 +41,7 @@ void check_cluster(const Config& config, doctor::Findings& findings) {
   doctor::check_disk_health(status, findings);
   doctor::check_peers(status, findings);
   doctor::check_membership(status, config.name.value_or(asio::ip::host_name()), config.host_id,
-                           findings);
+                           findings, all_ids);
 }
 
 }  // namespace
@@ -67,9 +67,11 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
       "Exit status: 0 if there are only warnings, 1 if there is a problem.");
   command.callback([&invocation, arguments] {
     refuse_dashes(invocation);
-    doctor::Findings findings = doctor::examine(doctor::Machine::real(), *arguments,
-                                                arguments->state_dir.value_or("/var/lib/tenure"));
-    check_cluster(*arguments, findings);
+    Cluster cluster;
+    doctor::Findings findings =
+        doctor::examine(doctor::Machine::real(), *arguments,
+                        arguments->state_dir.value_or("/var/lib/tenure"), &cluster);
+    check_cluster(*arguments, cluster.layout.host_ids, findings);
     const bool printed =
         print(speaks_json() ? doctor::as_json(findings) : doctor::as_text(findings));
     const bool sound = doctor::count(findings, doctor::Level::kProblem) == 0;

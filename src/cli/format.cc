@@ -20,7 +20,7 @@ struct Arguments {
   TimerOptions timers;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
-  HostId ids = 0;
+  HostId ids = kMaxHostIds;
   Grouping grouping;
   size_t sector_bytes = kSectorBytes;
   Generation floor = 0;
@@ -84,15 +84,21 @@ int format(const Arguments& arguments) {
     return kFailed;
   }
   if (!options.allows_no_wwid) warn_of_missing_wwids(disks->pointers());
+  const Layout layout =
+      layout_for(options, std::ranges::min(disks->pointers(), {}, &Disk::size)->size());
+  const HostId most_hosts = layout.host_ids * 3 / 4;
+  const std::string room =
+      most_hosts > options.hosts && layout.gated_ids > 0
+          ? fmt::format("\nThe cluster can grow to {} hosts while it runs.", most_hosts)
+          : "";
   return conclude(fmt::format(
       "Formatted for {} hosts: renewals every {} s, fence time {} s.\nA host may have {} requests "
-      "in flight to one array.{}",
+      "in flight to one array.{}{}",
       options.hosts, to_seconds(timers->renew), to_seconds(timers->fence), options.queue_bound,
-      describe_wills(
-          layout_for(options, std::ranges::min(disks->pointers(), {}, &Disk::size)->size()))));
+      describe_wills(layout), room));
 }
 
-// They let a test of a few hosts use the cache and the gates: see docs/dev/testing.md.
+// It lets a test of a few hosts use the cache: see docs/dev/testing.md.
 void add_test_options(CLI::App& command, Arguments& arguments) {
   const auto set_grouping = [&arguments](const std::array<uint16_t, 3>& numbers) {
     arguments.grouping = {numbers[0], numbers[1], numbers[2]};
@@ -103,7 +109,6 @@ void add_test_options(CLI::App& command, Arguments& arguments) {
       ->delimiter(',')
       ->envname("TENURE_GROUPING")
       ->group("");
-  command.add_option("--ids", arguments.ids)->check(CLI::Range(HostId{1}, kMaxHostIds))->group("");
 }
 
 }  // namespace
@@ -114,6 +119,7 @@ void add_format(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->disks,
                      "1, 3 or 5 paths or NBD URIs. Their order numbers them");
   add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
+  add_ids_option(command, arguments->ids);
   arguments->timers.add_to(command);
   add_queue_option(command, arguments->queue_bound, " (default: as many as this host)");
   add_will_option(command, arguments->will_sectors);

@@ -17,6 +17,7 @@ struct Arguments {
   Config config;
   TimerOptions timers;
   std::optional<HostId> hosts;
+  HostId ids = kMaxHostIds;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
@@ -30,7 +31,7 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
   const Cluster& cluster = done.cluster;
   std::string text =
       fmt::format("Revision {}: {} host IDs, renewals every {} s, fence time {} s. Hosts may join.",
-                  cluster.revision, cluster.layout.host_ids, to_seconds(cluster.timers.renew),
+                  cluster.revision, cluster.layout.open_ids(), to_seconds(cluster.timers.renew),
                   to_seconds(cluster.timers.fence));
   text += fmt::format("\nA host may have {} requests in flight to one array.", cluster.queue_bound);
   text += describe_wills(cluster.layout);
@@ -63,6 +64,7 @@ int maintain_disks(const Arguments& arguments) {
   const Result<uint32_t> machine = this_machine();
   if (!machine) return report({ErrorCode::kRefused, machine.error()});
   MaintenanceOptions options{.drain = arguments.timers.drain(),
+                             .most_ids = arguments.ids,
                              .hosts = arguments.hosts,
                              .allows_no_wwid = arguments.allows_no_wwid,
                              .queue_bound = arguments.queue_bound,
@@ -114,6 +116,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
   add_hosts_option(command, arguments->hosts, "N");
+  add_ids_option(command, arguments->ids)->needs("--hosts");
   arguments->timers.add_to(command);
   add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
   add_queue_option(command, arguments->queue_bound, "");

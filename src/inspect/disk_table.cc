@@ -17,7 +17,7 @@ bool is_one_of(const Group& group, const DiskCopy& copy) {
 
 size_t hosts_behind(const Group& group, const DiskCopy& copy) {
   size_t behind = 0;
-  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id)
+  for (HostId id = 1; id <= group.cluster.layout.open_ids(); ++id)
     behind += group.lacks_renewals(copy, id);
   return behind;
 }

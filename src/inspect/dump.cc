@@ -59,7 +59,7 @@ class Lister {
   const Layout& layout() const { return group_.cluster.layout; }
 
   std::vector<HostId> chosen_ids() const {
-    std::vector<HostId> ids(layout().host_ids);
+    std::vector<HostId> ids(layout().open_ids());
     std::iota(ids.begin(), ids.end(), 1);
     const auto is_named = [this](SectorView record) {
       return contains(options_.hosts, decode_record(record).host_name);

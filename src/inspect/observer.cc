@@ -91,7 +91,7 @@ std::vector<HostId> ids_to_read(const Group& group, const std::vector<HostStatus
 
 Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vector<HostId>& ids,
                                              const std::vector<std::string>& leases) {
-  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
+  for (HostId id = 1; id <= group.cluster.layout.open_ids(); ++id) {
     const auto may_hold = [&](const Record& stray) { return may_hold_any(stray, leases); };
     if (std::ranges::any_of(strays_of(group, id), may_hold))
       return failure("{}: ask a host that has joined", describe_stray(id));
@@ -193,7 +193,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     found.timers = group->marks().setting.applied_to(group->cluster.timers);
     found.ride_out = found.timers->ride_out();
     if (found.timers->by_intent) found.wanted_ride_out = found.ride_out;
-    found.host_ids = group->cluster.layout.host_ids;
+    found.host_ids = group->cluster.layout.open_ids();
   }
   Status status = to_client(std::move(found));
   status.state = "outside";
@@ -226,7 +226,7 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
     seen_a_renewal_ = false;
   }
   std::map<HostId, Record> records;
-  for (HostId id = 1; id <= group.cluster.layout.host_ids; ++id) {
+  for (HostId id = 1; id <= group.cluster.layout.open_ids(); ++id) {
     std::optional<Record> record = group.record(id);
     if (!is_proved(group, id) && !is_retired(group, id, group.door(id)))
       return failure("{}", describe_unknown_record(id));

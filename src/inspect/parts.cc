@@ -11,7 +11,8 @@ Part Part::at(const Layout& layout, SectorNo sector) {
   if (sector < Layout::kHeaders.first || sector >= layout.bells().end()) return {Kind::kOther};
   if (Layout::kHeaders.contains(sector)) return {Kind::kHeader};
   if (sector < layout.doors(1).first) return {Kind::kNonce, id(layout.nonce(1), 1)};
-  if (sector < layout.board().first) return {Kind::kDoor, id(layout.doors(1).first, 2)};
+  if (sector < layout.doors(layout.host_ids).end())
+    return {Kind::kDoor, id(layout.doors(1).first, 2)};
   if (sector == layout.table_note()) return {Kind::kTableNote};
   if (sector == layout.table_flag()) return {Kind::kFlag};
   if (layout.head().contains(sector)) return {Kind::kGate};

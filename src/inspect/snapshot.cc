@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "inspect/parts.h"
+#include "protocol/io/ranges.h"
+#include "protocol/layout/cell.h"
 #include "protocol/layout/filler.h"
 
 namespace tenure::inspect {
@@ -170,8 +172,16 @@ Task<> Snapshot::take(Scheduler& scheduler, const std::vector<Disk*>& listed, Ti
   for (Disk* disk : listed) openings.push_back(disks.emplace_back(scheduler, *disk).open(deadline));
   co_await run_together(scheduler, std::move(openings));
   form_groups(host_ids);
-  for (const Group& group : groups) {
-    co_await group.read({group.cluster.layout.front()});
+  for (Group& group : groups) {
+    Layout& layout = group.cluster.layout;
+    if (layout.gated_ids > 0) co_await group.read({layout.head()});
+    for (uint32_t gate = 0; layout.gated_ids > 0 && gate < Layout::kGates; ++gate) {
+      const std::vector<SectorView> copies = group.intact(layout.gate(gate));
+      if (copies.size() < group.members.size() || std::ranges::any_of(copies, is_open_gate))
+        layout.open(gate);
+    }
+    const Ranges front = open_front_of(layout);
+    co_await group.read(std::vector(front.begin(), front.end()));
   }
 }
 

@@ -12,7 +12,7 @@ constexpr Duration kRestAfterCheck = 1s;
 
 // However many hosts are scraped, their checks together read a disk only every few seconds.
 Duration rest_between_scrapes_checks(const Vitals& vitals) {
-  return vitals.cluster ? 4s * vitals.cluster->layout.host_ids : 0s;
+  return vitals.cluster ? 4s * vitals.cluster->layout.open_ids() : 0s;
 }
 
 }  // namespace

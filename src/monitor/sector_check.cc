@@ -5,6 +5,7 @@
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
 #include "protocol/io/other_data.h"
+#include "protocol/io/ranges.h"
 
 namespace tenure::monitor {
 namespace {
@@ -52,14 +53,15 @@ Task<> SectorCheck::run(Cluster cluster) {
 
 Task<std::optional<std::set<SectorNo>>> SectorCheck::find_bad(const Cluster& cluster) {
   const uint64_t connection = disk_.connection();
-  const SectorNo end = cluster.layout.front().end();
   std::set<SectorNo> bad;
-  for (SectorNo first = cluster.layout.front().first; first < end; first += kSectorsAtOnce) {
-    const Range range = Range::between(first, std::min(end, first + kSectorsAtOnce));
-    const Buffer data = co_await node_.read(place_, range);
-    if (!data || disk_.connection() != connection) co_return std::nullopt;
-    for (uint32_t i = 0; i < range.count; ++i) {
-      if (!inspect::is_sound(sector_at(*data, i), cluster.id, first + i)) bad.insert(first + i);
+  for (Range rest : open_front_of(cluster.layout)) {
+    while (rest.count > 0) {
+      const auto [first, count] = rest.take(kSectorsAtOnce);
+      const Buffer data = co_await node_.read(place_, {first, count});
+      if (!data || disk_.connection() != connection) co_return std::nullopt;
+      for (uint32_t i = 0; i < count; ++i) {
+        if (!inspect::is_sound(sector_at(*data, i), cluster.id, first + i)) bad.insert(first + i);
+      }
     }
   }
   co_return bad;

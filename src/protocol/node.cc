@@ -370,7 +370,7 @@ class Node::Impl {
     status.ride_out =
         own_timers().ride_out(member_ ? member_->span_choice().equipment() : Equipment());
     if (disks_.timers().by_intent) status.wanted_ride_out = disks_.timers().ride_out();
-    status.host_ids = disks_.layout().host_ids;
+    status.host_ids = disks_.layout().open_ids();
     for (size_t place = 0; place < disks_.size(); ++place)
       status.disks.push_back(disk_status(place));
     const auto reading_cordons = [this]() -> Task<Chore<>> {

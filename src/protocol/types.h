@@ -16,8 +16,8 @@ using Epoch = uint32_t;       // Counts the claims of one host ID, from 1.
 using Generation = uint64_t;  // Rises with each grant of a lease, and may skip.
 
 inline constexpr size_t kMaxDisks = 5;
-inline constexpr HostId kMaxHosts = 3000;
-inline constexpr HostId kMaxHostIds = 4000;
+inline constexpr HostId kMaxHosts = 6144;
+inline constexpr HostId kMaxHostIds = 8192;
 inline constexpr size_t kMaxLeasesPerHost = 4096;
 inline constexpr size_t kMaxValueBytes = 200;
 inline constexpr size_t kMaxWatchedLeases = 1024;

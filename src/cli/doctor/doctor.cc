@@ -21,7 +21,8 @@ std::string_view name_of(Level level) {
 
 Machine Machine::real() { return {"/", shell_output, geteuid() == 0}; }
 
-Findings examine(const Machine& machine, const Config& config, const std::string& state_dir) {
+Findings examine(const Machine& machine, const Config& config, const std::string& state_dir,
+                 Cluster* found) {
   Findings findings;
   check_last_reset(state_dir, findings);
   check_watchdog(machine, config, findings);
@@ -30,6 +31,7 @@ Findings examine(const Machine& machine, const Config& config, const std::string
   check_guests(config, findings);
   check_mounts(config, findings);
   const Cluster cluster = check_labels(config.disks, findings);
+  if (found != nullptr) *found = cluster;
   check_settings(config, cluster.layout.host_ids, findings);
   const Devices devices = devices_of(machine, config.disks);
   check_paths(machine, config.disks, devices, findings);

@@ -82,7 +82,8 @@ void check_paths(const Machine& machine, const std::vector<std::string>& disks,
 void check_queues(const Machine& machine, const Config& config, const Devices& devices,
                   const Cluster& cluster, Findings& findings);
 
-Findings examine(const Machine& machine, const Config& config, const std::string& state_dir);
+Findings examine(const Machine& machine, const Config& config, const std::string& state_dir,
+                 Cluster* found = nullptr);
 
 size_t count(const Findings& findings, Level level);
 std::string as_text(const Findings& findings);

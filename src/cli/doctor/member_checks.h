@@ -9,8 +9,9 @@
 namespace tenure::doctor {
 
 // Says whether the host called `name` has an ID, or can get one. `wanted` is its setting host_id.
+// `all_ids` counts the spare ones too.
 inline void check_membership(const Status& status, const std::string& name,
-                             std::optional<HostId> wanted, Findings& findings) {
+                             std::optional<HostId> wanted, Findings& findings, HostId all_ids = 0) {
   Check check(findings, "membership");
   if (status.state == "joined") return check.ok("this host has joined");
   if (status.state == "expired")
@@ -25,7 +26,7 @@ inline void check_membership(const Status& status, const std::string& name,
                       "Change host_id in tenure.toml, or leave it out");
   }
   if (rival != status.hosts.end() &&
-      std::ranges::count_if(status.hosts, is_rival) == status.host_ids) {
+      std::ranges::count_if(status.hosts, is_rival) == std::max(status.host_ids, all_ids)) {
     return check.fail(fmt::format("other hosts have all {} host IDs", status.host_ids),
                       "Let one leave, or stop every host and run: tenure maintain --hosts N");
   }

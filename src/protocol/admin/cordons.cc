@@ -22,7 +22,7 @@ Task<> Cordons::follow() {
   for (;;) {
     co_await read({CordonList::sector_of(own_name_)}, From::kMajority);
     // Now and then some host mends every bucket, so a new disk gets those of hosts that are down.
-    if (scheduler.random() % disks_.layout().host_ids == 0)
+    if (scheduler.random() % disks_.layout().open_ids() == 0)
       tasks_.spawn(read(Layout::kCordons, From::kAll));
     co_await scheduler.sleep(kLookEvery);
   }

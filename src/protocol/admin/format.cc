@@ -41,13 +41,18 @@ Result<> check_unused(const RawDisk& disk, const Bytes& start) {
   return {};
 }
 
+Layout without_spares(FormatOptions options) {
+  options.ids = 0;
+  return layout_for(options);
+}
+
 Task<Result<>> check_blank(RawDisk& disk, const FormatOptions& options) {
   const Layout layout = layout_for(options, 0);
   if (auto connected = co_await disk.connect(); !connected) co_return connected;
   const Result<Buffer> start = co_await disk.read(disk.start(layout));
   co_return start.and_then([&](const Buffer& sectors) { return check_unused(disk, *sectors); })
       .and_then([&] {
-        return disk.check_size(disk.size() < layout.sectors() ? layout_for(options) : layout);
+        return disk.check_size(disk.size() < layout.sectors() ? without_spares(options) : layout);
       });
 }
 
@@ -121,9 +126,7 @@ Result<> check_options(size_t disks, const FormatOptions& options) {
 HostId host_ids_for(HostId hosts) { return hosts + std::max(kLeastSpareIds, (hosts + 2) / 3); }
 
 Layout layout_of_ids(HostId hosts, HostId ids, Grouping grouping) {
-  Layout layout{.host_ids = std::max(ids, host_ids_for(hosts)), .grouping = grouping};
-  layout.gated_ids = layout.host_ids - layout.last_in(layout.group_of(host_ids_for(hosts)));
-  return layout;
+  return with_spare_ids({.host_ids = host_ids_for(hosts), .grouping = grouping}, ids, ~SectorNo{0});
 }
 
 Layout with_wills(Layout layout, SectorNo size, uint32_t most) {
@@ -136,14 +139,24 @@ Layout with_wills(Layout layout, SectorNo size, uint32_t most) {
   return layout;
 }
 
-Layout layout_for(const FormatOptions& options, SectorNo size) {
-  Layout layout = with_wills(layout_of_ids(options.hosts, options.ids, options.grouping), size);
-  layout.will_sectors =
-      options.will_sectors.value_or(std::max(layout.will_sectors, Layout::kLeastWillSectors));
+Layout with_spare_ids(Layout layout, HostId most, SectorNo size) {
+  const HostId needed = layout.host_ids;
+  for (Layout more = layout; more.host_ids <= most && more.sectors() <= size; ++more.host_ids)
+    layout = more;
+  layout.gated_ids = layout.host_ids - needed;
+  if (layout.has_cache())
+    layout.gated_ids = layout.host_ids - layout.last_in(layout.group_of(needed));
   return layout;
 }
 
-SectorNo sectors_needed(const FormatOptions& options) { return layout_for(options).sectors(); }
+Layout layout_for(const FormatOptions& options, SectorNo size) {
+  Layout layout = with_wills(layout_of_ids(options.hosts, 0, options.grouping), size);
+  layout.will_sectors =
+      options.will_sectors.value_or(std::max(layout.will_sectors, Layout::kLeastWillSectors));
+  return with_spare_ids(layout, options.ids, size);
+}
+
+SectorNo sectors_needed(const FormatOptions& options) { return without_spares(options).sectors(); }
 
 Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, FormatOptions options) {
   Result<> result = check_options(disks.size(), options);

@@ -18,7 +18,7 @@ struct FormatOptions {
   bool allows_no_wwid = false;
   uint32_t queue_bound = kLeastQueueBound;
   std::optional<uint32_t> will_sectors;  // Unset: the usual number, or as many as fit.
-  HostId ids = 0;  // If that is more than the hosts need, the rest lie behind gates.
+  HostId ids = 0;  // The most in all, as far as they fit. Spare ones lie behind gates.
   Grouping grouping;
 };
 
@@ -31,6 +31,9 @@ Layout layout_of_ids(HostId hosts, HostId ids, Grouping grouping);
 // The layout with the usual room for each will, or with `most`, or as much as disks of that size
 // have. That may be none.
 Layout with_wills(Layout layout, SectorNo size, uint32_t most = 0);
+
+// Adds as many IDs behind gates as such disks hold, up to `most` in all.
+Layout with_spare_ids(Layout layout, HostId most, SectorNo size);
 
 Layout layout_for(const FormatOptions& options, SectorNo size = ~SectorNo{0});
 

@@ -199,12 +199,22 @@ class Maintenance {
       next.layout =
           with_wills(next.layout, bench_.least_size(), newest.cluster.layout.will_sectors);
     next.layout.will_sectors = options_.will_sectors.value_or(next.layout.will_sectors);
+    if (options_.hosts || options_.will_sectors) plan_spare_ids(newest.cluster.layout);
     // Disks that must grow anyway should get room for wills too.
     if (next.layout.will_sectors == 0 && next.layout.sectors() > bench_.least_size())
       next.layout = with_wills(next.layout, ~SectorNo{0});
     return bench_.check_size(next.layout).map_error([](const std::string& why) {
       return why + ". Grow it, or give fewer --hosts";
     });
+  }
+
+  // A change of size takes the spare IDs that now fit. Giving the same size changes nothing.
+  void plan_spare_ids(const Layout& last) {
+    Layout& next = result_.cluster.layout;
+    next.host_ids = next.ungated_ids();
+    next.gated_ids = 0;
+    const Layout same = with_spare_ids(next, last.host_ids, bench_.least_size());
+    next = same == last ? same : with_spare_ids(next, options_.most_ids, bench_.least_size());
   }
 
   Result<> plan_disks() {
@@ -398,7 +408,16 @@ class Maintenance {
   }
 
   Task<Chore<>> rebuild() {
-    const Cluster& cluster = result_.cluster;
+    Cluster& cluster = result_.cluster;
+    // The wills behind a gate must stay in sight.
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      if (bench_.label(index).cluster.layout != cluster.layout ||
+          !scheduler_.defends("maintenance-keeps-gates-open"))
+        continue;
+      const Result<> read =
+          co_await bench_.read_gates(index, cluster.layout, Workbench::Gates::kLeftOpen);
+      if (!read) co_return as(Setback::kUnavailable, read);
+    }
     std::vector<Extent> extents{encode_fresh_hosts(cluster)};
     // A disk that missed the last revision may be a retired LUN, on another array than the images.
     DiskSet drained;
@@ -432,7 +451,7 @@ class Maintenance {
     const Event event{
         .kind = "maintenance",
         .text = fmt::format("revision {}: {}, {} host IDs, a fence time of {} s", cluster.revision,
-                            counted(cluster.disks, "disk"), cluster.layout.host_ids,
+                            counted(cluster.disks, "disk"), cluster.layout.open_ids(),
                             to_seconds(cluster.timers.fence)),
         .time = scheduler_.wall_time()};
     const SectorNo address = cluster.layout.event_head(kMaintenanceLog);

@@ -14,6 +14,7 @@ struct MaintenanceOptions {
   // What is unset stays as it is.
   std::optional<Timers> timers;  // But for its drain, which suits the arrays and not the hosts.
   std::optional<Duration> drain;
+  HostId most_ids = 0;  // With the spare ones, if the size changes: see FormatOptions::ids.
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;

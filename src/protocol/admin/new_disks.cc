@@ -107,6 +107,8 @@ Task<Chore<>> Workbench::copy(Range range, size_t from, size_t to) {
     const Range part = range.take(kSectorsCopiedAtOnce);
     const Result<Buffer> data = co_await disks_[from].read_past_errors(part);
     if (!data) co_return setback(Setback::kUnavailable, data.error());
+    // Spare IDs have never been written.
+    if (labels_[from].cluster.layout.gated_ids > 0 && is_blank(**data)) continue;
     const Extent extent{part.first, *data};
     if (Chore<> written = co_await write(to, extent); !written) co_return written;
   }

@@ -37,10 +37,10 @@ void Remains::Host::add_sign_of_life(SectorNo address, SectorView sector) {
 
 Remains decode_remains(const Label& label, const Bytes& front) {
   const Layout& layout = label.cluster.layout;
-  const SurveyedSectors disk{front, layout.front().first, label.cluster.id};
+  const SurveyedSectors disk{front, open_front_of(layout), label.cluster.id};
   Remains remains{label};
   if (const auto marks = disk.intact(layout.marks())) remains.marks = decode_marks(*marks);
-  for (HostId id = 1; id <= layout.host_ids; ++id) {
+  for (HostId id = 1; id <= layout.open_ids(); ++id) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(layout.door(id, 0)) + !disk.intact(layout.door(id, 1));
     host.add_sign_of_life(layout.record(id), disk.bytes(layout.record(id)));
@@ -69,6 +69,8 @@ Remains decode_remains(const Label& label, const Bytes& front) {
 bool Remains::may_have_hosts() const { return std::ranges::any_of(hosts, &Host::may_live); }
 
 std::optional<std::string> Remains::writer_since(const Remains& earlier) const {
+  // A host has opened a gate.
+  if (hosts.size() > earlier.hosts.size()) return "a new host";
   for (size_t index = 0; index < hosts.size(); ++index) {
     const auto& before = earlier.hosts[index].signs_of_life;
     const auto changed = [&](const auto& sign) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/io/ranges.h"
 #include "protocol/layout/header.h"
 #include "protocol/layout/notices.h"
 
@@ -51,17 +52,17 @@ struct Remains {
 
 // The sectors that a disk's remains are decoded from.
 struct SurveyedSectors {
-  SectorView bytes(SectorNo sector) const { return sector_at(sectors, sector - first); }
+  SectorView bytes(SectorNo sector) const { return sector_at(sectors, ranges.before(sector)); }
   std::optional<SectorView> intact(SectorNo sector) const {
     return is_intact(bytes(sector), cluster, sector) ? std::optional(bytes(sector)) : std::nullopt;
   }
 
   const Bytes& sectors;
-  SectorNo first;
+  Ranges ranges;
   ClusterId cluster;
 };
 
-// From the label's Layout::front().
+// From open_front_of the label's layout.
 Remains decode_remains(const Label& label, const Bytes& front);
 
 // What all the disks that were read show together.

@@ -107,7 +107,7 @@ Range probes(HostId ids) {
 
 Remains decode_old_remains(const Label& label, const Bytes& sectors) {
   const Map map{label.cluster.layout.host_ids};
-  const SurveyedSectors disk{sectors, map.doors(1), label.cluster.id};
+  const SurveyedSectors disk{sectors, survey(label.cluster.layout.host_ids), label.cluster.id};
   Remains remains{label};
   if (const auto marks = disk.intact(map.marks())) remains.marks = decode_old_marks(*marks);
   for (HostId id = 1; id <= map.ids; ++id) {

@@ -134,7 +134,7 @@ Range survey(HostId ids) {
 
 Remains decode_old_remains(const Label& label, const Bytes& sectors) {
   const Map map{label.cluster.layout.host_ids};
-  const SurveyedSectors disk{sectors, map.doors(1), label.cluster.id};
+  const SurveyedSectors disk{sectors, survey(label.cluster.layout.host_ids), label.cluster.id};
   Remains remains{label};
   if (const auto sector = disk.intact(map.marks())) {
     remains.marks = decode_old_marks(*sector);

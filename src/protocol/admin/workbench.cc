@@ -7,6 +7,7 @@
 #include "protocol/io/other_data.h"
 #include "protocol/lost/leftovers.h"
 
+#include "protocol/layout/cell.h"
 #include "protocol/layout/filler.h"
 
 namespace tenure {
@@ -190,13 +191,41 @@ Task<Chore<>> Workbench::check_labels_unchanged() {
 Task<Result<Remains>> Workbench::read_remains(size_t index) {
   const Label& label = labels_[index];
   if (label.state == Label::State::kSealed) co_return Remains{label};
-  const Layout& layout = label.cluster.layout;
-  const bool old = label.is_old();
-  const Result<Buffer> read = co_await disks_[index].read_past_errors(
-      old ? format_of(label).survey(layout.host_ids) : layout.front());
-  co_return read.map([&](const Buffer& sectors) {
-    return old ? format_of(label).decode_remains(label, *sectors) : decode_remains(label, *sectors);
-  });
+  if (label.is_old()) {
+    const Result<Buffer> read = co_await disks_[index].read_past_errors(
+        format_of(label).survey(label.cluster.layout.host_ids));
+    co_return read.map(
+        [&](const Buffer& found) { return format_of(label).decode_remains(label, *found); });
+  }
+  Label opened = label;
+  Layout& layout = opened.cluster.layout;
+  for (size_t other = 0; other < size() && scheduler_.defends("maintenance-looks-behind-gates");
+       ++other) {
+    if (labels_[other].cluster.layout != layout || labels_[other].state == Label::State::kSealed)
+      continue;
+    if (const Result<> read = co_await read_gates(other, layout, Gates::kMayBeOpen); !read)
+      co_return tl::make_unexpected(read.error());
+  }
+  const Ranges front = open_front_of(layout);
+  Bytes sectors;
+  for (const Range range : front) {
+    const Result<Buffer> read = co_await disks_[index].read_past_errors(range);
+    if (!read) co_return tl::make_unexpected(read.error());
+    sectors.insert(sectors.end(), (*read)->begin(), (*read)->end());
+  }
+  co_return decode_remains(opened, sectors);
+}
+
+Task<Result<>> Workbench::read_gates(size_t index, Layout& layout, Gates which) {
+  if (layout.gated_ids == 0) co_return {};
+  const Result<Buffer> read =
+      co_await disks_[index].read_past_errors({layout.gate(0), Layout::kGates});
+  for (uint32_t gate = 0; read && gate < Layout::kGates; ++gate) {
+    const SectorView sector = sector_at(**read, gate);
+    const bool is_bad = !is_intact(sector, labels_[index].cluster.id, layout.gate(gate));
+    if (stamp_of(sector) == kOpenGate || (is_bad && which == Gates::kMayBeOpen)) layout.open(gate);
+  }
+  co_return read.map([](const Buffer&) {});
 }
 
 Task<Chore<std::vector<Remains>>> Workbench::read() {

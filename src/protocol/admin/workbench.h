@@ -51,6 +51,10 @@ class Workbench {
   // Takes a sealed disk of an old format to that label, which is sealed too.
   Task<Chore<>> convert(size_t index, Label label);
   Task<Chore<>> drain(Duration least, size_t writes);
+  // Opens those of the disk's gates in `layout`. A run that was interrupted leaves gates whose
+  // checksums are for a revision that never began, so kLeftOpen ignores the checksums.
+  enum class Gates { kLeftOpen, kMayBeOpen };
+  Task<Result<>> read_gates(size_t index, Layout& layout, Gates which);
 
   // The list may go on with disks that are to be added: see new_disks.cc.
   bool has_new_disks() const { return size() < disks_.size(); }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/layout/cell.h"
+
 namespace tenure {
 namespace {
 
@@ -16,8 +18,9 @@ bool covers(const NoticePage& page, const NoticePage& losses) {
 Board::Board(Disks& disks, std::function<void(HostId)> on_news)
     : disks_(disks),
       on_news_(std::move(on_news)),
-      pages_(disks.layout().board().count),
+      pages_(page_of(disks.layout().host_ids) + 2),
       retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
+  ids_open_on_.fill(disks.layout().ungated_ids());
   for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
 }
 
@@ -41,15 +44,40 @@ uint32_t Board::tally_of_laggards() const {
 
 void Board::absorb(const Reading& reading) {
   if (reading.contains(disks_.layout().marks())) absorb_marks(reading);
-  for (size_t index = 0; index + 1 < pages_.size(); ++index) {
-    if (reading.contains(disks_.layout().board().first + index)) {
-      absorb_page(reading, index);
-    }
+  if (disks_.layout().gated_ids > 0 && reading.ranges().covers(disks_.layout().head()))
+    absorb_gates(reading);
+  const Range notices = disks_.layout().notices(1, disks_.layout().open_ids());
+  for (const Range range : reading.ranges()) {
+    const SectorNo first = std::max(range.first, notices.first);
+    for (SectorNo end = std::min(range.end(), notices.end()); end > first; --end)
+      absorb_page(reading, notices.end() - end);
   }
 }
 
+void Board::absorb_gates(const Reading& reading) {
+  const Layout& layout = disks_.layout();
+  const auto showing = [&](uint32_t gate) {
+    return reading.at_least(layout.gate(gate), kOpenGate);
+  };
+  for (uint32_t gate = 0; gate < Layout::kGates; ++gate) {
+    if (showing(gate).any()) disks_.note_open_gate(gate);
+  }
+  for (const size_t place : places_in(reading.answered())) {
+    HostId& open = ids_open_on_[place] = layout.ungated_ids();
+    while (open < layout.open_ids() && showing(layout.gate_of(open + 1))[place])
+      open = layout.last_behind(layout.gate_of(open + 1));
+    gates_.lacking[place] =
+        open < layout.open_ids() && disks_.scheduler().defends("gates-are-mended");
+  }
+}
+
+void Board::open_gate(uint32_t gate) {
+  disks_.note_open_gate(gate);
+  make_due(gates_, disks_.all());
+}
+
 void Board::absorb_page(const Reading& reading, size_t index) {
-  const SectorNo sector = disks_.layout().board().first + index;
+  const SectorNo sector = sector_of(index);
   Page& page = pages_[index];
   std::array<std::optional<NoticePage>, kMaxDisks> copies;
 
@@ -114,6 +142,7 @@ void Board::set_armed(bool armed) {
   if (armed) return mend();
   for (size_t index = 0; index + 1 < pages_.size(); ++index)
     pages_[index].lacking |= std::exchange(pages_[index].due, {});
+  gates_.lacking |= std::exchange(gates_.due, {});
   due_ = pages_.back().due;
 }
 
@@ -161,17 +190,31 @@ void Board::make_due(Page& page, DiskSet places) {
 }
 
 bool Board::lacking(size_t place) const {
-  return std::ranges::any_of(pages_, [&](const Page& page) { return page.lacking[place]; });
+  return gates_.lacking[place] ||
+         std::ranges::any_of(pages_, [&](const Page& page) { return page.lacking[place]; });
 }
 
 void Board::mend(size_t part, size_t parts) {
+  if (gates_.lacking.any()) make_due(gates_, gates_.lacking);
   for (size_t index = part % parts; index < pages_.size(); index += parts) {
     if (Page& page = pages_[index]; page.lacking.any()) make_due(page, page.lacking);
   }
 }
 
+SectorNo Board::sector_of(size_t index) const {
+  const Layout& layout = disks_.layout();
+  return index + 1 < pages_.size() ? layout.notice_page(1) - index : layout.marks();
+}
+
 std::vector<Extent> Board::take_due(size_t place) {
   std::vector<Extent> extents;
+  if (gates_.due[place]) {
+    gates_.due[place] = gates_.lacking[place] = false;
+    const Range gates = disks_.layout().open_gates();
+    ExtentBuilder out(disks_.cluster().id, gates.first);
+    for (uint32_t left = gates.count; left > 0; --left) encode_open_gate(out);
+    extents.push_back(out.finish());
+  }
   for (size_t index = 0; index < pages_.size(); ++index) {
     Page& page = pages_[index];
     if (!page.due[place]) continue;
@@ -180,7 +223,7 @@ std::vector<Extent> Board::take_due(size_t place) {
       page.lacking[place] = true;
       continue;
     }
-    ExtentBuilder out(disks_.cluster().id, disks_.layout().board().first + index);
+    ExtentBuilder out(disks_.cluster().id, sector_of(index));
     if (&page == &pages_.back()) {
       encode_marks(marks_, out);
     } else {
@@ -206,11 +249,12 @@ Task<> Board::read_marks(size_t place) {
 // A write that fails is not retried: the next look at the page shows whether it is still needed.
 Task<> Board::write_due(size_t place) {
   Link& link = disks_[place];
+  const Range pages = Range::between(sector_of(pages_.size() - 2), disks_.layout().marks() + 1);
   for (;;) {
     co_await posted_.until([&] { return due_[place]; });
     // A write that stuck in a silent disk would keep a host with no ID from disarming.
     co_await disks_.changed().until(
-        [&] { return link.may_write(disks_.layout().board()) && (joined_ || !link.trouble()); });
+        [&] { return link.may_write(pages) && (joined_ || !link.trouble()); });
     // So would one to a disk that answers only reads. A probe that sticks there does not.
     if (armed_ && !joined_) {
       co_await link.write(make_probes(disks_.scheduler(), Layout::scratch(), 1), Lane::kUrgent,

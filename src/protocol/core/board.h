@@ -52,6 +52,11 @@ class Board {
   const std::set<HostId>& laggards() const { return laggards_; }
   uint32_t tally_of_laggards() const;
 
+  // Gates are written and mended like notices. That opens the earlier ones too.
+  void open_gate(uint32_t gate);
+  // How many IDs were open on that disk, when it was last read.
+  HostId ids_open_on(size_t place) const { return ids_open_on_[place]; }
+
   // Whether the disk was last seen to lack something known here.
   bool lacking(size_t place) const;
   // Rewrites the pages that were last seen to lack something known here: all, or one in `parts`.
@@ -69,6 +74,8 @@ class Board {
 
   static size_t page_of(HostId id) { return (id - 1) / Layout::kNoticesPerPage; }
   void absorb_page(const Reading& reading, size_t index);
+  SectorNo sector_of(size_t index) const;
+  void absorb_gates(const Reading& reading);
   void absorb_marks(const Reading& reading);
   void make_due(Page& page, DiskSet places);
   std::vector<Extent> take_due(size_t place);
@@ -79,6 +86,8 @@ class Board {
   std::function<void(HostId)> on_news_;
   std::vector<Page> pages_;
   std::vector<Time> retired_at_;
+  Page gates_;  // It has no notices.
+  std::array<HostId, kMaxDisks> ids_open_on_{};
   Marks marks_;
   DiskSet marks_seen_on_;
   Time marks_read_ = kLongAgo;

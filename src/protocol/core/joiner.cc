@@ -1,7 +1,6 @@
 #include "protocol/core/joiner.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "protocol/core/bequests.h"
 #include "protocol/core/claim.h"
@@ -35,12 +34,10 @@ Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recov
       recovery_(recovery),
       scheduler_(disks.scheduler()),
       host_name_(std::move(host_name)),
-      wanted_id_(wanted_id),
-      candidates_(wanted_id ? 1 : roster.size()) {
-  std::iota(candidates_.begin(), candidates_.end(), wanted_id.value_or(1));
-  const size_t first =
-      scheduler_.random() % ((candidates_.size() - 1) / kMostWatched + 1) * kMostWatched;
-  const auto watched = std::span(candidates_).subspan(first);
+      wanted_id_(wanted_id) {
+  const std::vector<HostId> ids = wanted_id ? std::vector{*wanted_id} : roster.ids();
+  const size_t first = scheduler_.random() % ((ids.size() - 1) / kMostWatched + 1) * kMostWatched;
+  const auto watched = std::span(ids).subspan(first);
   watched_.assign(watched.begin(), watched.begin() + std::min(watched.size(), kMostWatched));
 }
 
@@ -70,8 +67,9 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
 }
 
 Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
-  if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > roster_.size())) {
-    co_return failure("there is no host ID {}: the IDs are 1 to {}", *wanted_id_, roster_.size());
+  if (wanted_id_ && (*wanted_id_ < 1 || *wanted_id_ > disks_.layout().host_ids)) {
+    co_return failure("there is no host ID {}: the IDs are 1 to {}", *wanted_id_,
+                      disks_.layout().host_ids);
   }
 
   // The audit that this waits for is also the first survey.
@@ -83,12 +81,13 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     co_await pass_on_losses();
     // Disks that were restored to different moments are unshared until the old hosts' verdicts.
     const bool unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); }).any();
-    if (unshared) co_await judge_due(disks_, roster_, every_id());
+    if (unshared) co_await judge_due(disks_, roster_, roster_.ids());
     were_unshared = were_unshared || unshared;
   }
   if (were_unshared && scheduler_.defends("joiners-doubt-restored-pulses"))
     co_await learn_whether_any_host_runs();
   surveyed_ = recovery_.first_audit();
+  if (!wanted_id_) co_await growth_.survey(watched_);
   for (Duration back_off{};;) {
     co_await wait_for_an_id();
     co_await recovery_.await_leave_to_claim();
@@ -125,7 +124,7 @@ Task<> Joiner::learn_whether_any_host_runs() {
     Ranges rings;
     co_await roster_.read(add_rings(rings, disks_.layout(), roster_.live_ids()), From::kAll);
     Generation newest = 0;
-    for (const HostId id : every_id()) newest = std::max(newest, roster_.pulse(id).clock);
+    for (const HostId id : roster_.ids()) newest = std::max(newest, roster_.pulse(id).clock);
     if (!first) first = newest;
     if (newest > *first) co_return;
   }
@@ -158,7 +157,7 @@ std::optional<HostId> Joiner::pick() const {
   if (roster_.missed_a_replacement()) return std::nullopt;
   for (const bool half_closed : {false, true}) {
     std::vector<HostId> ids;
-    std::ranges::copy_if(candidates_, std::back_inserter(ids),
+    std::ranges::copy_if(candidates(), std::back_inserter(ids),
                          [&](HostId id) { return claimable(id, half_closed); });
     if (!ids.empty()) return ids[scheduler_.random() % ids.size()];
   }
@@ -170,15 +169,48 @@ std::optional<HostId> Joiner::pick_damaged() const {
   if (roster_.missed_a_replacement() ||
       !disks_.is_everything(disks_.trusted() & disks_.answering()))
     return std::nullopt;
+  const std::vector<HostId> ids = candidates();
   const auto damaged = std::ranges::find_if(
-      candidates_, [this](HostId id) { return recovery_.is_damaged(id) && claimable(id, false); });
-  return damaged != candidates_.end() ? std::optional(*damaged) : std::nullopt;
+      ids, [this](HostId id) { return recovery_.is_damaged(id) && claimable(id, false); });
+  return damaged != ids.end() ? std::optional(*damaged) : std::nullopt;
 }
 
-std::vector<HostId> Joiner::every_id() const {
-  std::vector<HostId> ids(roster_.size());
-  std::iota(ids.begin(), ids.end(), 1);
+std::vector<HostId> Joiner::candidates() const {
+  std::vector<HostId> ids = wanted_id_ ? std::vector{*wanted_id_} : roster_.ids();
+  std::erase_if(ids, [last = growth_.usable_ids()](HostId id) { return id > last; });
   return ids;
+}
+
+// The gate that stands between this host and an ID, if any.
+std::optional<uint32_t> Joiner::gate_to_open() const {
+  const HostId usable = growth_.usable_ids();
+  const auto is_freed = [this](HostId id) { return roster_.retired(id, roster_.newest_epoch(id)); };
+  const bool grows = growth_.is_full() && std::ranges::none_of(roster_.ids(), is_freed);
+  const HostId needed = wanted_id_.value_or(roster_.size() + (grows ? 1 : 0));
+  return needed > usable ? std::optional(disks_.layout().gate_of(needed)) : std::nullopt;
+}
+
+Task<> Joiner::open_a_gate() {
+  const std::optional<uint32_t> gate = gate_to_open();
+  const Time start = scheduler_.now();
+  if (!gate || !growth_.can_open() || start < open_again_at_) co_return;
+  open_again_at_ = start + disks_.timers().refresh();
+  if (!co_await arm(start)) co_return;
+  const auto open = [&]() -> Task<bool> {
+    const Layout& layout = disks_.layout();
+    co_await await_open_cluster();
+    scheduler_.reached("join: opened a gate");
+    scheduler_.log(LogLevel::kInfo, "opening the host IDs up to {}", layout.last_behind(*gate));
+    roster_.board().set_armed(true);
+    roster_.board().open_gate(*gate);
+    do {
+      co_await scheduler_.sleep(kWritePoll + 2 * disks_.latency());
+      co_await roster_.read(layout.head(), {From::kEvery, Lane::kUrgent});
+    } while (growth_.usable_ids() < layout.last_behind(*gate) && growth_.can_open());
+    co_return true;
+  };
+  co_await with_deadline(scheduler_, start + disks_.claim_span().expiry / 2, open());
+  co_await stand_down();
 }
 
 // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
@@ -192,21 +224,24 @@ Task<> Joiner::survey() {
   add_rings(add_records(ranges.add(layout.board()), layout, watched_), layout, watched_, 1);
   const From from = roster_.missed_a_replacement() ? From::kAll : From::kSettled;
   co_await roster_.read(ranges, {from, Lane::kHint});
+  if (!wanted_id_) co_await growth_.survey(watched_);
 }
 
 Task<> Joiner::wait_for_an_id() {
-  if (std::ranges::all_of(candidates_, [this](HostId id) { return roster_.in_use(id); })) {
+  const std::vector<HostId> ids = candidates();
+  if (!ids.empty() && std::ranges::all_of(ids, [this](HostId id) { return roster_.in_use(id); })) {
     scheduler_.log(LogLevel::kWarning,
                    "waiting: {} is in use, until a fence time after its host last renewed",
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
   for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
+    co_await open_a_gate();
     Time next_survey = surveyed_ + disks_.timers().refresh();
     for (const HostId id : watched_) {
       if (roster_.verdict_due(id) > surveyed_)
         next_survey = std::min(next_survey, roster_.verdict_due(id));
     }
-    for (const HostId id : candidates_) {
+    for (const HostId id : candidates()) {
       if (!roster_.in_use(id)) roster_.vacate(id);
     }
     const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
@@ -293,6 +328,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
 
   const std::optional<TakenOffers> taken = co_await read_predecessor(disks_, roster_, id);
   const Bequests bequests = (co_await read_bequests(disks_, roster_, id)).value_or(Bequests());
+  co_await fill_spare_id(disks_, roster_, id);
   if (!taken || roster_.in_use(id) || !roster_.inherit_strays(id)) co_return nullptr;
   const bool blind = std::max(blind_since, disks_.blind_since()) != kLongAgo &&
                      scheduler_.defends("a-blind-host-says-so");
@@ -350,6 +386,8 @@ std::string Joiner::obstacle() const {
   if (surveyed_ == kLongAgo || pick()) return "it is still joining";
   if (roster_.missed_a_replacement())
     return "a disk has been replaced: check this host's addresses";
+  if (gate_to_open() && !growth_.can_open())
+    return "more host IDs must be opened, and that needs every disk";
   if (wanted_id_) return fmt::format("host ID {} is in use, or was until lately", *wanted_id_);
   return fmt::format("all {} host IDs are in use, or were until lately", roster_.size());
 }

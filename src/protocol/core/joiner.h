@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/core/growth.h"
 #include "protocol/core/membership.h"
 
 namespace tenure {
@@ -32,7 +33,9 @@ class Joiner {
   bool claimable(HostId id, bool half_closed) const;
   std::optional<HostId> pick() const;
   std::optional<HostId> pick_damaged() const;
-  std::vector<HostId> every_id() const;
+  std::vector<HostId> candidates() const;
+  std::optional<uint32_t> gate_to_open() const;
+  Task<> open_a_gate();
   Task<> survey();
   Task<> wait_for_an_id();
   Task<> pass_on_losses();
@@ -50,9 +53,10 @@ class Joiner {
   Scheduler& scheduler_;
   const std::string host_name_;
   const std::optional<HostId> wanted_id_;
-  std::vector<HostId> candidates_;
+  Growth growth_{disks_, roster_};
   std::vector<HostId> watched_;  // The candidates that this host judges for itself.
   Time surveyed_ = kLongAgo;
+  Time open_again_at_ = kLongAgo;
   Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
   bool armed_ = false;

@@ -197,6 +197,7 @@ void Membership::send_pulse() {
        .needs = hastened_ ? Tenths() : in_tenths(span_choice_.needed()),
        .has_its_span = span_.stated() == span_choice_.wanted(),
        .votes = !roster_.is_on_probation() && disks_.is_majority(disks_.trusted()),
+       .open_ids = roster_.size(),
        .release = this_release(),
        .leases = static_cast<uint16_t>(ledger_.size() - ledger_.in_line())},
       span_.newest.fence);

@@ -77,7 +77,7 @@ void Membership::note_progress() {
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
-                 hastened_, roster_.is_enrolled(), roster_.is_on_probation());
+                 hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -96,8 +96,10 @@ void Membership::resume(Notebook& notebook) {
   Duration shortest_reset{};
   bool enrolled = false;
   bool on_probation = false;
+  HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
-                                           enrolled, on_probation);
+                                           enrolled, on_probation, open_ids);
+  if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));
   if (enrolled) roster_.note_enrolled();
   if (!on_probation) roster_.end_probation();
   vouches_ = !hastened_;

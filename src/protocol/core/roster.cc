@@ -1,6 +1,7 @@
 #include "protocol/core/roster.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/in_quotes.h"
 
@@ -36,6 +37,16 @@ Epoch newest_door(const Reading& reading, Range doors, size_t place) {
   return newest;
 }
 
+// Whether they have what was the whole table before some gate opened.
+bool has_an_old_table(const Ranges& ranges, const Layout& layout) {
+  Layout old = layout;
+  for (old.opened_ids = 0; old.open_ids() < layout.open_ids();
+       old.open(old.gate_of(old.open_ids() + 1))) {
+    if (ranges.covers(old.table()) && !ranges.contains(old.table().end())) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Roster::Roster(Disks& disks)
@@ -45,8 +56,8 @@ Roster::Roster(Disks& disks)
       drains_(
           disks, board_, clock_, [this](HostId id) { note_news(id); },
           [this] { return use_of_disks().not_by_all.any(); }),
-      hosts_(size() + 1),
-      filters_(size()),
+      hosts_(disks.layout().host_ids + 1),
+      filters_(disks.layout().host_ids),
       floor_(disks.cluster().floor) {
   tasks_.spawn(see_takeovers_through());
 }
@@ -62,9 +73,31 @@ Task<Reading> Roster::read_past_new_marks(const Ranges& ranges, ReadOptions opti
   }
 }
 
+// A gate that too few disks show closed may hide a host, so it counts as open.
+Task<Reading> Roster::read_past_new_gates(Ranges ranges, ReadOptions options) {
+  const Layout& layout = disks_.layout();
+  const bool must_prove = options.from == From::kMajority || options.from == From::kWhole;
+  for (;;) {
+    Reading reading = co_await read_past_new_marks(ranges, options);
+    while (must_prove && size() < layout.host_ids && scheduler_.defends("bad-gate-is-open")) {
+      const uint32_t next = layout.gate_of(size() + 1);
+      const SectorNo gate = layout.gate(next);
+      if (!reading.contains(gate) || reading.proves(gate)) break;
+      const Reading all = co_await read_past_new_marks(layout.head(), {From::kAll, options.lane});
+      if (!disks_.is_majority(all.intact(gate))) disks_.note_open_gate(next);
+      if (size() < layout.last_behind(next)) break;
+    }
+    if (!has_an_old_table(ranges, layout) || !scheduler_.defends("a-table-read-follows-gates"))
+      co_return reading;
+    scheduler_.reached("roster: read again behind a gate");
+    if (ranges.contains(layout.doors(1).first)) ranges.add(layout.open_doors());
+    ranges.add(layout.table());
+  }
+}
+
 Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   const bool had_joined = board_.has_joined();
-  Reading reading = co_await read_past_new_marks(ranges, options);
+  Reading reading = co_await read_past_new_gates(std::move(ranges), std::move(options));
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
   for_each_id(reading, layout.record(1), size(),
@@ -99,6 +132,12 @@ Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
     enrolled_ |= had_joined;
   }
   co_return reading;
+}
+
+std::vector<HostId> Roster::ids() const {
+  std::vector<HostId> ids(size());
+  std::iota(ids.begin(), ids.end(), 1);
+  return ids;
 }
 
 bool Roster::knows_the_longest_span() const {
@@ -246,7 +285,7 @@ void Roster::note_epoch(HostId id, Epoch epoch) {
 }
 
 void Roster::note_news(HostId id) {
-  if (id > size()) return;  // The last page has notices to spare.
+  if (id >= hosts_.size()) return;  // The last page has notices to spare.
   Epoch& outlived = hosts_[id].outlived;
   if (std::max(board_[id].retired, incarnation(id).epoch) > outlived ||
       board_[id].has_verdict_on(incarnation(id)))

@@ -22,10 +22,13 @@ class Roster {
  public:
   explicit Roster(Disks& disks);
 
-  // Reads doors, board pages, records or pulses, and keeps what it sees.
+  // Reads doors, board pages, records or pulses, and keeps what it sees. A read of the table
+  // takes in the IDs behind any gate that it finds open.
   Task<Reading> read(Ranges ranges, ReadOptions options);
 
-  HostId size() const { return disks_.layout().host_ids; }
+  // The IDs that are known to be open. Any read may add to them.
+  HostId size() const { return disks_.layout().open_ids(); }
+  std::vector<HostId> ids() const;
   const Record& record(HostId id) const { return records_[id]; }
   Incarnation incarnation(HostId id) const { return record(id).stamp.incarnation(); }
   const Pulse& pulse(HostId id) const { return pulses_[id]; }
@@ -159,6 +162,7 @@ class Roster {
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);
+  Task<Reading> read_past_new_gates(Ranges ranges, ReadOptions options);
   bool is_revived(HostId id) const { return hosts_[id].outlived != 0; }
   std::optional<SectorView> newest(const Reading& reading, HostId id, SectorNo sector) const;
   void take_record(HostId id, Record record, Time now);

@@ -29,7 +29,7 @@ Task<std::optional<Outcome>> find_silent_reader(Disks& disks, Roster& roster, Ar
   // A verdict may ignore the last pulse, and count from the one before.
   if (!keep_silent(timers.refresh())) co_return std::nullopt;
   Ranges ranges;
-  ranges.add(Range::between(layout.notice_page(ids.front()), layout.notice_page(ids.back()) + 1))
+  ranges.add(layout.notices(ids.front(), ids.back()))
       .add(Range::between(layout.pulse(ids.front(), 0), layout.pulse(ids.back(), 0) + 1));
   co_await roster.read(std::move(ranges), From::kMajority);
   if (!keep_silent()) co_return std::nullopt;

@@ -134,8 +134,8 @@ Task<> Chronicle::copy_logs(size_t place, const Roster& roster) {
   co_await disks_.changed().until(
       [&] { return disks_.taking_writes()[place] && member_->may_write(place); });
   const Layout& layout = disks_.layout();
-  const Reading heads = co_await read({layout.event_head(0), layout.host_ids + 1});
-  for (HostId id = kMaintenanceLog; id <= layout.host_ids; ++id) {
+  const Reading heads = co_await read({layout.event_head(0), layout.open_ids() + 1});
+  for (HostId id = kMaintenanceLog; id <= layout.open_ids(); ++id) {
     if (id != kMaintenanceLog && std::ranges::count(roster.live_ids(), id) > 0) continue;
     Log log{id, newest_of(copies_in(heads, disks_.cluster(), layout.event_head(id)))};
     if (!log.head.events.empty()) co_await write(log, 0, place);

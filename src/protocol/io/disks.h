@@ -23,6 +23,7 @@ class Disks {
   bool identified() const { return cluster_.disks != 0; }
   const Cluster& cluster() const { return cluster_; }
   const Layout& layout() const { return cluster_.layout; }
+  void note_open_gate(uint32_t gate) { cluster_.layout.open(gate); }
   // For pace and patience only, as hosts' spans differ and change. Safety goes by the two below,
   // by Roster::span for another host, and by Membership for this one.
   const Timers& timers() const { return timers_; }

@@ -35,14 +35,6 @@ Buffer unreadable(Range range) {
   return std::make_shared<const Bytes>(range.count * kSectorBytes, kUnreadableByte);
 }
 
-Extent part_of(const Extent& extent, Range range) {
-  if (range == range_of(extent)) return extent;
-  const auto bytes =
-      std::span(*extent.data)
-          .subspan((range.first - extent.first) * kSectorBytes, range.count * kSectorBytes);
-  return {range.first, std::make_shared<const Bytes>(bytes.begin(), bytes.end())};
-}
-
 }  // namespace
 
 // Collects the answers to the requests that one read or write was split into.

@@ -5,10 +5,13 @@
 #include "protocol/io/drain_check.h"
 #include "protocol/io/failed_reads.h"
 #include "protocol/io/other_data.h"
+#include "protocol/io/ranges.h"
 
 namespace tenure {
 namespace {
 
+// NBD allows 32 MiB, and a sector may take 4 KiB.
+constexpr uint32_t kLargestRequest = 8192;
 constexpr Duration kConnectPatience = 2500ms;
 
 }  // namespace
@@ -45,7 +48,14 @@ Task<Result<T>> RawDisk::request(Send send, Duration patience) {
 }
 
 Task<Result<Buffer>> RawDisk::read(Range range) {
-  return request<Buffer>([this, range](auto done) { disk_.read(range.first, range.count, done); });
+  for (Bytes bytes;;) {
+    const Range part = range.take(kLargestRequest);
+    Result<Buffer> data = co_await request<Buffer>(
+        [this, part](auto done) { disk_.read(part.first, part.count, done); });
+    if (!data || (range.count == 0 && bytes.empty())) co_return data;
+    bytes.insert(bytes.end(), (*data)->begin(), (*data)->end());
+    if (range.count == 0) co_return std::make_shared<const Bytes>(std::move(bytes));
+  }
 }
 
 Task<Result<Buffer>> RawDisk::read_past_errors(Range range) {
@@ -110,7 +120,12 @@ Task<Result<>> RawDisk::write_all(std::vector<Extent> extents) {
 }
 
 Task<Result<>> RawDisk::write(Extent extent) {
-  return request<void>([this, extent](auto done) { disk_.write(extent.first, extent.data, done); });
+  Result<> written;
+  for (Range rest = range_of(extent); written && rest.count > 0;) {
+    const Extent part = part_of(extent, rest.take(kLargestRequest));
+    written = co_await request<void>([&](auto done) { disk_.write(part.first, part.data, done); });
+  }
+  co_return written;
 }
 
 Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {

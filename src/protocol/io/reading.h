@@ -29,8 +29,12 @@ class Reading {
   DiskSet answered() const { return answered_; }
   DiskSet settled() const { return settled_; }
 
-  // The disks whose copy has a good checksum. The others say nothing about this sector.
-  DiskSet intact(SectorNo sector) const { return intact_[ranges_.before(sector)]; }
+  // The disks whose copy has a good checksum. The others say nothing about this sector, and none
+  // does if it was not read, as when a gate has opened since.
+  DiskSet intact(SectorNo sector) const {
+    const std::optional<size_t> index = ranges_.find(sector);
+    return index ? intact_[*index] : 0;
+  }
   bool is_intact_on_a_majority_of(DiskSet disks) const;
   SectorView copy(size_t place, SectorNo sector) const {
     return sector_at(*copies_[place], ranges_.before(sector));

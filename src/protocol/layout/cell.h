@@ -71,7 +71,8 @@ void encode_table_note(const TableNote& note, ExtentBuilder& out);
 TableNote decode_table_note(SectorView sector);
 
 // Hosts write no other value, so no late write closes a gate.
-inline void encode_open_gate(ExtentBuilder& out) { out.begin_sector({.version = 1}); }
+inline constexpr Stamp kOpenGate{.version = 1};
+inline void encode_open_gate(ExtentBuilder& out) { out.begin_sector(kOpenGate); }
 inline bool is_open_gate(SectorView sector) { return stamp_of(sector).version != 0; }
 
 }  // namespace tenure

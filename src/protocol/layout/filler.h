@@ -14,8 +14,10 @@ namespace tenure {
 inline constexpr uint8_t kFiller = 0x7e;
 
 // All that hosts write outside Layout::front(), a MiB at a time. Pages, cells and calls get a
-// checksum, with all their fields zero. The rest is filler.
+// checksum, with all their fields zero. The rest is filler. IDs that are not open get none: see
+// fill_spare_id.
 std::vector<Extent> encode_filler(ClusterId cluster, const Layout& layout);
+std::vector<Extent> encode_filler(Range range);
 // That leaves out the cordons, which a maintenance keeps.
 Extent encode_no_cordons();
 

@@ -2,6 +2,8 @@
 
 #include "protocol/layout/protective_mbr.h"
 
+#include "protocol/layout/cell.h"
+
 namespace tenure {
 namespace {
 
@@ -12,7 +14,8 @@ constexpr ClusterId kAnyCluster = 0;
 bool is_sound(const Layout& layout) {
   return layout.host_ids <= kMaxHostIds && layout.gated_ids < layout.host_ids &&
          layout.grouping.is_sound() &&
-         (layout.gated_ids == 0 || layout.open_ids() % layout.grouping.group_size == 0);
+         (layout.gated_ids == 0 || !layout.has_cache() ||
+          layout.ungated_ids() % layout.grouping.group_size == 0);
 }
 
 bool is_sound(const Label& label) {
@@ -182,8 +185,13 @@ Label decode_start(const Bytes& start) {
 // Every kind of sector here starts life with all its fields zero.
 Extent encode_fresh_hosts(const Cluster& cluster) {
   ExtentBuilder out(cluster.id, Layout::kHeaders.end());
+  const Range gates = cluster.layout.open_gates();
   for (SectorNo i = Layout::kHeaders.end(); i < cluster.layout.front().end(); ++i) {
-    out.begin_sector();
+    if (gates.contains(i)) {
+      encode_open_gate(out);
+    } else {
+      out.begin_sector();
+    }
   }
   return out.finish();
 }

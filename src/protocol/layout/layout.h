@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "protocol/disk.h"
@@ -34,7 +35,7 @@ struct Range {
 // The shape of the cache: see cell.h. Only tests choose another, so that a few hosts use all of it.
 struct Grouping {
   uint16_t group_size = 64;
-  uint16_t gate_span = 1024;  // In IDs. It is a whole number of groups.
+  uint16_t gate_span = 1024;  // The most IDs for each gate. It is a whole number of groups.
   // While no more IDs than this are open, a ballot does better to read the table.
   uint16_t cache_above = 256;
 
@@ -75,21 +76,34 @@ struct Layout {
   uint32_t will_sectors = 0;  // For each ID. It is 0 if an upgrade found no room.
   HostId gated_ids = 0;       // The last ones. Nobody reads them until their gate is open.
   Grouping grouping;
+  // Of the gated IDs, those whose gates have been seen open. It is not in the header.
+  HostId opened_ids = 0;
 
-  // Those that have no gate: all, or a whole number of groups.
-  HostId open_ids() const { return host_ids - gated_ids; }
-  bool has_gate(HostId id) const { return id > open_ids(); }
+  HostId ungated_ids() const { return host_ids - gated_ids; }
+  HostId open_ids() const { return ungated_ids() + opened_ids; }
+  bool has_gate(HostId id) const { return id > ungated_ids(); }
   // Whether hosts write flags and notes. If not, every record says `unpaged`.
-  bool has_cache() const { return open_ids() > grouping.cache_above; }
+  bool has_cache() const { return ungated_ids() > grouping.cache_above; }
 
   // Groups and gates are numbered from 0. The last gate is for all the IDs that are left.
   uint32_t groups() const { return (host_ids + grouping.group_size - 1) / grouping.group_size; }
   uint32_t group_of(HostId id) const { return (id - 1) / grouping.group_size; }
   HostId first_in(uint32_t group) const { return group * grouping.group_size + 1; }
   HostId last_in(uint32_t group) const { return std::min(first_in(group + 1) - 1, host_ids); }
-  uint32_t gate_of(HostId id) const { return std::min((id - 1) / grouping.gate_span, kGates - 1); }
+  // Each of the first gates only doubles the IDs, so that a small cluster stays cheap.
+  HostId last_behind(uint32_t gate) const {
+    const HostId last = std::min((gate + 1) * grouping.gate_span, 2U * grouping.group_size << gate);
+    return gate + 1 < kGates ? std::min(last, host_ids) : host_ids;
+  }
+  uint32_t gate_of(HostId id) const {
+    uint32_t gate = 0;
+    while (gate + 1 < kGates && last_behind(gate) < id) ++gate;
+    return gate;
+  }
+  // Gates open in order, so that also opens those before it.
+  void open(uint32_t gate) { opened_ids = std::max(last_behind(gate), open_ids()) - ungated_ids(); }
 
-  Layout without_wills() const { return {host_ids, 0, gated_ids, grouping}; }
+  Layout without_wills() const { return {host_ids, 0, gated_ids, grouping, opened_ids}; }
 
   // Anybody may write here, and nobody reads. It never moves, so such a write may land at any time.
   static constexpr Range scratch() { return {kCordons.first - kScratchSectors, kScratchSectors}; }
@@ -97,19 +111,27 @@ struct Layout {
   // One for even epochs and one for odd, so that a late write cannot reopen the next epoch's door.
   Range doors(HostId id) const { return {nonce(host_ids) + 1 + 2 * (id - 1), 2}; }
   SectorNo door(HostId id, Epoch epoch) const { return doors(id).first + epoch % 2; }
-  SectorNo notice_page(HostId id) const {
-    return doors(host_ids).end() + (id - 1) / kNoticesPerPage;
+  // They run backwards, so that those of the open IDs lie next to the marks.
+  SectorNo notice_page(HostId id) const { return marks() - 1 - (id - 1) / kNoticesPerPage; }
+  Range notices(HostId first, HostId last) const {
+    return Range::between(notice_page(last), notice_page(first) + 1);
   }
   static size_t place_in_notice_page(HostId id) { return (id - 1) % kNoticesPerPage; }
-  SectorNo marks() const { return notice_page(host_ids) + 1; }
+  SectorNo marks() const { return doors(host_ids).end() + (host_ids - 1) / kNoticesPerPage + 1; }
   // The table's cell, and the gates.
   Range head() const { return {marks() + 1, 2 + kGates}; }
   SectorNo table_note() const { return head().first; }
   SectorNo table_flag() const { return head().first + 1; }
   SectorNo gate(uint32_t number) const { return head().first + 2 + number; }
+  Range open_gates() const {
+    if (opened_ids == 0) return {gate(0), 0};
+    return Range::between(gate(gate_of(ungated_ids() + 1)), gate(gate_of(open_ids())) + 1);
+  }
   SectorNo record(HostId id) const { return head().end() + id - 1; }
   // Slot by slot, so that one read takes in the same slot of many IDs.
-  SectorNo pulse(HostId id, size_t slot) const { return table().end() + slot * host_ids + id - 1; }
+  SectorNo pulse(HostId id, size_t slot) const {
+    return record(host_ids + 1) + slot * host_ids + id - 1;
+  }
   Range pulses() const { return Range::between(pulse(1, 0), pulse(1, kPulseSlots)); }
   // Row by row, likewise.
   SectorNo page(HostId id, size_t row) const { return pulses().end() + row * host_ids + id - 1; }
@@ -154,13 +176,20 @@ struct Layout {
                           (will_sectors == 0 ? wills() : event_ring(host_ids)).end());
   }
 
-  // The notices and the marks.
-  Range board() const { return Range::between(notice_page(1), head().first); }
-  Range marks_and_head() const { return Range::between(marks(), head().end()); }
+  // These three are of the open IDs only, and grow as gates open.
+  Range open_doors() const { return Range::between(doors(1).first, doors(open_ids()).end()); }
+  // The notices, the marks, and the gates if any IDs have one.
+  Range board() const {
+    return Range::between(notice_page(open_ids()), gated_ids > 0 ? head().end() : head().first);
+  }
   // The board, the head and the records.
-  Range table() const { return Range::between(notice_page(1), record(host_ids) + 1); }
-  // The doors and the table.
-  Range survey() const { return Range::between(doors(1).first, table().end()); }
+  Range table() const { return Range::between(notice_page(open_ids()), record(open_ids()) + 1); }
+
+  Range marks_and_head() const { return Range::between(marks(), head().end()); }
+  // The large regions that an ID has to itself, in order. Those of the next ID follow each.
+  std::array<Range, 3> spaces_of(HostId id) const {
+    return {{{area(id), kAreaSectors}, will(id), event_ring(id)}};
+  }
 
   // Anybody writes these, and a late write does no harm.
   bool is_cache(SectorNo sector) const {
@@ -172,7 +201,10 @@ struct Layout {
 
   SectorNo sectors() const { return events().end() + kMargin; }
 
-  bool operator==(const Layout&) const = default;
+  bool operator==(const Layout& other) const {
+    return host_ids == other.host_ids && will_sectors == other.will_sectors &&
+           gated_ids == other.gated_ids && grouping == other.grouping;
+  }
 };
 
 }  // namespace tenure

@@ -69,7 +69,7 @@ TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
       if (id % Layout::kNoticesPerPage == 1) parts.push_back({layout.notice_page(id)});
       EXPECT_TRUE(layout.board().contains(layout.notice_page(id)));
       EXPECT_TRUE(layout.table().contains(layout.record(id)));
-      EXPECT_TRUE(layout.survey().contains(layout.door(id, id)));
+      EXPECT_TRUE(layout.open_doors().contains(layout.door(id, id)));
     }
     std::ranges::sort(parts, {}, &Range::first);
     SectorNo end = 0;

@@ -45,6 +45,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put(in_tenths(pulse.span.expiry).count()).put(in_tenths(pulse.span.fence).count());
   encode_setting(pulse.setting, out);
   out.put(pulse.needs.count()).put<uint8_t>((pulse.has_its_span ? 1 : 0) | (pulse.votes ? 2 : 0));
+  out.put<uint16_t>(pulse.open_ids);
   out.put_bytes(pulse.release).put(pulse.leases);
 }
 
@@ -79,6 +80,7 @@ Pulse decode_pulse(SectorView sector) {
           .needs = decode_tenths(fields),
           .has_its_span = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .votes = (fields.get<uint8_t>() & 2) != 0,
+          .open_ids = fields.get<uint16_t>(),
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>()};
 }

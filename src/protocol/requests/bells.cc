@@ -47,7 +47,7 @@ Task<std::vector<Bells::Ring>> Bells::listen(Set wanted, From from) {
       const SectorView copy = reading.copy(place, sector);
       const uint64_t nonce = stamp_of(copy).version;
       const auto host = FieldReader(copy).get<HostId>();
-      const bool known = host >= 1 && host <= disks_.layout().host_ids;
+      const bool known = host >= 1 && host <= disks_.layout().open_ids();
       if (known && std::ranges::count(heard_[bell], nonce) == 0) rings.push_back({bell, host});
       heard_[bell][place] = nonce;
     }

@@ -64,7 +64,7 @@ Task<> admit_early(Disks& disks, Roster& roster, size_t place) {
     co_await scheduler.sleep(scheduler.now() < late ? rest : kRestAfterAFenceTime);
     if (!co_await others_show_the_mark(disks, roster, place, copy)) continue;
     const Reading survey =
-        co_await roster.read(disks.layout().survey(), {From::kMajority, Lane::kBallot});
+        co_await roster.read(survey_of(disks.layout()), {From::kMajority, Lane::kBallot});
     if (!survey.proves(survey.range()) || unaware_host(roster) || has_open_claim(roster)) continue;
     scheduler.reached("admission: every host heard of a replacement");
     Marks marks = roster.board().marks();

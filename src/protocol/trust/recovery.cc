@@ -1,7 +1,6 @@
 #include "protocol/trust/recovery.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/backoff.h"
 #include "base/in_quotes.h"
@@ -114,7 +113,7 @@ Task<> Recovery::keep_auditing() {
 Task<> Recovery::audit_until_all_pass() {
   // With other disks to use, a large fleet waits for a voucher rather than all read the table.
   const Duration wait =
-      scheduler_.random_up_to(IoQueue::time_at_a_share(disks_.layout().survey().count));
+      scheduler_.random_up_to(IoQueue::time_at_a_share(survey_of(disks_.layout()).sectors()));
   co_await disks_.changed().until([this] { return audit_lane() != Lane::kHint; },
                                   scheduler_.now() + wait);
   for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
@@ -231,8 +230,7 @@ Task<> Recovery::look_at_pulses() {
 // Notes those in `saved`, and returns once the roster has them all or their hosts have verdicts.
 Task<> Recovery::await_saved_records(Traces& saved) {
   const Layout& layout = disks_.layout();
-  std::vector<HostId> ids(roster_.size());
-  std::iota(ids.begin(), ids.end(), 1);
+  std::vector<HostId> ids = roster_.ids();
   // A bad slot may hide a holder whose door is only on the other disks. By then it has been reset,
   // or has renewed in a good one.
   const Time holders_show = scheduler_.now() + disks_.longest_span().fence_with_drift();
@@ -347,9 +345,10 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
   Ranges ranges;
   ranges.add(Range::between(layout.doors(first).first, layout.doors(last).end()));
   // A smaller request would cost a slow disk as much, so one block reads the notices of several.
-  for (SectorNo page = layout.notice_page(first); page <= layout.notice_page(last); ++page) {
-    if ((page - layout.notice_page(1)) % IoQueue::cost_of(1) == 0)
-      ranges.add(Range::between(page, layout.marks()).take(IoQueue::cost_of(1)));
+  const auto at_once = static_cast<HostId>(IoQueue::cost_of(1) * Layout::kNoticesPerPage);
+  for (HostId id = first; id <= last; ++id) {
+    if (id % at_once == 1)
+      ranges.add(layout.notices(id, std::min(id + at_once - 1, roster_.size())));
   }
   ranges.add(Range::between(layout.record(first), layout.record(last) + 1));
   const Reading reading = co_await roster_.read(ranges, ReadOptions::patiently());
@@ -358,7 +357,7 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
 }
 
 Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
-  const Range survey = disks_.layout().survey();
+  const Ranges survey = survey_of(disks_.layout());
   ReadOptions options(From::kEvery, lane);
   // The first auditors wait until a slow disk could have sent a large table. Their posts should
   // still come before blind trust. Once that has come, there is no hurry.
@@ -367,7 +366,7 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
   } else if (audits_first()) {
     const Duration fence = disks_.timers().fence;
     options.patience =
-        std::clamp<Duration>(survey.count * kSlowestPerSector, fence / 3, fence * 3 / 4);
+        std::clamp<Duration>(survey.sectors() * kSlowestPerSector, fence / 3, fence * 3 / 4);
     // Blind trust takes an audit that begins after its time, and nothing is granted until that
     // ends.
     if (!disks_.is_majority(disks_.trusted())) {
@@ -414,7 +413,7 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
 
 Task<> Recovery::drop_false_losses() {
   const Layout& layout = disks_.layout();
-  const Reading reading = co_await roster_.read(layout.survey(), From::kEvery);
+  const Reading reading = co_await roster_.read(survey_of(layout), From::kEvery);
   for (HostId id = 1; id <= roster_.size(); ++id) {
     const Notice loss = roster_.board().loss(id);
     if (loss == Notice()) continue;

@@ -96,7 +96,7 @@ class Recovery {
   Time outlasted_a_host_ = kLongAgo;
   LastReads last_reads_;
   Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
-  std::vector<bool> damaged_ = std::vector<bool>(roster_.size() + 1);
+  std::vector<bool> damaged_ = std::vector<bool>(disks_.layout().host_ids + 1);
   Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
   Tasks finding_disks_down_;
   Tasks tasks_;

@@ -70,6 +70,7 @@ struct Pass {
   Time began = kLongAgo;
   DiskSet answered;  // For every block so far.
   Range rest{0, 0};
+  HostId open_ids = 0;
 };
 
 // Stops at the end, or before a block that none of `wanted` gives.
@@ -81,7 +82,9 @@ Task<> read_on(Disks& disks, Roster& roster, Pass& pass, DiskSet wanted, Time ri
     const Reading block = co_await roster.read(rest.take(kSectorsPerBlock), options);
     if ((pass.answered & block.answered() & wanted).none()) break;
     pass.answered &= block.answered();
-    pass.rest = rest;
+    // The doors of IDs that are not open may lie between the others and the table.
+    const Range table = disks.layout().table();
+    pass.rest = rest.count == 0 && rest.first <= table.first ? table : rest;
   }
 }
 
@@ -124,9 +127,9 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
     co_await scheduler.sleep(backoff.next());
     if ((unread & disks.answering()).none()) continue;
     if (pass.rest.count == 0 || (pass.answered & unread & disks.answering()).none())
-      pass = {scheduler.now(), disks.all(), layout.survey()};
+      pass = {scheduler.now(), disks.all(), *survey_of(layout).begin(), roster.size()};
     co_await read_on(disks, roster, pass, unread, last.rings);
-    if (pass.rest.count > 0) continue;
+    if (pass.rest.count > 0 || pass.open_ids < roster.size()) continue;
     last.survey = pass.began;
     last.surveyed = pass.answered;
   }
@@ -148,7 +151,7 @@ Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastRe
     const DiskSet rest = disks.all() & ~used;
     if (!disks.is_majority(used) || !are_down(rest)) continue;
     if ((used & ~read()).any()) {
-      const Reading survey = co_await roster.read(layout.survey(), ReadOptions::patiently());
+      const Reading survey = co_await roster.read(survey_of(layout), ReadOptions::patiently());
       last = {survey.started(), survey.answered()};
     }
     if (last.rings < scheduler.now() - disks.timers().refresh()) {

@@ -22,8 +22,10 @@ uint8_t byte_for(Duration rest) {
 }
 
 // Each of the lookouts' blocks is made of whole parts.
-size_t part_of(const Roster& roster, HostId id) {
-  return (id * Pulse::Parts().size() - 1) / roster.size();
+size_t part_of(HostId open_ids, HostId id) { return (id * Pulse::Parts().size() - 1) / open_ids; }
+
+bool is_among(const Pulse::Parts& parts, HostId open_ids, HostId id) {
+  return id <= open_ids && parts[part_of(open_ids, id)];
 }
 
 // Time for a peer to find that a block's watchers all lack a disk, read their block, and say so.
@@ -38,7 +40,8 @@ bool is_watched(const Disks& disks, const Roster& roster, HostId id) {
 // How much longer the peer's word holds for that host.
 Duration rest_of_word(const Disks& disks, const Roster& roster, HostId peer, HostId id) {
   const Pulse& pulse = roster.pulse(peer);
-  if (!pulse.sees.parts[part_of(roster, id)] && disks.scheduler().defends("a-word-names-its-host"))
+  if (!is_among(pulse.sees.parts, pulse.open_ids, id) &&
+      disks.scheduler().defends("a-word-names-its-host"))
     return 0us;
   const Duration said = rest_in(pulse.sees.rests[byte_of(id)]);
   const Generation now = std::max(roster.clock().at(disks.scheduler().now()), pulse.clock);
@@ -91,7 +94,9 @@ bool is_unwatched(const Disks& disks, const Roster& roster, DiskSet answered, Ho
   const DiskSet heard = heard_of(disks, roster, answered, id);
   std::vector<HostId> peers = better_witnesses(disks, roster, answered, id);
   std::erase_if(peers, [&](HostId peer) { return !may_hear_more(disks_of(roster, peer), heard); });
-  const auto watches = [&](HostId peer) { return roster.pulse(peer).watches[part_of(roster, id)]; };
+  const auto watches = [&](HostId peer) {
+    return is_among(roster.pulse(peer).watches, roster.pulse(peer).open_ids, id);
+  };
   return roster.are_many() && !peers.empty() && std::ranges::none_of(peers, watches);
 }
 
@@ -161,7 +166,7 @@ Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
     const uint8_t rest = byte_for(is_open ? span : left);
     const size_t byte = byte_of(id);
     seen.rests[byte] = taken[byte] ? std::min(seen.rests[byte], rest) : rest;
-    seen.parts.set(part_of(roster, id));
+    seen.parts.set(part_of(roster.size(), id));
     taken.set(byte);
   }
   return seen;
@@ -177,7 +182,7 @@ void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age)
 Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
   Pulse::Parts unwatched;
   for (HostId id = 1; id <= roster.size(); ++id) {
-    if (!is_watched(disks, roster, id)) unwatched.set(part_of(roster, id));
+    if (!is_watched(disks, roster, id)) unwatched.set(part_of(roster.size(), id));
   }
   return ~unwatched;
 }

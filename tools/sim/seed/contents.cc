@@ -157,7 +157,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   storage.corrupt(sector, context_.random);
   if (sector % 3 == 0) storage.spoil(sector);
   const Layout layout = world_.setup().layout();
-  if (sector >= layout.doors(1).first && sector < layout.board().first)
+  if (sector >= layout.doors(1).first && sector < layout.doors(layout.host_ids).end())
     bad_doors_.emplace_back(disk, sector, *storage.read(sector, 1));
   // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
   if (world_.setup().disks == 1 || (watch_ && watch_->disks() != Disks{disk})) {

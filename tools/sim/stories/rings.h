@@ -16,7 +16,7 @@ inline Range record_of(Stage& cluster, HostNumber host) {
 }
 
 inline Range notice_pages(const Stage& cluster) {
-  return Range::between(cluster.layout().notice_page(1), cluster.layout().marks());
+  return cluster.layout().notices(1, cluster.layout().host_ids);
 }
 
 inline ClusterId cluster_id(Stage& cluster) {

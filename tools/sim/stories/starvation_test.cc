@@ -34,7 +34,8 @@ TEST(Starvation, ComparingSlowDisksCostsNoMoreReadsThanOneHostsWould) {
   cluster.kill_disk(kC);
 
   // The two disks also share the third's other reads.
-  EXPECT_LT(sectors_read_in_two_minutes(), 1.5 * with_three + 20 * cluster.layout().survey().count);
+  EXPECT_LT(sectors_read_in_two_minutes(),
+            1.5 * with_three + 20 * survey_of(cluster.layout()).sectors());
 }
 
 // Several hosts begin together. Idle hosts write only pulses, and a comparer its count.

@@ -71,7 +71,7 @@ bool endurable(const std::vector<Trouble>& troubles, const Setup& setup) {
 // Only the reset ends that write in time: see journal/bugs/H16.md, whose story has no such excuse.
 bool was_stuck_in_a_claim(const Setup& setup, Boot& boot) {
   const Layout layout = setup.layout();
-  const Range claims = Range::between(layout.nonce(1), layout.board().first);
+  const Range claims = Range::between(layout.nonce(1), layout.doors(layout.host_ids).end());
   return setup.hostility.kernel_patience && !boot.daemon().id() &&
          std::ranges::any_of(boot.stuck_at_reset(),
                              [&](SectorNo at) { return claims.contains(at); });

@@ -15,8 +15,10 @@ World::World(const Setup& setup)
     : setup_(setup),
       context_(setup.seed, setup.hosts, setup.hostility, setup.tracing),
       hosts_(setup.hosts) {
-  const SectorNo size = sectors_needed(
-      {.hosts = setup.hosts + kRoomToGrow, .ids = setup.ids, .grouping = setup.grouping});
+  const SectorNo size =
+      layout_for(
+          {.hosts = setup.hosts + kRoomToGrow, .ids = 2 * setup.ids, .grouping = setup.grouping})
+          .sectors();
   for (DiskNumber disk = 0; disk < setup.disks; ++disk) {
     arrays_.emplace_back(context_, disk, setup.hosts, size, setup.speed,
                          disk::Queue(setup.queue, setup.seed * kMaxDisks + disk));

@@ -1,0 +1,154 @@
+// Hosts join on spare IDs, behind gates, while the others run.
+
+#include "protocol/layout/cell.h"
+#include "protocol/layout/filler.h"
+#include "sim/stories/lost_stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Not;
+
+// Three hosts have five IDs. The gates are for those up to 8, 16, 24 and so on.
+constexpr HostId kSpare = 12;
+
+class Growth : public testing::Test {
+ protected:
+  HostId open_ids(HostNumber host) { return cluster.full_layout(host).open_ids(); }
+  Range gate() { return {cluster.layout().gate(cluster.layout().gate_of(kSpare))}; }
+  bool is_open_on(DiskNumber disk) {
+    return is_open_gate(sector_at(*cluster.contents(disk).read(gate().first, 1), 0));
+  }
+  void move_holder_behind_a_gate() {
+    cluster.reboot(kHolder, {.host_id = kSpare});
+    cluster.run_guest(kHolder, "vm", "x");
+  }
+
+  LostStage cluster{{.grouping = {.group_size = 4, .gate_span = 8}, .ids = 100}};
+};
+
+TEST_F(Growth, ARivalFindsAHolderBehindAGateThatItHasNotSeenOpen) {
+  cluster.freeze(kRival, Part::kDaemon, 4s);
+  move_holder_behind_a_gate();
+  ASSERT_EQ(open_ids(kRival), 5);
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
+  EXPECT_EQ(open_ids(kRival), 16);
+}
+
+TEST_F(Growth, AGateThatIsBadOnEveryDiskHidesNoHolder) {
+  cluster.freeze(kRival, Part::kDaemon, 4s);
+  move_holder_behind_a_gate();
+  for (const HostNumber host : {kHolder, kWitness}) cluster.freeze(host, Part::kDaemon, 5s);
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.corrupt(disk, gate().first);
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
+}
+
+TEST_F(Growth, AGateThatIsBadOnOneDiskOpensNothing) {
+  cluster.corrupt(kA, cluster.layout().gate(0));
+  for (int turn = 0; turn < 8; ++turn) EXPECT_FALSE(cluster.holder_of("vm", kRival));
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+  EXPECT_EQ(open_ids(kRival), 5);
+}
+
+TEST_F(Growth, AHostBehindAGateIsFoundDeadOnTime) {
+  move_holder_behind_a_gate();
+  cluster.kill_daemon(kHolder, 10ms);
+  cluster.wait(10s);
+  cluster.bury(kHolder);
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+}
+
+TEST_F(Growth, TheFirstClaimBehindAGateWaitsForEveryDiskAndLaterOnesDoNot) {
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.hide(host, {kC}, 3min);
+  cluster.reboot(kHolder, {.host_id = kSpare});
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 2min).reason, HasSubstr("needs every disk"));
+  ASSERT_TRUE(cluster.joins(kHolder));
+  for (const DiskNumber disk : {kA, kB, kC}) EXPECT_TRUE(is_open_on(disk));
+
+  cluster.wait(1min);
+  cluster.kill_disk(kC);
+  cluster.reboot(kRival, {.host_id = kSpare + 1});
+  EXPECT_TRUE(cluster.joins(kRival, 20s));
+}
+
+TEST_F(Growth, AGateThatADiskForgetsIsWrittenAgain) {
+  const Storage old = cluster.contents(kB);
+  move_holder_behind_a_gate();
+  cluster.bury(kHolder);
+  cluster.swap_disk(kB, old);
+  cluster.wait(2min);
+  EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
+  EXPECT_TRUE(is_open_on(kB));
+}
+
+TEST_F(Growth, TheFirstHolderOfASpareIdWritesAllItsSectors) {
+  const auto spaces = cluster.full_layout(kHolder).spaces_of(kSpare);
+  for (const Range space : spaces)
+    ASSERT_TRUE(is_blank(*cluster.contents(kA).read(space.first, space.count)));
+  move_holder_behind_a_gate();
+  for (const Range space : spaces) {
+    for (SectorNo sector = space.first; sector < space.end(); ++sector)
+      ASSERT_FALSE(is_blank(*cluster.contents(kA).read(sector, 1)));
+  }
+}
+
+TEST_F(Growth, MaintenanceGivesWayToAHostBehindAGate) {
+  move_holder_behind_a_gate();
+  for (const HostNumber host : {kRival, kWitness}) cluster.bury(host);
+  Maintainer run(cluster.world, kRival, {});
+  ASSERT_FALSE(run.await());
+  EXPECT_THAT(run.result()->error().reason, HasSubstr("(ID 12) is running"));
+}
+
+TEST_F(Growth, MaintenanceKeepsTheWillsBehindAGate) {
+  move_holder_behind_a_gate();
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+  ASSERT_TRUE(Maintainer(cluster.world, kRival, {}).await());
+  cluster.world.start(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
+  cluster.world.start(kWitness, {.host_id = kSpare});
+  ASSERT_TRUE(cluster.joins(kWitness));
+  EXPECT_EQ(cluster.body(kWitness, "vm"), "x");
+}
+
+// The disks are for three of the twelve hosts.
+class FullCluster : public testing::Test {
+ protected:
+  FullCluster() {
+    for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+    EXPECT_TRUE(Maintainer(cluster.world, 0, {.most_ids = 40, .hosts = 3}).await());
+    for (HostNumber host = 0; host < 5; ++host) {
+      cluster.world.start(host);
+      EXPECT_TRUE(cluster.joins(host, 1s));
+    }
+  }
+
+  LostStage cluster{{.hosts = 12, .grouping = {.group_size = 4, .gate_span = 8}, .ids = 40}};
+};
+
+TEST_F(FullCluster, OpensGatesForMoreHosts) {
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.world.start(5);
+  ASSERT_TRUE(cluster.joins(5, 15s));
+  EXPECT_EQ(cluster.full_layout(5).open_ids(), 8);
+  ASSERT_TRUE(cluster.start_all(1min));
+  EXPECT_THAT(cluster.acquire(11, "vm", 1min), Not(granted()));
+  EXPECT_EQ(cluster.full_layout(11).open_ids(), 16);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+TEST_F(FullCluster, OpensNoneAfterAPowerLoss) {
+  for (HostNumber host = 0; host < 5; ++host) cluster.kill_host(host);
+  for (HostNumber host = 0; host < 3; ++host) cluster.world.start(host);
+  for (HostNumber host = 0; host < 3; ++host) {
+    ASSERT_TRUE(cluster.joins(host, 55s));
+    EXPECT_EQ(cluster.full_layout(host).open_ids(), 5);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
