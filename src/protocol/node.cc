@@ -186,10 +186,10 @@ class Node::Impl {
     roster_->board().note_joined();
     roster_->changed().notify();
     recovery_->set_own_id(member_->id());
-    detector_.emplace(disks_, *roster_, member_->id());
     laggards_.emplace(disks_, *roster_);
     retimer_.emplace(disks_, *roster_, *member_);
     Tasks listening;
+    listening.spawn(start_looking_out());
     listening.spawn(obey_reset_orders(disks_, *roster_, *member_));
     if (cache_vouching_) listening.spawn(cache_vouching_->keep_auditing(*member_));
     if (!resuming) listening.spawn(announce_join());
@@ -222,12 +222,22 @@ class Node::Impl {
       disks_.demand_identities();
     if (auto identified = co_await identify(disks_); !identified) co_return identified;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
+    // With one disk, every host must check in before an ID is claimed.
+    disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
     make_parts();
-    joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, config_.host_name, config_.host_id);
+    crowd_.emplace(disks_, *roster_, *recovery_, config_.host_id);
+    joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, *crowd_, config_.host_name,
+                    config_.host_id);
     auto member = co_await joiner_->join();
     if (!member) co_return tl::make_unexpected(member.error());
     member_ = std::move(*member);
     co_return {};
+  }
+
+  // A host that knows too few of the others would watch too many IDs.
+  Task<> start_looking_out() {
+    if (crowd_) co_await crowd_->await_census();
+    if (!ended_) detector_.emplace(disks_, *roster_, member_->id());
   }
 
   Task<> announce_join() {
@@ -493,6 +503,7 @@ class Node::Impl {
   std::optional<Areas> areas_;
   std::optional<Recovery> recovery_;
   std::optional<CacheVouching> cache_vouching_;
+  std::optional<Crowd> crowd_;
   std::optional<Joiner> joiner_;
   std::unique_ptr<Membership> member_;
   events::Chronicle chronicle_{disks_, config_.host_name};

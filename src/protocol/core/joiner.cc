@@ -14,6 +14,8 @@ namespace tenure {
 namespace {
 
 constexpr Duration kBoardPoll = 250ms;
+constexpr Duration kWholeBoardPoll = 1s;
+constexpr Duration kPatienceForOwnId = 3s;
 constexpr Duration kWritePoll = 5ms;
 constexpr Duration kLabelPoll = 1s;
 constexpr Duration kRingPoll = 1s;
@@ -27,11 +29,12 @@ constexpr int64_t kSectorsInARoundTrip = 256;
 }  // namespace
 
 Joiner::Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
-               std::string host_name, std::optional<HostId> wanted_id)
+               const Crowd& crowd, std::string host_name, std::optional<HostId> wanted_id)
     : disks_(disks),
       roster_(roster),
       watchdog_(watchdog),
       recovery_(recovery),
+      crowd_(crowd),
       scheduler_(disks.scheduler()),
       host_name_(std::move(host_name)),
       wanted_id_(wanted_id) {
@@ -72,8 +75,34 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
                       disks_.layout().host_ids);
   }
 
-  // The audit that this waits for is also the first survey.
+  co_await await_first_survey();
+  surveyed_ = std::min(recovery_.first_audit(), scheduler_.now());
+  if (!wanted_id_ && !crowd_.group().empty()) watched_ = crowd_.group();
+  if (!wanted_id_) co_await growth_.survey(watched_);
+  for (Duration back_off{};;) {
+    co_await wait_for_an_id();
+    if (!crowd_.group().empty()) co_await await_first_survey();
+    co_await recovery_.await_leave_to_claim();
+    const Duration spread = kSpreadPerId * roster_.size() + back_off;
+    co_await scheduler_.sleep(scheduler_.random_up_to(spread));
+    const std::optional<HostId> id = co_await choose(back_off == 0us);
+    if (!id) continue;
+    if (needs_a_later_release()) co_return failure("{}", kNeedsLaterRelease);
+    co_await follow_wall_clock();
+    const Time began = scheduler_.now();
+    auto joined = co_await try_for(*id);
+    if (!joined || *joined) co_return joined;
+    scheduler_.reached("join: lost a claim");
+    // Claims that overlap can all lose, which wastes the ID for a fence time.
+    back_off = std::min(2 * (back_off + (scheduler_.now() - began)), kLongestBackOff);
+    co_await roster_.read(disks_.layout().doors(*id), From::kMajority);
+  }
+}
+
+// That is the first audit, or in a crowd a read of one group.
+Task<> Joiner::await_first_survey() {
   const auto audited = [this] {
+    if (disks_.counts_without_audit() && !crowd_.group().empty()) return true;
     return disks_.is_majority(disks_.trusted()) && recovery_.first_audit() != kNever;
   };
   bool were_unshared = false;
@@ -86,30 +115,6 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
   }
   if (were_unshared && scheduler_.defends("joiners-doubt-restored-pulses"))
     co_await learn_whether_any_host_runs();
-  surveyed_ = recovery_.first_audit();
-  if (!wanted_id_) co_await growth_.survey(watched_);
-  for (Duration back_off{};;) {
-    co_await wait_for_an_id();
-    co_await recovery_.await_leave_to_claim();
-    const Duration spread = kSpreadPerId * roster_.size() + back_off;
-    co_await scheduler_.sleep(scheduler_.random_up_to(spread));
-    // Hosts that boot together would all go for the same one, so each does so only once.
-    std::optional<HostId> id = back_off == 0us ? pick_damaged() : std::nullopt;
-    if (!id) id = pick();
-    if (!id) continue;
-    if (needs_a_later_release()) co_return failure("{}", kNeedsLaterRelease);
-    co_await follow_wall_clock();
-    const Time began = scheduler_.now();
-    auto joined = co_await try_for(*id);
-    if (!joined || *joined) co_return joined;
-    scheduler_.reached("join: lost a claim");
-    // Claims that overlap can all lose, which wastes the ID for a fence time.
-    back_off = std::min(2 * (back_off + (scheduler_.now() - began)), kLongestBackOff);
-    const Layout& layout = disks_.layout();
-    co_await roster_.read(layout.doors(*id), From::kMajority);
-    // Rivals have probably taken other IDs too, which would otherwise be tried one by one.
-    co_await roster_.read(layout.table(), From::kOne);
-  }
 }
 
 bool Joiner::any_runs() const {
@@ -153,15 +158,49 @@ bool Joiner::claimable(HostId id, bool half_closed) const {
 }
 
 // A door that is closed on only a minority may be a rival's claim under way, so it comes last.
-std::optional<HostId> Joiner::pick() const {
+std::optional<HostId> Joiner::pick_among(const std::vector<HostId>& candidates) const {
   if (roster_.missed_a_replacement()) return std::nullopt;
   for (const bool half_closed : {false, true}) {
     std::vector<HostId> ids;
-    std::ranges::copy_if(candidates(), std::back_inserter(ids),
+    std::ranges::copy_if(candidates, std::back_inserter(ids),
                          [&](HostId id) { return claimable(id, half_closed); });
     if (!ids.empty()) return ids[scheduler_.random() % ids.size()];
   }
   return std::nullopt;
+}
+
+// After a power loss, hosts that each go back to their own ID lose no claims to one another.
+Task<std::optional<HostId>> Joiner::await_own_old_id() {
+  std::vector<HostId> own = candidates();
+  std::erase_if(own, [this](HostId id) { return roster_.record(id).host_name != host_name_; });
+  const Time deadline = scheduler_.now() + kPatienceForOwnId;
+  while (!own.empty() && !pick_among(own) && scheduler_.now() < deadline) {
+    co_await scheduler_.sleep(kBoardPoll);
+    Ranges notices;
+    co_await roster_.read(add_notices(notices, disks_.layout(), own), From::kOne);
+  }
+  co_return pick_among(own);
+}
+
+// Rivals may have taken IDs since the survey, which would otherwise be tried one by one.
+Task<std::optional<HostId>> Joiner::choose(bool is_first_try) {
+  if (is_first_try && has_waited_ && !crowd_.group().empty()) {
+    if (const std::optional<HostId> own = co_await await_own_old_id()) co_return own;
+  }
+  if (is_first_try && crowd_.group().empty()) {
+    // Hosts that boot together would all go for the same one, so each does so only once.
+    const std::optional<HostId> damaged = pick_damaged();
+    co_return damaged ? damaged : pick();
+  }
+  const Layout& layout = disks_.layout();
+  while (const std::optional<HostId> likely = pick()) {
+    const uint32_t group = layout.group_of(*likely);
+    co_await roster_.read(survey_of_group(layout, group), From::kOne);
+    std::vector<HostId> ids = candidates();
+    std::erase_if(ids, [&](HostId id) { return layout.group_of(id) != group; });
+    if (const std::optional<HostId> id = pick_among(ids)) co_return id;
+  }
+  co_return std::nullopt;
 }
 
 // Only an ID's holder can rewrite its bad sectors. The claim may lose the disk that has them.
@@ -235,6 +274,7 @@ Task<> Joiner::wait_for_an_id() {
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
   for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
+    has_waited_ = true;
     co_await open_a_gate();
     Time next_survey = surveyed_ + disks_.timers().refresh();
     for (const HostId id : watched_) {
@@ -249,9 +289,20 @@ Task<> Joiner::wait_for_an_id() {
     if (wake == next_survey) {
       co_await survey();
     } else {
-      co_await roster_.read(disks_.layout().board(), {From::kOne, Lane::kHint});
+      co_await poll_board();
     }
   }
+}
+
+// A crowd polls mostly its own groups' notices.
+Task<> Joiner::poll_board() {
+  Range notices = disks_.layout().board();
+  if (!crowd_.group().empty() && scheduler_.now() < board_read_ + kWholeBoardPoll) {
+    notices = disks_.layout().notices(crowd_.group().front(), crowd_.group().back());
+  } else {
+    board_read_ = scheduler_.now();
+  }
+  co_await roster_.read(notices, {From::kOne, Lane::kHint});
 }
 
 // Hosts that boot after a power loss may trust a disk blind before any of them has joined.
@@ -320,7 +371,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   if (!co_await claim(disks_, roster_, recovery_, id, nonce, armed)) co_return nullptr;
 
   // A win on a disk that has been replaced counts for nothing.
-  co_await roster_.read(news_of_replacements(), From::kMajority);
+  co_await hear_of_replacements();
   if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
     co_return nullptr;
   // Whoever raises the level posts it first, and then looks for claims.
@@ -349,17 +400,26 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   co_return member;
 }
 
-// The table, or as much as slow disks leave time for. A new disk counts only once every live host's
-// record tells of it, so any one of those will do.
-Ranges Joiner::news_of_replacements() const {
+// A new disk counts only once every live host's record tells of it, so any one of those will do.
+Task<> Joiner::hear_of_replacements() {
   const Layout& layout = disks_.layout();
+  if (layout.has_cache() && !roster_.live_ids().empty()) {
+    const std::vector<HostId>& live = roster_.live_ids();
+    const std::vector ids =
+        ids_in_group(layout, layout.group_of(live[scheduler_.random() % live.size()]));
+    Ranges ranges(layout.marks());
+    co_await roster_.read(add_records(add_notices(ranges, layout, ids), layout, ids),
+                          From::kMajority);
+    if (std::ranges::find_first_of(ids, roster_.live_ids()) != ids.end()) co_return;
+  }
+  // The table, or as much as slow disks leave time for.
   const int64_t round_trips = disks_.claim_span().expiry / 16 / std::max(disks_.latency(), 1us);
   const auto count = static_cast<HostId>(
       std::min<int64_t>(std::max<int64_t>(round_trips, 1) * kSectorsInARoundTrip, roster_.size()));
   const std::vector<HostId>& live = roster_.live_ids();
   const HostId first =
       std::min<HostId>(live.empty() ? 1 : live.front(), roster_.size() - count + 1);
-  return Ranges(layout.board()).add({layout.record(first), count});
+  co_await roster_.read(Ranges(layout.board()).add({layout.record(first), count}), From::kMajority);
 }
 
 // Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this

@@ -6,13 +6,14 @@
 
 #include "protocol/core/growth.h"
 #include "protocol/core/membership.h"
+#include "protocol/trust/crowd.h"
 
 namespace tenure {
 
 // Finds a host ID that can be claimed, and claims it. It waits unarmed while there is none.
 class Joiner {
  public:
-  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery,
+  Joiner(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, const Crowd& crowd,
          std::string host_name, std::optional<HostId> wanted_id);
 
   // Fails only if the watchdog cannot be armed, the wanted ID does not exist, or maintenance
@@ -31,7 +32,9 @@ class Joiner {
   Task<> follow_wall_clock();
   bool needs_a_later_release() const;
   bool claimable(HostId id, bool half_closed) const;
-  std::optional<HostId> pick() const;
+  std::optional<HostId> pick() const { return pick_among(candidates()); }
+  std::optional<HostId> pick_among(const std::vector<HostId>& candidates) const;
+  Task<std::optional<HostId>> choose(bool is_first_try);
   std::optional<HostId> pick_damaged() const;
   std::vector<HostId> candidates() const;
   std::optional<uint32_t> gate_to_open() const;
@@ -43,13 +46,17 @@ class Joiner {
   Task<Result<>> arm(Time start);
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
-  Ranges news_of_replacements() const;
+  Task<std::optional<HostId>> await_own_old_id();
+  Task<> hear_of_replacements();
+  Task<> await_first_survey();
+  Task<> poll_board();
   Task<> await_open_cluster();
 
   Disks& disks_;
   Roster& roster_;
   Watchdog& watchdog_;
   Recovery& recovery_;
+  const Crowd& crowd_;
   Scheduler& scheduler_;
   const std::string host_name_;
   const std::optional<HostId> wanted_id_;
@@ -57,9 +64,11 @@ class Joiner {
   std::vector<HostId> watched_;  // The candidates that this host judges for itself.
   Time surveyed_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
+  Time board_read_ = kLongAgo;
   Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
   bool armed_ = false;
+  bool has_waited_ = false;
 };
 
 // Lets go of every write, and only then disarms. For `spared`, see Disks::let_go_of_writes.

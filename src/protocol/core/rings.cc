@@ -2,6 +2,13 @@
 
 namespace tenure {
 
+std::vector<HostId> ids_in_group(const Layout& layout, uint32_t group) {
+  std::vector<HostId> ids;
+  const HostId last = std::min(layout.last_in(group), layout.open_ids());
+  for (HostId id = layout.first_in(group); id <= last; ++id) ids.push_back(id);
+  return ids;
+}
+
 Ranges& add_notices(Ranges& ranges, const Layout& layout, std::span<const HostId> ids) {
   for (const HostId id : ids) ranges.add({layout.notice_page(id)});
   return ranges;

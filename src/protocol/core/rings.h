@@ -9,6 +9,9 @@
 
 namespace tenure {
 
+// The open ones.
+std::vector<HostId> ids_in_group(const Layout& layout, uint32_t group);
+
 // These add to `ranges`, for IDs in rising order. Call them in the order of the layout.
 Ranges& add_notices(Ranges& ranges, const Layout& layout, std::span<const HostId> ids);
 Ranges& add_records(Ranges& ranges, const Layout& layout, std::span<const HostId> ids);

@@ -291,6 +291,7 @@ void Roster::note_news(HostId id) {
       board_[id].has_verdict_on(incarnation(id)))
     outlived = 0;
   strays_.review(id);
+  hidden_.review(id);
   listener_(id);
   live_ids_outdated_ = true;
   changed_.notify();

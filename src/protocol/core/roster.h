@@ -88,8 +88,8 @@ class Roster {
   // An estimate of how old the ID's newest known renewal was at `time`. No verdict rests on it.
   Duration silence(HostId id, Time time) const;
   // When this host's lookout last read the ID's pulse.
-  Time watched(HostId id) const { return hosts_[id].watched; }
-  void note_watched(HostId id, Time time) { hosts_[id].watched = time; }
+  Time watched(HostId id) const { return watched_[id]; }
+  void note_watched(HostId id, Time time) { watched_[id] = time; }
   // Whether its lookout has found the ID's newest pulse overdue on every disk that answers.
   bool stands_still(HostId id) const { return hosts_[id].stood_at == pulse(id).clock; }
   void note_standstill(HostId id) { hosts_[id].stood_at = pulse(id).clock; }
@@ -157,7 +157,6 @@ class Roster {
     Epoch door = 0;
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
-    Time watched = kLongAgo;
     Generation stood_at = 0;
   };
 
@@ -182,6 +181,7 @@ class Roster {
   Board board_;
   Drains drains_;
   std::vector<Host> hosts_;
+  std::vector<Time> watched_ = std::vector(hosts_.size(), kLongAgo);  // Each pulse scans these.
   SparseArray<Record> records_{hosts_.size()};
   SparseArray<Pulse> pulses_{hosts_.size()};
   FilterIndex filters_;

@@ -99,6 +99,18 @@ DiskSet Disks::audited(bool fully) const {
   });
 }
 
+void Disks::put_off_audit(bool puts_off) {
+  puts_off_audit_ = puts_off;
+  changed_.notify();
+}
+
+// A second connection may follow a restore, which only an audit looks into.
+bool Disks::counts_without_audit() const {
+  const DiskSet sound = where(
+      [this](size_t d) { return links_[d].session() == 1 && !links_[d].standing().in_doubt(); });
+  return puts_off_audit_ && is_everything(sound & answering()) && later().none();
+}
+
 DiskSet Disks::later() const {
   return where([this](size_t d) { return links_[d].is_later(); });
 }

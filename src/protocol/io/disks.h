@@ -65,6 +65,10 @@ class Disks {
   bool takes(Voucher of_a_cache) const;
   DiskSet audited(bool fully) const;
   DiskSet vouched_for(bool fully) const;
+  // A host that boots in a Crowd does. Until then, a read counts if every disk answers it.
+  bool puts_off_audit() const { return puts_off_audit_; }
+  void put_off_audit(bool puts_off);
+  bool counts_without_audit() const;
   // Those of a later revision. One is enough to show that all the rest have forgotten.
   DiskSet later() const;
   // The latest Standing::blind_since.
@@ -177,6 +181,7 @@ class Disks {
   const Time began_ = scheduler_.now();
   std::array<LargeRead, kMaxDisks> large_reads_;
   int hurries_ = 0;
+  bool puts_off_audit_ = false;
   Tasks tasks_;
 };
 

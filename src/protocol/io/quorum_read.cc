@@ -228,12 +228,27 @@ class QuorumRead {
   std::array<std::optional<Task<>>, kMaxDisks> asks_;
 };
 
+// What one disk has forgotten is on another, so all of them together need no audit.
+Task<std::optional<Reading>> read_without_audit(Disks& disks, Ranges ranges, Lane lane) {
+  QuorumRead read(disks, ranges, {From::kEvery, lane});
+  Reading reading = co_await read.run();
+  const bool counts = disks.counts_without_audit() && reading.is_intact_on(disks.all());
+  if (!counts && disks.scheduler().defends("untrusted-reads-all")) co_return std::nullopt;
+  reading.rely_on(disks.all(), reading.settled(), true);
+  co_return reading;
+}
+
 }  // namespace
 
 Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
   if (options.from == From::kSettled) {
     options.preferred = disks.settled(disks.scheduler().now());
     if (!disks.is_majority(options.preferred)) options.from = From::kAll;
+  }
+  if (needs_votes(options.from) && disks.puts_off_audit() && !disks.is_majority(disks.trusted())) {
+    if (auto reading = co_await read_without_audit(disks, ranges, options.lane))
+      co_return std::move(*reading);
+    disks.put_off_audit(false);
   }
   const auto vouchers_taken = [&] {
     uint64_t count = 0;

@@ -80,6 +80,15 @@ inline Ranges survey_of(const Layout& layout) {
   return Ranges(layout.open_doors()).add(layout.table());
 }
 
+// The same of one group.
+inline Ranges survey_of_group(const Layout& layout, uint32_t group) {
+  const HostId first = layout.first_in(group);
+  const HostId last = std::min(layout.last_in(group), layout.open_ids());
+  return Ranges(Range::between(layout.doors(first).first, layout.doors(last).end()))
+      .add(layout.notices(first, last))
+      .add(Range::between(layout.record(first), layout.record(last) + 1));
+}
+
 // The open IDs' part of Layout::front().
 inline Ranges open_front_of(const Layout& layout) {
   Ranges ranges = survey_of(layout);

@@ -35,6 +35,9 @@ class Reading {
     const std::optional<size_t> index = ranges_.find(sector);
     return index ? intact_[*index] : 0;
   }
+  bool is_intact_on(DiskSet disks) const {
+    return std::ranges::all_of(intact_, [disks](DiskSet good) { return (disks & ~good).none(); });
+  }
   bool is_intact_on_a_majority_of(DiskSet disks) const;
   SectorView copy(size_t place, SectorNo sector) const {
     return sector_at(*copies_[place], ranges_.before(sector));

@@ -25,7 +25,7 @@ Hearing::Hearing(Disks& disks, const Roster& roster, size_t place)
 
 std::vector<HostId> Hearing::ids() {
   const std::vector<HostId>& live = roster_.live_ids();
-  if (live.empty()) {
+  if (live.empty() || disks_.puts_off_audit()) {
     // The table may not have been read yet.
     std::vector<HostId> ids(std::min<size_t>(roster_.size(), kMostGuessed));
     std::iota(ids.begin(), ids.end(), 1);

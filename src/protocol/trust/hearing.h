@@ -34,4 +34,9 @@ class Hearing {
 // The first slots of all the IDs in use, of which there must be one.
 Range pulses_in_use(const Roster& roster, const Layout& layout);
 
+// Hosts with the IDs up to this audit even in a Crowd, and the rest of it listens to them.
+inline HostId first_auditors(const Layout& layout) {
+  return std::min<HostId>((layout.grouping.group_size + 1) / 2, layout.open_ids());
+}
+
 }  // namespace tenure

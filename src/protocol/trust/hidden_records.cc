@@ -44,6 +44,14 @@ bool HiddenRecords::is_behind_the_board(HostId id) const {
   return roster_.record(id).highest < roster_.board()[id].highest;
 }
 
+void HiddenRecords::review(HostId id) {
+  if (is_behind_the_board(id)) {
+    behind_.insert(id);
+  } else {
+    behind_.erase(id);
+  }
+}
+
 bool HiddenRecords::contains(HostId id) const {
   if (!is_behind_the_board(id)) return false;
   return blind_since_ != kNever ||
@@ -53,7 +61,7 @@ bool HiddenRecords::contains(HostId id) const {
 std::vector<HostId> HiddenRecords::ids() const {
   std::vector<HostId> ids;
   if (blind_since_ == kNever && lost_.empty()) return ids;
-  for (HostId id = 1; id <= roster_.size(); ++id) {
+  for (const HostId id : behind_) {
     if (contains(id)) ids.push_back(id);
   }
   return ids;

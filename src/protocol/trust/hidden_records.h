@@ -31,6 +31,9 @@ class HiddenRecords {
   // Every holder of which no disk that answers has a trace had been reset by then.
   Time unseen_ended_by() const { return std::max(disks_.blind_since(), lost_claims_); }
 
+  // Call it whenever the ID's record or notice changes.
+  void review(HostId id);
+
   bool contains(HostId id) const;
   std::vector<HostId> ids() const;
   // The highest generation that such a host may have written.
@@ -51,7 +54,8 @@ class HiddenRecords {
   DiskSet down_for_everyone_;
   Time found_down_ = kLongAgo;
   Time lost_claims_ = kLongAgo;
-  std::set<HostId> lost_;  // The last audit found their records on no disk.
+  std::set<HostId> behind_;  // Those whose records are behind the board.
+  std::set<HostId> lost_;    // The last audit found their records on no disk.
 };
 
 }  // namespace tenure

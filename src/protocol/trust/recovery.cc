@@ -101,12 +101,15 @@ Task<> Recovery::keep_timing_outages() {
 // An audit is dropped once vouchers have made it needless, but for the first, which fills the
 // roster.
 Task<> Recovery::keep_auditing() {
+  co_await disks_.changed().until([this] { return !disks_.puts_off_audit(); });
   for (;;) {
-    const auto wanted = [this] { return unaudited().any() || could_end_blindness(); };
+    const auto wanted = [this] {
+      return unaudited().any() || could_end_blindness() || first_audit_ == kNever;
+    };
     co_await disks_.changed().until(wanted);
     Tasks auditing;
     auditing.spawn(audit_until_all_pass());
-    co_await disks_.changed().until([&] { return !wanted() && first_audit_ != kNever; });
+    co_await disks_.changed().until([&] { return !wanted(); });
   }
 }
 
@@ -136,8 +139,7 @@ Task<> Recovery::audit() {
   auto [reading, on_a_minority] = co_await compare_disks(audit_lane());
   if (first_audit_ == kNever) {
     co_await look_at_pulses();
-    first_audit_ = scheduler_.now();
-    disks_.changed().notify();
+    note_roster_filled();
   }
   if (disks_.is_everything(reading.answered())) {
     // A bad sector on another disk may be the only copy of what this one forgot.
@@ -174,6 +176,11 @@ Task<> Recovery::audit() {
     go_blind(blind_trust_from(place) - disks_.timers().drain);
   }
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
+}
+
+void Recovery::note_roster_filled() {
+  first_audit_ = std::min(first_audit_, scheduler_.now());
+  disks_.changed().notify();
 }
 
 // In a large fleet the first auditors go first, and the rest have their word by then.

@@ -23,6 +23,9 @@ class Recovery {
 
   // The first hosts in rank audit before the others, who can then take their word.
   void set_own_id(HostId id) { own_id_ = id; }
+  HostId own_id() const { return own_id_; }
+  // For a host that has read the records in another way than by an audit.
+  void note_roster_filled();
 
   // The disk has been caught losing writes. Marks it stale for every host.
   void report_loss(size_t place);

@@ -156,8 +156,10 @@ bool may_run(const Roster& roster, HostId id) {
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
   Pulse::Hosts seen{};
   std::bitset<Pulse::Hosts().rests.size()> taken;
-  for (const HostId id : running_ids(roster)) {
-    if (roster.are_many() && roster.watched(id) < date - roster.span(id).fence) continue;
+  const bool are_many = roster.are_many();
+  for (HostId id = 1; id <= roster.size(); ++id) {
+    if ((are_many && roster.watched(id) == kLongAgo) || !may_run(roster, id)) continue;
+    if (are_many && roster.watched(id) < date - roster.span(id).fence) continue;
     const Duration span = roster.span(id).fence_with_drift();
     const Duration left = span - roster.silence(id, date);
     // It may be this host that is behind. Then the word must hold until its next, however late.
@@ -189,9 +191,13 @@ Pulse::Parts parts_watched(const Disks& disks, const Roster& roster) {
 
 DiskSet disks_lately_used(const Disks& disks, const Roster& roster) {
   Duration longest = disks.timers().fence;
+  const auto used = [&] {
+    const Time since = disks.scheduler().now() - longest;
+    return disks.where([&](size_t d) { return disks[d].last_answer() > since; });
+  };
+  if (disks.is_everything(used())) return disks.all();
   for (const HostId id : running_ids(roster)) longest = std::max(longest, roster.span(id).fence);
-  const Time since = disks.scheduler().now() - longest;
-  return disks.where([&](size_t d) { return disks[d].last_answer() > since; });
+  return used();
 }
 
 bool could_hear_more(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {

@@ -114,7 +114,7 @@ TEST(PageAudit, HasALiveHostFindItsLostPages) {
   }
 }
 
-TEST(PageAudit, PostsADeadHostBehindALostGate) {
+TEST(PageAudit, WaitsUntilALostGateIsWrittenAgain) {
   constexpr HostId kGated = 20;
   Audited cluster({.grouping = kTinyGroups, .ids = kGated});
   const std::array old{cluster.contents(kA), cluster.contents(kB)};
@@ -124,12 +124,14 @@ TEST(PageAudit, PostsADeadHostBehindALostGate) {
   const Range gate{cluster.layout().gate(cluster.layout().gate_of(kGated))};
   cluster.kill_host(kHolder);
   cluster.wait(kFailover);
-  cluster.fail_sectors({kRival, kWitness}, {kA, kB}, gate, kForGood);
+  cluster.fail_sectors({kRival, kWitness}, {kA, kB}, gate, 30s);
+  for (const DiskNumber disk : {kA, kB}) cluster.forget(disk, old[disk], {gate});
+  EXPECT_FALSE(cluster.is_vouched_for_within(kB, 20s));
   for (const DiskNumber disk : {kA, kB}) {
-    cluster.forget(disk, old[disk], {gate});
     EXPECT_TRUE(cluster.is_vouched_for_within(disk, 2min));
+    EXPECT_EQ(*cluster.contents(disk).read(gate.first, 1),
+              *cluster.contents(kC).read(gate.first, 1));
   }
-  EXPECT_TRUE(cluster.has_reached("page audit: posted a laggard"));
 }
 
 TEST(PageAudit, ThatWasBlindCountsOnlyForTheBlind) {

@@ -22,20 +22,22 @@ void Clients::expect_answer(Call call, Instant wait_ends) {
     const auto time_lost = [this, &daemon] {
       return daemon.process().time_lost() + process_.time_lost();
     };
-    process_.after(kLastAttempt, [=, this, &daemon, began = context_.now(), lost = time_lost(),
-                                  ran = daemon.process().running()] {
-      const auto pending = pending_.find(call);
-      if (pending == pending_.end() || !daemon.process().alive()) return;
-      // A host that has just joined may wait out two renewals.
-      const Vitals vitals = daemon.node().vitals();
-      bool excused = !ran || time_lost() != lost ||
-                     (vitals.on_probation && 3 * vitals.timers.renew >= kLastAttempt);
-      for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
-        excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
-      if (excused) return expect_answer(call, daemon.process().now());
-      context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
-                    name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
-    });
+    process_.after(
+        kLastAttempt, [=, this, &daemon, began = context_.now(), lost = time_lost(),
+                       ran = daemon.process().running(),
+                       was_new = daemon.process().alive() && daemon.node().vitals().on_probation] {
+          const auto pending = pending_.find(call);
+          if (pending == pending_.end() || !daemon.process().alive()) return;
+          // A host that has just joined may wait out two renewals.
+          const Vitals vitals = daemon.node().vitals();
+          bool excused =
+              !ran || time_lost() != lost || (was_new && 3 * vitals.timers.renew >= kLastAttempt);
+          for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
+            excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
+          if (excused) return expect_answer(call, daemon.process().now());
+          context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
+                        name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
+        });
   });
 }
 

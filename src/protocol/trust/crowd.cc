@@ -1,0 +1,115 @@
+#include "protocol/trust/crowd.h"
+
+#include "base/backoff.h"
+#include "protocol/core/rings.h"
+#include "protocol/trust/hearing.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kPatience = 1s;
+// An audit reads 2 KiB for each ID. At most one knock stands in 2.7 times this wait, so all the
+// audits together read under 100 MiB/s.
+constexpr Duration kKnockPerId = 8us;
+// A table from one disk is an eighth of that from each.
+constexpr Duration kCensusPerId = 1ms;
+constexpr Duration kFirstRest = 100ms;
+constexpr int kRenewalsForAVoucher = 8;
+
+}  // namespace
+
+Crowd::Crowd(Disks& disks, Roster& roster, Recovery& recovery, std::optional<HostId> wanted_id)
+    : disks_(disks), roster_(roster), recovery_(recovery) {
+  if (disks.puts_off_audit()) tasks_.spawn(run(wanted_id));
+}
+
+Task<> Crowd::run(std::optional<HostId> wanted_id) {
+  const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
+  if (co_await disks_.changed().until(all_answer, scheduler_.now() + kPatience) &&
+      !co_await is_alone()) {
+    co_await roster_.read(disks_.layout().marks_and_head(), From::kMajority);
+    const HostId any = 1 + scheduler_.random() % roster_.size();
+    const HostId id = std::clamp<HostId>(wanted_id.value_or(any), 1, roster_.size());
+    if (co_await read_group(disks_.layout().group_of(id))) {
+      scheduler_.reached("crowd: put off its audit");
+      tasks_.spawn(take_census());
+      co_await await_turn_to_audit();
+    }
+  }
+  disks_.put_off_audit(false);
+}
+
+// A disk that is slow to tell is probably crowded.
+Task<bool> Crowd::is_alone() {
+  if (!scheduler_.defends("a-crowd-puts-off-audits")) co_return true;
+  co_return co_await with_deadline(scheduler_, scheduler_.now() + kPatience, knock()) == true;
+}
+
+Task<bool> Crowd::knock() {
+  Link& link = disks_[0];
+  const Range door{Layout::scratch().first};
+  const std::vector probe{
+      ExtentBuilder(0, door.first).begin_sector({0, scheduler_.random()}).finish()};
+  if (!co_await link.write(probe, Lane::kUrgent, Link::Contents::kSame)) co_return true;
+  co_await scheduler_.sleep(kKnockPerId * roster_.size());
+  const Buffer found = co_await link.read(door, Lane::kUrgent);
+  co_return !found || *found == *probe.front().data;
+}
+
+Task<bool> Crowd::read_group(uint32_t group) {
+  const Layout& layout = disks_.layout();
+  const std::vector<HostId> ids = ids_in_group(layout, group);
+  Ranges ranges = survey_of_group(layout, group);
+  // Both of the slots that pulses take turns in, to notice a snapshot.
+  co_await roster_.read(add_rings(ranges, layout, ids, 2), From::kMajority);
+  // Whether any host runs decides this one's clock and its probation.
+  if (roster_.live_ids().empty() && disks_.puts_off_audit() &&
+      scheduler_.defends("an-empty-group-is-no-empty-cluster")) {
+    co_await roster_.read(layout.table(), From::kMajority);
+    std::vector<HostId> some = roster_.live_ids();
+    some.resize(std::min<size_t>(some.size(), first_auditors(layout)));
+    Ranges rings;
+    if (!some.empty()) co_await roster_.read(add_rings(rings, layout, some, 2), From::kMajority);
+  }
+  co_await roster_.divergence().settle();
+  if (!disks_.counts_without_audit()) co_return false;
+  if (roster_.live_ids().empty()) recovery_.note_roster_filled();
+  group_ = ids;
+  disks_.changed().notify();
+  co_return true;
+}
+
+// Most of the crowd has joined by then.
+Task<> Crowd::take_census() {
+  owes_a_census_ = true;
+  const Duration spread = kCensusPerId * roster_.size();
+  co_await roster_.changed().until([this] { return roster_.board().has_joined(); },
+                                   scheduler_.now() + spread);
+  co_await scheduler_.sleep(spread / 4 + scheduler_.random_up_to(spread));
+  co_await roster_.read(disks_.layout().table(), {From::kOne, Lane::kHint});
+  owes_a_census_ = false;
+  recovery_.note_roster_filled();
+}
+
+Task<> Crowd::await_census() {
+  co_await disks_.changed().until([this] { return !owes_a_census_; });
+}
+
+Task<> Crowd::await_turn_to_audit() {
+  const auto is_turn = [this] {
+    const HostId id = recovery_.own_id();
+    return !disks_.counts_without_audit() || (id != 0 && id <= first_auditors(disks_.layout())) ||
+           (disks_.is_everything(disks_.trusted()) && !owes_a_census_);
+  };
+  const Duration all_knock = kKnockPerId * roster_.size() * roster_.size();
+  const Time deadline = scheduler_.now() + kRenewalsForAVoucher * disks_.timers().renew +
+                        scheduler_.random_up_to(std::min(all_knock, disks_.timers().fence / 2));
+  for (Backoff backoff(scheduler_, kFirstRest, kFirstRest + all_knock);;) {
+    const Time wake = scheduler_.now() + scheduler_.random_up_to(2 * backoff.next());
+    if (co_await disks_.changed().until(is_turn, std::min(wake, deadline)) || wake >= deadline ||
+        co_await is_alone())
+      co_return;
+  }
+}
+
+}  // namespace tenure

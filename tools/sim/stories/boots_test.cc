@@ -1,0 +1,95 @@
+// Hosts that boot together join without each auditing every ID.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+constexpr Grouping kSmallGroups{.group_size = 8, .gate_span = 8, .cache_above = 0};
+
+void kill_all(Stage& cluster) {
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+}
+
+// Another host's knock lands just after this one's, for as long as that.
+void start_in_a_crowd(Stage& cluster, HostNumber host, HostId id, Duration length) {
+  cluster.world.start(host, {.host_id = id});
+  for (const Instant end = cluster.now() + length; cluster.now() < end && !cluster.world.halted();
+       cluster.wait(20us))
+    cluster.contents(kA).write(Layout::scratch().first, Bytes(kSectorBytes, 1));
+}
+
+TEST(BootingCrowd, JoinsWithNoAuditAndSoonVotes) {
+  Stage cluster({.hosts = 120, .grouping = kSmallGroups});
+  for (HostNumber host = 60; host < 120; ++host) cluster.kill_host(host);
+  cluster.wait(1min);
+  ASSERT_TRUE(cluster.start_all(2s));
+  const auto has_no_audit = [&](HostNumber host) {
+    const Vitals vitals = cluster.world.boot(host)->daemon().node().vitals();
+    return vitals.disks.at(kA).status.state == DiskState::kUnverified;
+  };
+  EXPECT_GT(std::ranges::count_if(cluster.world.all_hosts(), has_no_audit), 15);
+  cluster.wait(7s);
+  for (HostNumber host = 60; host < 120; ++host) {
+    const Instant asked = cluster.now();
+    EXPECT_THAT(cluster.acquire(host, std::to_string(host)), granted());
+    EXPECT_LT(cluster.now() - asked, 100ms);
+  }
+}
+
+TEST(BootingCrowd, JoinsAndTakesItsLeasesBackAfterAPowerLoss) {
+  Stage cluster({.hosts = 40, .hostility = kHostile, .grouping = kSmallGroups});
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.wait(10s);
+  kill_all(cluster);
+  const Instant lost = cluster.now();
+  ASSERT_TRUE(cluster.start_all(55s));
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 10s), granted());
+  EXPECT_LT(cluster.now() - lost, 55s);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+// The holder's claim of its ID is on A and B. B forgets it, and its sectors on A go bad.
+TEST(BootingCrowd, ClaimsNoIdThatOnlyAnUnreadDiskShowsTaken) {
+  constexpr HostId kId = 5;
+  Stage cluster({.grouping = kSmallGroups});
+  kill_all(cluster);
+  cluster.world.start(kWitness, {.host_id = 1});
+  cluster.wait(2min);
+  cluster.kill_host(kWitness);
+  cluster.wait(1s);
+  const Storage old = cluster.contents(kB);
+  cluster.fail_sectors({kHolder}, {kC}, cluster.layout().front(), kForGood);
+  cluster.world.start(kHolder, {.host_id = kId});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.freeze(kHolder, Part::kDaemon, 15s);
+  cluster.swap_disk(kB, old);
+  cluster.wait(1s);
+  const Layout layout = cluster.layout();
+  for (const SectorNo sector : {layout.door(kId, 0), layout.door(kId, 1), layout.record(kId),
+                                layout.pulse(kId, 0), layout.pulse(kId, 1)})
+    cluster.corrupt(kA, sector);
+  start_in_a_crowd(cluster, kRival, kId, 300ms);
+  EXPECT_FALSE(cluster.joins(kRival, 2min));
+}
+
+// Q1, for a host whose own group shows nobody.
+TEST(BootingCrowd, WaitsForAHostThatRestoredDisksShowInAnotherGroup) {
+  Stage cluster({.hosts = 12, .grouping = kSmallGroups});
+  kill_all(cluster);
+  cluster.world.start(kHolder, {.host_id = 1});
+  cluster.wait(2min);
+  const std::vector copies{cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
+  cluster.wait(1min);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.swap_disk(disk, copies[disk]);
+  cluster.hide(kHolder, {kA, kB, kC}, 25s);
+  cluster.wait(1s);
+  start_in_a_crowd(cluster, kRival, 12, 300ms);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 3min), Not(granted()));
+}
+
+}  // namespace
+}  // namespace tenure::sim
