@@ -155,7 +155,10 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (shut_) return unavailable(*shut_);
   const Lease& lease = leases_.at(request.asked.lease);
   const Time now = scheduler_.now();
-  if (std::max(request.deadline, lease.awaits_wills_since) < now - kPatienceWithAudits)
+  // A probation may have used up most of the time by which a call may outlast its wait.
+  const Time wills_due = std::clamp(lease.awaits_wills_since, request.deadline,
+                                    request.deadline + kPatienceWithAudits + kPatienceWithRivals);
+  if (lease.awaits_wills_since != kNever && wills_due < now - kPatienceWithAudits)
     return unavailable("the list of lost leases cannot be read or written on a majority of disks");
   if (is_being_granted(id)) return std::nullopt;
   if (const Result<> within = check_queues_for(request.asked); !within)

@@ -62,6 +62,13 @@ Task<bool> Crowd::read_group(uint32_t group) {
   Ranges ranges = survey_of_group(layout, group);
   // Both of the slots that pulses take turns in, to notice a snapshot.
   co_await roster_.read(add_rings(ranges, layout, ids, 2), From::kMajority);
+  // In a new fleet the first group goes first, and a few hosts of each other spare the rest the
+  // table.
+  if (roster_.live_ids().empty() && disks_.puts_off_audit() && group != 0) {
+    const Duration spread = kCensusPerId * roster_.size() / 2;
+    co_await scheduler_.sleep(spread / 4 + scheduler_.random_up_to(spread));
+    co_await roster_.read(ranges, From::kMajority);
+  }
   // Whether any host runs decides this one's clock and its probation.
   if (roster_.live_ids().empty() && disks_.puts_off_audit() &&
       scheduler_.defends("an-empty-group-is-no-empty-cluster")) {

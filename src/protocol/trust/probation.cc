@@ -91,7 +91,10 @@ class Probation {
     if (live.empty()) return;
     watched_ = live;
     if (!roster_.are_many()) return;
-    const HostId part = live[scheduler_.random() % live.size()] / kIdsInALook;
+    // In a crowd, the lowest IDs are the first to vote.
+    const size_t among =
+        turns_++ % 2 == 0 ? std::min<size_t>(live.size(), 2 * kIdsInALook) : live.size();
+    const HostId part = live[scheduler_.random() % among] / kIdsInALook;
     std::erase_if(watched_, [part](HostId id) { return id / kIdsInALook != part; });
   }
 
@@ -159,6 +162,7 @@ class Probation {
   std::map<HostId, Epoch> shown_;
   std::vector<HostId> watched_ = roster_.live_ids();
   Time turn_ends_ = kLongAgo;
+  size_t turns_ = 0;
   std::map<std::pair<HostId, size_t>, Rises> rises_;  // By ID and disk.
 };
 

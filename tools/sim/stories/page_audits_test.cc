@@ -114,6 +114,28 @@ TEST(PageAudit, HasALiveHostFindItsLostPages) {
   }
 }
 
+// Its last record is on A and B, and its gate on B and C.
+TEST(PageAudit, PostsADeadHostBehindALostGate) {
+  constexpr HostId kGated = 20;
+  Audited cluster({.grouping = kTinyGroups, .ids = kGated});
+  const Storage old = cluster.contents(kA);
+  cluster.reboot(kHolder, {.host_id = kGated});
+  ASSERT_TRUE(cluster.all_vouch(1min));
+  cluster.hide(kHolder, {kC});
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+  const Range gate{cluster.layout().gate(cluster.layout().gate_of(kGated))};
+  cluster.kill_host(kHolder);
+  cluster.wait(kFailover);
+  cluster.forget(kA, old, {gate});
+  // No mending of it lasts.
+  const Buffer closed = cluster.contents(kA).read(gate.first, 1);
+  const auto is_posted = [&] {
+    cluster.contents(kA).write(gate.first, *closed);
+    return cluster.has_reached("page audit: posted a laggard");
+  };
+  EXPECT_TRUE(cluster.world.run_until(is_posted, 30s, 100us));
+}
+
 TEST(PageAudit, WaitsUntilALostGateIsWrittenAgain) {
   constexpr HostId kGated = 20;
   Audited cluster({.grouping = kTinyGroups, .ids = kGated});

@@ -110,7 +110,7 @@ TEST(Newcomer, SaysWhyItWaitsAfterAPowerLoss) {
 // T202.
 TEST(FrozenJoiner, GrantsNothingThroughSnapshotsThatAgedMeanwhile) {
   for (Duration phase = 50ms; phase < 1s && !HasFailure(); phase += 20ms) {
-    Stage cluster({.hosts = 5, .disks = 5});
+    Stage cluster({.seed = static_cast<uint64_t>(phase / 1ms), .hosts = 5, .disks = 5});
     cluster.kill_host(kRival);
     cluster.slow({3, 4}, {.latency = 40ms}, kForGood);
     cluster.wait(1min);
