@@ -33,10 +33,13 @@ Task<> RightOfWay::stand_aside(Task<> until) {
 // lease would do so in turn.
 Task<> RightOfWay::stand_aside_if_a_disk_falls_silent() {
   const auto is_lone_laggard = [this] {
-    const DiskSet prompt = disks_.where([this](size_t d) { return disks_[d].delay() < kSilent; });
+    // In a crowd every disk is late, and one of them is the first to seem silent.
+    const DiskSet prompt =
+        disks_.where([this](size_t d) { return disks_[d].delay() < kSilent / 2; });
+    const DiskSet silent = disks_.where([this](size_t d) { return disks_[d].delay() >= kSilent; });
     const DiskSet quick = disks_.where([this](size_t d) { return disks_[d].latency() < kQuick; });
     return disks_.is_majority(disks_.usable() & prompt) &&
-           (disks_.keeping_up() & quick & ~prompt).any();
+           (disks_.keeping_up() & quick & silent).any();
   };
   const bool lagged_before = std::exchange(lagged_, false);
   do {
