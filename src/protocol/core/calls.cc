@@ -4,50 +4,89 @@ namespace tenure {
 namespace {
 
 constexpr int kRoundTripsToGather = 16;
-constexpr Duration kSlowestPoll = 250ms;
+constexpr Duration kSlowestPoll = 400ms;
 constexpr int kMostPolls = 8;
+// Their calls and replies are one small request.
+constexpr uint32_t kGroupsInAPoll = 8;
+constexpr size_t kCallsOfACrowd = 3;
+constexpr Duration kBusy = 50ms;
+constexpr Duration kLongestCrowd = 10s;
 
+// In a cold start, a sweeper would get no more of the disk than each host that waits for it. Its
+// cells would stay stale for seconds, and every search would read their pages. So while a crowd
+// keeps the disk busy, callers only poll. The pages then land first, and the sweeps are quick.
 class Call {
  public:
   Call(Disks& disks, Cells& cells, size_t place, uint32_t group)
       : disks_(disks), cells_(cells), place_(place), group_(group) {}
 
-  Task<bool> run(Rows rows) {
+  Task<bool> await_sweep(Rows rows) {
     const bool swept_early =
         !scheduler_.defends("sweep-after-call") && scheduler_.random() % 2 == 0 && co_await sweep();
     const std::optional<Nonce> own = co_await cells_.raise(place_, session_, call_, Lane::kBallot);
     if (!own) co_return false;
 
     std::set<Nonce> later_calls;
-    Duration rest = kRoundTripsToGather * disks_[place_].latency();
-    for (int polls = 0; polls < kMostPolls || !scheduler_.defends("call-times-out"); ++polls) {
-      rest = std::min(rest, kSlowestPoll);
-      co_await scheduler_.sleep(std::exchange(rest, 2 * rest));
-      const auto poll = co_await cells_.read(place_, session_, Range{call_, 2}, Lane::kBallot);
-      if (!poll) co_return false;
-      const Nonce call = nonce_in(*poll, call_);
-      if (call == own) co_return co_await answer(call, swept_early);
+    rest_ = kRoundTripsToGather * disks_[place_].latency();
+    for (int polls = 0; polls < kMostPolls || !scheduler_.defends("call-times-out");) {
+      if (!co_await poll()) co_return false;
+      const Nonce call = nonce_at(call_);
+      if (call == own && !is_crowded()) co_return co_await answer(call, swept_early);
       later_calls.insert(call);
       // The sweep for an earlier call may have passed a row before this host's page was there.
-      const Nonce reply = nonce_in(*poll, reply_);
+      const Nonce reply = nonce_at(reply_);
       if (reply != 0 &&
           (later_calls.contains(reply) || !scheduler_.defends("reply-names-later-call"))) {
         scheduler_.reached("calls: one host swept for another");
         co_return true;
       }
+      if (!is_crowded()) ++polls;
     }
     scheduler_.reached("calls: no reply came");
-    co_return co_await sweep(rows);
+    co_return co_await sweep(rows, Lane::kBallot);
+  }
+
+  Task<> await_room_to_search() {
+    while (scheduler_.now() < patient_until_ && (is_crowded() || unanswered_ >= kCallsOfACrowd)) {
+      scheduler_.reached("calls: let a crowd's sweeps go first");
+      if (!co_await poll()) break;
+    }
   }
 
  private:
-  Nonce nonce_in(const Reading& poll, SectorNo sector) const {
-    return poll.intact(sector)[place_] ? nonce_of(poll.copy(place_, sector)) : 0;
+  Task<bool> poll() {
+    rest_ = std::min(rest_, kSlowestPoll);
+    co_await scheduler_.sleep(rest_ / 2 + scheduler_.random_up_to(rest_));
+    rest_ *= 2;
+    const uint32_t open = std::max(layout_.group_of(layout_.open_ids()), group_) + 1;
+    const uint32_t end = std::min(group_ + kGroupsInAPoll, open);
+    const uint32_t first = end - std::min(end, kGroupsInAPoll);
+    const Range calls = Range::between(layout_.call(first), layout_.call(end));
+    poll_ = co_await cells_.read(place_, session_, calls, Lane::kBallot);
+    if (!poll_) co_return false;
+
+    is_busy_ = scheduler_.now() - poll_->started() > kBusy;
+    recent_ = unanswered_ = 0;
+    for (uint32_t group = first; group < end; ++group) {
+      const Flag call = decode_flag(poll_->copy(place_, layout_.call(group)));
+      if (call.date + kLongestCrowd.count() < cells_.date()) continue;
+      ++recent_;
+      if (call.nonce != nonce_at(layout_.reply(group))) ++unanswered_;
+    }
+    co_return true;
   }
 
-  Task<bool> sweep(Rows rows = Rows().set()) {
+  bool is_crowded() const {
+    return is_busy_ && recent_ >= kCallsOfACrowd && scheduler_.now() < patient_until_;
+  }
+
+  Nonce nonce_at(SectorNo sector) const {
+    return poll_->intact(sector)[place_] ? nonce_of(poll_->copy(place_, sector)) : 0;
+  }
+
+  Task<bool> sweep(Rows rows = Rows().set(), Lane lane = Lane::kUrgent) {
     co_return disks_[place_].session() ==
-        session_&& co_await cells_.sweep(place_, group_, Lane::kBallot, rows);
+        session_&& co_await cells_.sweep(place_, group_, lane, rows);
   }
 
   Task<bool> answer(Nonce call, bool swept) {
@@ -66,18 +105,28 @@ class Call {
   Disks& disks_;
   Cells& cells_;
   Scheduler& scheduler_ = disks_.scheduler();
+  const Layout& layout_ = disks_.layout();
   const size_t place_;
   const uint32_t group_;
   const uint64_t session_ = disks_[place_].session();
-  const SectorNo call_ = disks_.layout().call(group_);
-  const SectorNo reply_ = disks_.layout().reply(group_);
+  const SectorNo call_ = layout_.call(group_);
+  const SectorNo reply_ = layout_.reply(group_);
+  const Time patient_until_ = scheduler_.now() + kLongestCrowd;
+  Duration rest_{};
+  // What the last poll showed.
+  std::optional<Reading> poll_;
+  bool is_busy_ = false;
+  size_t recent_ = 0;
+  size_t unanswered_ = 0;
 };
 
 }  // namespace
 
 Task<bool> call_for_a_sweep(Disks& disks, Cells& cells, size_t place, uint32_t group, Rows rows) {
   Call call(disks, cells, place, group);
-  co_return co_await call.run(rows);
+  if (!co_await call.await_sweep(rows)) co_return false;
+  co_await call.await_room_to_search();
+  co_return true;
 }
 
 }  // namespace tenure

@@ -169,7 +169,9 @@ Task<> Cells::note_table(Flagged flag, Lane lane) {
   co_await deliver(place, flag.session, out.finish(), lane);
 }
 
+// On a disk that a crowd has slowed, a refresh would only leave the cell stale for longer.
 void Cells::mend(size_t place, size_t row, uint32_t group) {
+  if (disks_.slow()[place] && !disks_.slow_for_long()[place]) return;
   const Cell cell(place, layout_.flag(row, group));
   if (mending_.insert(cell).second) tasks_.spawn(run_mend(cell, refresh(place, row, group)));
 }
