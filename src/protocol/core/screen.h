@@ -31,6 +31,8 @@ class Screen {
   void take_flags(const Reading& reading);
   // A page that `spared` wrote makes no suspect.
   void take_pages(const Reading& reading, std::optional<std::pair<HostId, Incarnation>> spared);
+  // The search will read that group's records instead.
+  void leave_out(uint32_t group) { groups_[group].is_open = false; }
   // Forgets all but the notes.
   void begin_again();
 

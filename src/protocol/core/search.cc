@@ -118,6 +118,7 @@ Task<bool> Search::look() {
     ranges.add(layout_.marks_and_head());
     for (Screen& screen : screens_) {
       if (looks > 0) screen.begin_again();
+      if (const auto own = group_to_read_whole()) screen.leave_out(*own);
       Screen::Groups groups = screen.matching();
       if (claim_ != nullptr && claim_->awaits_note(screen.row()))
         groups.push_back(layout_.group_of(finder_.member_->id()));
@@ -155,6 +156,14 @@ Task<bool> Search::look() {
     if (stale.any()) co_await rest(looks);
   }
   co_return false;
+}
+
+// A claimant's own names make its group's note match in every row. For a large batch, that group's
+// records are one request where its pages would be dozens.
+std::optional<uint32_t> Search::group_to_read_whole() const {
+  if (claim_ == nullptr || screens_.size() < Publisher::kRowsOfALargeBatch) return std::nullopt;
+  const uint32_t own = layout_.group_of(finder_.member_->id());
+  return layout_.last_in(own) <= open_ids_ ? std::optional(own) : std::nullopt;
 }
 
 // In a crowd, the stale groups' notes are on their way, and cost less to read than their pages.
@@ -229,6 +238,11 @@ Task<> Search::read_suspects() {
   for (;;) {
     // The notices that are read can tell of more of those.
     std::vector<HostId> always = unpaged_;
+    if (const auto own = group_to_read_whole();
+        own && scheduler_.defends("batch-suspects-its-group")) {
+      for (HostId id = layout_.first_in(*own); id <= layout_.last_in(*own); ++id)
+        always.push_back(id);
+    }
     append(always, posted_laggards(roster_));
     append(always, roster_.hidden().ids());
     std::vector<HostId> ids;

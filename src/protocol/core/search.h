@@ -31,6 +31,7 @@ class Search {
   Task<> read_ahead(bool head, bool notes);
   Task<bool> read_cache();
   Task<bool> look();
+  std::optional<uint32_t> group_to_read_whole() const;
   Task<bool> await_notes();
   Task<bool> read_open_groups();
   Task<std::optional<Reading>> read(Ranges ranges);
