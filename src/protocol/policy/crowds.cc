@@ -17,6 +17,8 @@ constexpr Duration kLeastPatience = 12s;
 constexpr size_t kFewRows = 4;
 constexpr double kLowChance = 0.05;
 constexpr Duration kRemembered = 10s;
+constexpr Duration kVoucherIsDueFor = 1min;
+constexpr Duration kTimeToGather = 1ms;
 
 }  // namespace
 
@@ -33,14 +35,31 @@ Task<bool> Crowds::await_room() {
   const Duration latency = disks_.latency();
   least_latency_ = std::min(least_latency_, latency);
   const bool seems_calm = recent() < kCrowd && latency < kSuspectDelay;
-  if (waiting_ == 0 && (seems_calm || !finder_.uses_cache())) co_return false;
+  if (waiting_ == 0 && (seems_calm || !finder_.uses_cache()) && !is_voucher_due()) co_return false;
   if (++waiting_ == 1) tasks_.spawn(let_in());
   co_return co_await opened_.until([&] { return let_in_ >= asked; });
 }
 
+// Without the cache, a batch reads the table and the area of each dense host. A large fleet that
+// did so as it started would also delay the voucher, which is only seconds away.
+bool Crowds::is_voucher_due() const {
+  if (roster_.size() <= Publisher::kMostIdsInACheapTable || !disks_.layout().has_cache() ||
+      disks_.is_majority(disks_.cached()))
+    return false;
+  const Time lately = scheduler_.now() - kVoucherIsDueFor;
+  return (disks_.usable() &
+          disks_.where([&](size_t d) { return disks_[d].session_opened() > lately; }))
+      .any();
+}
+
 Task<> Crowds::let_in() {
   const Time deadline = scheduler_.now() + kLeastPatience + scheduler_.random_up_to(kLeastPatience);
-  if (scheduler_.defends("claims-wait-out-a-crowd"))
+  if (is_voucher_due()) {
+    co_await scheduler_.sleep(kTimeToGather);
+    if (waiting_ > kFewRows)
+      co_await disks_.changed().until([this] { return !is_voucher_due(); }, deadline);
+  }
+  if (finder_.uses_cache() && scheduler_.defends("claims-wait-out-a-crowd"))
     co_await with_deadline(scheduler_, deadline, find_room());
   waiting_ = 0;
   let_in_ = scheduler_.now();

@@ -23,6 +23,7 @@ class Crowds {
 
  private:
   double recent() const;
+  bool is_voucher_due() const;
   Task<> let_in();
   Task<bool> find_room();
 
