@@ -11,6 +11,7 @@ constexpr uint32_t kGroupsInAPoll = 8;
 constexpr size_t kCallsOfACrowd = 3;
 constexpr Duration kBusy = 50ms;
 constexpr Duration kLongestCrowd = 10s;
+constexpr Duration kBeat = 1s;
 
 // In a cold start, a sweeper would get no more of the disk than each host that waits for it. Its
 // cells would stay stale for seconds, and every search would read their pages. So while a crowd
@@ -31,7 +32,14 @@ class Call {
     for (int polls = 0; polls < kMostPolls || !scheduler_.defends("call-times-out");) {
       if (!co_await poll()) co_return false;
       const Nonce call = nonce_at(call_);
-      if (call == own && !is_crowded()) co_return co_await answer(call, swept_early);
+      if (call == own && !is_crowded()) {
+        if (!is_rush() || std::exchange(has_waited_for_the_beat_, true))
+          co_return co_await answer(call, swept_early);
+        scheduler_.reached("calls: swept on the beat");
+        co_await scheduler_.sleep(kBeat - Duration(cells_.date()) % kBeat);
+        rest_ = 0us;
+        continue;
+      }
       later_calls.insert(call);
       // The sweep for an earlier call may have passed a row before this host's page was there.
       const Nonce reply = nonce_at(reply_);
@@ -47,7 +55,9 @@ class Call {
   }
 
   Task<> await_room_to_search() {
-    while (scheduler_.now() < patient_until_ && (is_crowded() || unanswered_ >= kCallsOfACrowd)) {
+    const Time next_beat = scheduler_.now() + kBeat;
+    const auto others_sweep = [&] { return unanswered_ >= kCallsOfACrowd && !is_rush(); };
+    while (is_crowded() || (others_sweep() && scheduler_.now() < next_beat)) {
       scheduler_.reached("calls: let a crowd's sweeps go first");
       if (!co_await poll()) break;
     }
@@ -57,7 +67,7 @@ class Call {
   Task<bool> poll() {
     rest_ = std::min(rest_, kSlowestPoll);
     co_await scheduler_.sleep(rest_ / 2 + scheduler_.random_up_to(rest_));
-    rest_ *= 2;
+    rest_ = rest_ == 0us || is_rush() ? kSlowestPoll : 2 * rest_;
     const uint32_t open = std::max(layout_.group_of(layout_.open_ids()), group_) + 1;
     const uint32_t end = std::min(group_ + kGroupsInAPoll, open);
     const uint32_t first = end - std::min(end, kGroupsInAPoll);
@@ -66,12 +76,14 @@ class Call {
     if (!poll_) co_return false;
 
     is_busy_ = scheduler_.now() - poll_->started() > kBusy;
-    recent_ = unanswered_ = 0;
+    recent_ = unanswered_ = just_swept_ = 0;
     for (uint32_t group = first; group < end; ++group) {
       const Flag call = decode_flag(poll_->copy(place_, layout_.call(group)));
       if (call.date + kLongestCrowd.count() < cells_.date()) continue;
       ++recent_;
       if (call.nonce != nonce_at(layout_.reply(group))) ++unanswered_;
+      const Flag reply = decode_flag(poll_->copy(place_, layout_.reply(group)));
+      if (reply.date + 2 * kBeat.count() > cells_.date()) ++just_swept_;
     }
     co_return true;
   }
@@ -79,6 +91,10 @@ class Call {
   bool is_crowded() const {
     return is_busy_ && recent_ >= kCallsOfACrowd && scheduler_.now() < patient_until_;
   }
+
+  // If calls keep coming, all groups sweep together on a beat of the clock that hosts roughly
+  // share. Each sweep then serves many, and the cells are fresh in between.
+  bool is_rush() const { return just_swept_ > kGroupsInAPoll / 2; }
 
   Nonce nonce_at(SectorNo sector) const {
     return poll_->intact(sector)[place_] ? nonce_of(poll_->copy(place_, sector)) : 0;
@@ -98,7 +114,7 @@ class Call {
 
   void reply(Nonce call) {
     ExtentBuilder out(disks_.cluster().id, reply_);
-    encode_flag({call}, out);
+    encode_flag({call, cells_.date()}, out);
     cells_.send(place_, session_, out.finish());
   }
 
@@ -113,11 +129,13 @@ class Call {
   const SectorNo reply_ = layout_.reply(group_);
   const Time patient_until_ = scheduler_.now() + kLongestCrowd;
   Duration rest_{};
+  bool has_waited_for_the_beat_ = false;
   // What the last poll showed.
   std::optional<Reading> poll_;
   bool is_busy_ = false;
   size_t recent_ = 0;
   size_t unanswered_ = 0;
+  size_t just_swept_ = 0;
 };
 
 }  // namespace
