@@ -126,6 +126,21 @@ TEST_F(Searches, AnOldGuessIsRaisedAboveAGenerationThatOnlyAFloorShows) {
   }
 }
 
+TEST_F(Searches, ALargeBatchFindsAHolderInItsOwnGroupByItsRecord) {
+  // With dense hosts about, a batch does better by the cache than by the table.
+  for (const HostNumber host : world.all_hosts()) {
+    for (int number = 0; number < 600; ++number)
+      ask(host, Ask{.lease = fmt::format("{}-{:0200}", host, number)});
+  }
+  wait(10s);
+  ASSERT_THAT(acquire(neighbour, "vm"), granted());
+  for (int number = 0; number < 130; ++number) {
+    const std::string lease = std::to_string(number);
+    ask(holder, Ask{.lease = lease});
+  }
+  EXPECT_THAT(await(ask(holder, Ask{.lease = "vm"})), busy());
+}
+
 TEST_F(Searches, AWriterFindsAReader) {
   ASSERT_THAT(await(ask(holder, Ask{.lease = "vm", .shared = true})), granted());
   EXPECT_THAT(acquire(rival, "vm"), busy());
