@@ -10,7 +10,7 @@ constexpr Duration kRetryAfter = 500ms;
 // the table's flag goes ahead by longer than a search lasts, and makes every host read the board.
 constexpr Duration kHeirsLead = 2s;
 constexpr Duration kTurnForEachId = 3ms;
-// Each new note of the table costs every host's next ballot a second look.
+// Each new note of the table costs every host's next ballot a second look, so many share one.
 constexpr Duration kLeastLifeOfAList = 1s;
 
 }  // namespace
@@ -167,14 +167,16 @@ Task<> Announcer::leave_the_list(size_t place, Mirror::Version paged) {
   const Layout& layout = disks_.layout();
   const uint64_t session = disks_[place].session();
   if (!co_await mirror_.await_on(place, session, paged)) co_return;
-  for (;;) {
-    co_await scheduler_.sleep(scheduler_.random_up_to(kLeastLifeOfAList));
+  for (;; co_await scheduler_.sleep(scheduler_.random_up_to(kLeastLifeOfAList))) {
     const auto head = co_await cells_.read(place, session, layout.head(), Lane::kBallot);
     if (!head) co_return;
     const Flag flag = decode_flag(head->copy(place, layout.table_flag()));
     const TableNote note = decode_table_note(head->copy(place, layout.table_note()));
     if (note.nonce == flag.nonce && !note.lists(id_)) co_return;
-    if (abs(Duration(cells_.date() - flag.date)) > kLeastLifeOfAList) break;
+    const bool lists_few = std::ranges::count_if(note.unpaged.bytes, std::identity()) == 1;
+    if ((lists_few && note.nonce == flag.nonce) ||
+        abs(Duration(cells_.date() - flag.date)) > kLeastLifeOfAList)
+      break;
   }
   cells_.mend_table(place);
 }

@@ -322,7 +322,7 @@ TEST_F(Announcements, AHostWithAFullRowIsListedUntilItHasTakenUpPagesAgain) {
 
   holder.ledger.drop(leases.front());
   holder.mirror.touch();
-  world.run_for(3s);
+  settle();
   EXPECT_FALSE(disk.may_be_unpaged(holder.id));
   EXPECT_TRUE(disk.suspects(holder.id, "vm"));
 }
