@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-485 fixed, 37 open, 14 no fix possible.
+486 fixed, 37 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -74,6 +74,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T200](T200.md) | 1 | fixed | A scope that another thread ends does not wait for what its own thread started | `test_so_does_one_whose_scope_is_left_by_another_thread` in `tests/test_scopes.py` |
 | [T201](T201.md) | 1 | fixed | A subreaper's scope does not wait for an orphan that begins after its end | `test_so_does_an_adopted_orphan_that_began_after_the_block` in `tests/test_scopes.py` |
 | [T260](T260.md) | 1 | fixed | A guest's definition goes stale under a libvirtd that marks no changes | `test_a_change_is_marked_though_the_lock_manager_has_been_turned_off`, `test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library` in `tests/test_libvirt_definitions.py` |
+| [T330](T330.md) | 1 | fixed | The audit of pages skips an unpaged host's, and the cache later hides that holder | `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |

@@ -90,9 +90,11 @@ class PageAudit {
     co_return reading.answered() & audited_;
   }
 
+  // An unpaged host's pages count too: it does not write them again as it leaves the table's note.
   Task<DiskSet> survey_pages(std::vector<Surveyed>& hosts, size_t row) {
-    const auto named = [row](const Record& record) {
-      return record.unpaged ? std::nullopt : record.page_stamp(row);
+    const bool checks_all = scheduler_.defends("audit-checks-the-unpaged");
+    const auto named = [&](const Record& record) {
+      return checks_all || !record.unpaged ? record.page_stamp(row) : std::nullopt;
     };
     Ranges ranges;
     for (const Surveyed& host : hosts) {

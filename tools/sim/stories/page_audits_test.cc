@@ -136,6 +136,32 @@ TEST(PageAudit, PostsADeadHostBehindALostGate) {
   EXPECT_TRUE(cluster.world.run_until(is_posted, 30s, 100us));
 }
 
+// One full row makes the holder unpaged. It writes no other page again as it leaves the list.
+TEST(PageAudit, FindsTheLostPageOfAHostThatIsUnpagedForNow) {
+  Audited cluster;
+  ASSERT_TRUE(cluster.all_vouch(12s));
+  const size_t row = row_of(LeaseKey::of("vm"));
+  const Storage old = cluster.contents(kB);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kA});
+  cluster.wait(10s);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  std::string ballast;
+  for (size_t number = 0, held = 0; held <= Page::kMostSlots; ++number) {
+    ballast = std::to_string(number);
+    const bool fills_the_row = row_of(LeaseKey::of(ballast)) == (row + 1) % Layout::kRows;
+    if (fills_the_row || number < 300) cluster.ask(kHolder, {.lease = ballast});
+    held += fills_the_row ? 1 : 0;
+  }
+  cluster.wait(10s);
+  cluster.forget(kB, old, {{cluster.layout().page(*cluster.id_of(kHolder), row)}});
+  ASSERT_TRUE(cluster.is_vouched_for_within(kB, 1min));
+  cluster.wait(10s);
+  ASSERT_TRUE(cluster.release(kHolder, ballast));
+  cluster.wait(3s);
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
+}
+
 TEST(PageAudit, WaitsUntilALostGateIsWrittenAgain) {
   constexpr HostId kGated = 20;
   Audited cluster({.grouping = kTinyGroups, .ids = kGated});
