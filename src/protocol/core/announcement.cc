@@ -96,6 +96,7 @@ Task<> Announcement::finish() {
   for (size_t place = 0; place < disks_.size(); ++place) note_later(place);
   co_await disks_.changed().until([this] { return pending_.none(); },
                                   scheduler_.now() + Link::kLongestLag);
+  member_.announcer().catch_up(disks_.all() & (~holders() | unconfirmed_), rows_);
 }
 
 }  // namespace tenure

@@ -19,7 +19,10 @@ Announcer::Announcer(Disks& disks, Mirror& mirror, Publisher& publisher, Cells& 
     : disks_(disks), mirror_(mirror), publisher_(publisher), cells_(cells), id_(id) {
   if (!disks.cluster().layout.has_cache()) return;
   tasks_.spawn(keep_taking_up_pages());
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_hinting(place));
+  for (size_t place = 0; place < disks.size(); ++place) {
+    tasks_.spawn(keep_hinting(place));
+    tasks_.spawn(keep_catching_up(place));
+  }
 }
 
 Task<std::optional<Announcer::Announced>> Announcer::announce(size_t place, Rows rows, Way way,
@@ -102,6 +105,25 @@ Task<> Announcer::keep_hinting(size_t place) {
   }
 }
 
+void Announcer::catch_up(DiskSet disks, Rows rows) {
+  if (disks.none() || !scheduler_.defends("missed-disk-gets-its-flags")) return;
+  for (const size_t place : places_in(disks)) hints_for_[place].missed |= rows;
+  hinted_.notify();
+}
+
+// The whole fleet may owe flags to an array that has come back.
+Task<> Announcer::keep_catching_up(size_t place) {
+  Hints& hints = hints_for_[place];
+  for (;;) {
+    co_await hinted_.until([&] { return hints.missed.any(); });
+    co_await scheduler_.sleep(kRetryAfter + until_the_groups_turn());
+    if (!(disks_.cached() & disks_.taking_writes() & ~disks_.slow())[place]) continue;
+    scheduler_.reached("announcer: caught a disk up");
+    hints.rows |= std::exchange(hints.missed, {});
+    hinted_.notify();
+  }
+}
+
 // After a cold start the whole fleet has pages to take up. The groups go by turns, on the clock
 // that all hosts roughly share, so that each needs only one sweep.
 Duration Announcer::until_the_groups_turn() const {
@@ -158,8 +180,9 @@ Task<> Announcer::announce_everything() {
     co_await disks_.changed().until([&] { return (disks_.keeping_up() & ~swept()).none(); },
                                     scheduler_.now() + Link::kLongestLag);
     const RollCall call(disks_, swept(), sessions);
-    if (co_await call.hear_majority(scheduler_.now() + disks_.timers().refresh())) co_return;
+    if (co_await call.hear_majority(scheduler_.now() + disks_.timers().refresh())) break;
   }
+  catch_up(disks_.all() & ~swept(), Rows().set());
 }
 
 // Every ballot reads the records of those that the table's note lists.

@@ -35,11 +35,15 @@ class Announcer {
   void hint(size_t row);
   // Returns once a majority has had the hints so far.
   Task<> await_hints();
+  // Announces those rows on disks that missed them, once they are well. The mirror brings them only
+  // the pages, and a disk that lies could then hide a holder.
+  void catch_up(DiskSet disks, Rows rows);
 
  private:
   Task<bool> announce_unpaged(size_t place, uint64_t session, Mirror::Version version);
   Task<bool> refresh(size_t place, Rows rows, Mirror::Version version);
   Task<> keep_hinting(size_t place);
+  Task<> keep_catching_up(size_t place);
   Duration until_the_groups_turn() const;
   Task<> keep_taking_up_pages();
   Task<> announce_everything();
@@ -48,6 +52,7 @@ class Announcer {
   struct Hints {
     Rows rows;
     uint64_t given = 0;  // Of `hints_`.
+    Rows missed;
   };
 
   Disks& disks_;

@@ -338,6 +338,26 @@ TEST(Cells, OneOnItsWayHoldsUpNoRecord) {
   }
 }
 
+TEST(Cells, OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Stage cluster({.seed = seed, .grouping = kTinyGroups});
+    // With a sharp filter, the rival would know of the holder from its record.
+    for (int number = 0; number < 600; ++number)
+      cluster.ask(kHolder, Ask{.lease = std::to_string(number)});
+    cluster.wait(2min);
+    cluster.hide(kRival, {kB});
+    cluster.cut({kHolder}, {kC}, Cut::kErrors, 10500ms);
+    cluster.wait(10s);
+    const Storage old = cluster.contents(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.wait(10min);
+    cluster.wait_for_renewal(kRival);
+    cluster.begin_doubt(kA);
+    cluster.contents(kA) = old;
+    EXPECT_THAT(cluster.acquire(kRival, "vm"), busy()) << seed;
+  }
+}
+
 class HeirsPages : public testing::Test {
  protected:
   HeirsPages() {

@@ -1,0 +1,22 @@
+# T334. A disk that catches up gets a holder's page, but no flag
+
+- **Status:** fixed
+- **Rank:** 2
+- **Test:** `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc`
+- **Found by:** a tester of the core
+
+## How it showed
+
+A holder was granted on A and B while its path to C was down. Ten minutes later A was rolled back with no connection broken, and a rival on A and C was granted too. By the table it was refused.
+
+## Cause
+
+C got the record and the page. Its note stayed fresh without the name.
+
+## Fix
+
+A host remembers the rows that each disk missed, and announces them there within seconds of its having a voucher again.
+
+## What remains
+
+A flag that goes with its page to a disk that the search then passes over is not checked. If a neighbour's flag and note came between the two there, that note lacks the name. It takes a silent loss as well to matter.
