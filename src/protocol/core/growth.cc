@@ -9,12 +9,22 @@ namespace {
 
 constexpr uint32_t kSectorsAtOnce = 256;
 
-// A will outlasts a maintenance, so only what is blank is written.
+bool has_been_written(const Bytes& found, Range range, const Cluster& cluster) {
+  for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+    const SectorView copy = sector_at(found, sector - range.first);
+    if (is_filler(copy) || is_intact(copy, cluster.origin, sector) ||
+        is_intact(copy, cluster.id, sector))
+      return true;
+  }
+  return false;
+}
+
+// A will outlasts a maintenance, so only what this cluster has never written is filled.
 Task<> fill_blanks(Disks& disks, Link& link, Range whole) {
   for (Range rest = whole; rest.count > 0 && !link.queue().is_slow();) {
     const Range part = rest.take(kSectorsAtOnce);
     const Buffer found = co_await link.read(part, Lane::kUrgent);
-    if (!found || !is_blank(*found)) break;
+    if (!found || has_been_written(*found, part, disks.cluster())) break;
     if (!co_await link.write(encode_filler(part), Lane::kUrgent)) break;
   }
   // A later daemon would not know of a write that may yet land.

@@ -85,7 +85,7 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
     if (!view || std::ranges::none_of(view->items_of(item.lease), is_it)) continue;
     if (slots && with_receipt(*slots, space, item).any()) continue;
     // So many bad copies could hide a receipt.
-    if (slots && !disks_.is_majority(slots->intact(space.first + item.receipt))) {
+    if (slots && !disks_.is_majority(reader_.sound(*slots, space.first + item.receipt))) {
       ++checked.unlisted;
       continue;
     }

@@ -1,6 +1,7 @@
 #include "protocol/lost/will_reader.h"
 
 #include "base/backoff.h"
+#include "protocol/io/unused.h"
 #include "protocol/layout/filler.h"
 #include "protocol/trust/vouching.h"
 
@@ -74,6 +75,17 @@ bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
   return disks_.is_majority(good);
 }
 
+// A disk may have missed the filling of a spare ID's will. It then has blanks there, or old data.
+// That looks like damage, but if every disk answers, damage hides nothing durable.
+DiskSet WillReader::sound(const Reading& reading, SectorNo sector) const {
+  const Layout& layout = disks_.layout();
+  if (sector < layout.will(layout.ungated_ids()).end() ||
+      !disks_.scheduler().defends("a-spare-will-may-be-unfilled"))
+    return reading.intact(sector);
+  if (disks_.is_everything(reading.answered())) return reading.answered();
+  return reading.intact(sector) | unused_on(reading, sector);
+}
+
 DiskSet WillReader::settled_for_peers(Time by) const {
   if (!disks_.scheduler().defends("a-peers-connection-settles-wills")) return {};
   return disks_.where([&](size_t d) {
@@ -104,7 +116,7 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
     const SectorNo step = pairs ? 2 : 1;
     return std::ranges::all_of(ranges, [&](Range range) {
       for (SectorNo sector = range.first; sector < range.end(); sector += step) {
-        if (!is_sure(reading, reading.intact(sector) | reading.intact(sector + step - 1)))
+        if (!is_sure(reading, sound(reading, sector) | sound(reading, sector + step - 1)))
           return false;
       }
       return true;

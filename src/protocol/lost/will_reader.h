@@ -50,6 +50,8 @@ class WillReader {
   bool is_sure(const Reading& reading, DiskSet good) const;
   // Reads until that holds of each sector. With `pairs`, either of two neighbours will do.
   Task<Reading> read_surely(Ranges ranges, Lane lane, bool pairs = false);
+  // The disks whose copies count, in telling whether that sector has been written.
+  DiskSet sound(const Reading& reading, SectorNo sector) const;
 
   struct Blobs {
     std::vector<Extent> extents;  // In order. One that was not found has no data.

@@ -21,6 +21,7 @@ class Growth : public testing::Test {
   bool is_open_on(DiskNumber disk) {
     return is_open_gate(sector_at(*cluster.contents(disk).read(gate().first, 1), 0));
   }
+  SectorNo first_slot() { return cluster.full_layout(kRival).will(kSpare).first; }
   void move_holder_behind_a_gate() {
     cluster.reboot(kHolder, {.host_id = kSpare});
     cluster.run_guest(kHolder, "vm", "x");
@@ -93,6 +94,35 @@ TEST_F(Growth, TheFirstHolderOfASpareIdWritesAllItsSectors) {
     for (SectorNo sector = space.first; sector < space.end(); ++sector)
       ASSERT_FALSE(is_blank(*cluster.contents(kA).read(sector, 1)));
   }
+}
+
+TEST_F(Growth, AWillThatADiskDidNotFillIsListedWhileAnotherIsDown) {
+  cluster.reboot(kWitness, {.host_id = kSpare + 1});
+  ASSERT_TRUE(cluster.joins(kWitness));
+  cluster.hide(kHolder, {kB}, 1min);
+  move_holder_behind_a_gate();
+  cluster.wait(3min);
+  ASSERT_TRUE(is_blank(*cluster.contents(kB).read(first_slot(), 1)));
+  cluster.bury(kHolder);
+  cluster.kill_disk(kA);
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
+}
+
+TEST_F(Growth, AWillIsFilledOverWhatItsLunHeldBefore) {
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.corrupt(disk, first_slot());
+  move_holder_behind_a_gate();
+  cluster.bury(kHolder);
+  cluster.kill_disk(kA);
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
+}
+
+TEST_F(Growth, AWillThatLiesOnOldDataIsListedUntilItsNextGrant) {
+  move_holder_behind_a_gate();
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.corrupt(disk, first_slot());
+  cluster.bury(kHolder);
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
+  ASSERT_THAT(cluster.acquire(kRival, "vm"), granted());
+  EXPECT_THAT(cluster.names(kWitness), testing::IsEmpty());
 }
 
 TEST_F(Growth, MaintenanceGivesWayToAHostBehindAGate) {
