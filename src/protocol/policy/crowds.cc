@@ -18,6 +18,8 @@ constexpr size_t kFewRows = 4;
 constexpr double kLowChance = 0.05;
 constexpr Duration kRemembered = 10s;
 constexpr Duration kVoucherIsDueFor = 1min;
+constexpr Duration kQueued = 5ms;
+constexpr Duration kLonePatience = 8s;
 constexpr Duration kTimeToGather = 1ms;
 
 }  // namespace
@@ -56,8 +58,12 @@ Task<> Crowds::let_in() {
   const Time deadline = scheduler_.now() + kLeastPatience + scheduler_.random_up_to(kLeastPatience);
   if (is_voucher_due()) {
     co_await scheduler_.sleep(kTimeToGather);
-    if (waiting_ > kFewRows)
-      co_await disks_.changed().until([this] { return !is_voucher_due(); }, deadline);
+    // Lone claims that go on reading the table can starve the audit too.
+    const bool is_queued =
+        disks_.latency() >= kQueued && scheduler_.defends("lone-claims-await-the-cache");
+    const Duration patience = is_queued ? kLonePatience : 0s;
+    co_await disks_.changed().until([this] { return !is_voucher_due(); },
+                                    waiting_ > kFewRows ? deadline : scheduler_.now() + patience);
   }
   if (finder_.uses_cache() && scheduler_.defends("claims-wait-out-a-crowd"))
     co_await with_deadline(scheduler_, deadline, find_room());

@@ -59,6 +59,28 @@ TEST(PageAudit, IsMadeByOneHostForAllOnceArraysHaveRestarted) {
   EXPECT_EQ(audits, 1);
 }
 
+// A twentieth of the hosts run, on narrow arrays. The audit is held up until ballots fill those.
+TEST(PageAudit, IsNotStarvedByTheBallotsOfALargeFleet) {
+  constexpr HostNumber kRunning = 50;
+  World world({.hosts = 1000, .speed = {.mib_s = 50}});
+  Story story(world);
+  InstantRival rival(world);
+  const Range first_flag{world.setup().layout().flag(0, 0)};
+  for (HostNumber host = 0; host < kRunning; ++host) {
+    world.start(host, {.host_id = 1 + 26 * host});
+    story.fail_sectors({host}, {kA, kB, kC}, first_flag, 25s);
+  }
+  const Instant freed = world.now() + 25s;
+  story.wait(15s);
+  for (int asked = 0; rival.cached().count() < 2 && world.now() < freed + 45s;
+       ++asked, story.wait(8ms)) {
+    const std::string lease = std::to_string(asked);
+    if (row_of(LeaseKey::of(lease)) != 0)
+      story.ask(asked % kRunning, {.lease = lease, .wait = 1min, .hold = 10ms});
+  }
+  EXPECT_LT(to_seconds(world.now() - freed), 12);
+}
+
 TEST(PageAudit, IsNotRepeatedForADaemonThatRestarts) {
   Audited cluster;
   ASSERT_TRUE(cluster.all_vouch(12s));
