@@ -275,14 +275,15 @@ The simulator took 4.9 s for 800 that read every ID, and 27 s for 2,000 that boo
 - Most of those runs break an invariant, that no majority which counts would hide a holder, a generation or a taken offer from a rival that read at that instant. Judged only by grants, 18 of 41 rules broke nothing in 3,000 runs of an earlier draft.
 - **Spin** searches every order of two claimants and up to two neighbours on one disk, in 14.7 million states. Without any of 15 rules, it finds two holders.
 
-Neither has these, which the simulator must cover once it is built:
+Neither has these, so they are left to the simulator. [Auditing the pages](auditing-the-pages.md) says which rules its seeds defend.
 
-- The claim of an ID with no audit, and stray incarnations. A joiner here is given its ID, and reads only that record.
-- Readers that write, offers of shares, abandoned entries, take-backs, waiters and watches.
-- Restarts, repairs, a single disk that forgets, and losses that break no connection.
-- How vouchers and posts travel. Here they are facts that every host can know.
-- A record that lags its page for long, as one would if a release wrote only the page. Here they are sent together, and land in any order.
-- A late flag or note after `maintain` has moved the layout. Hosts must write them only while armed.
+| Not modelled | Covered by |
+| --- | --- |
+| The claim of an ID with no audit | The `BootingCrowd` stories |
+| Stray incarnations, a single disk that forgets, and losses that break no connection | Lost histories and hazards, half of which have a cache. Only their grants are judged. |
+| Readers that write, offers of shares, abandoned entries, take-backs, waiters, watches, restarts and repairs | Seeds, under the instant rival |
+| How vouchers and posts travel | `page_audits_test.cc`. Seeds demand that every host gets its vouchers. |
+| A late flag or note after `maintain` has moved the layout | A seed fails if a host sends one while it is not armed. |
 
 ## Wrong guesses
 
