@@ -241,6 +241,7 @@ TEST_F(LostPages, HideNoHolderFromARival) {
 }
 
 TEST_F(LostPages, ThatAreWrittenElsewhereAreSweptThere) {
+  cluster.fail_sectors({kHolder}, {kC}, cluster.layout().cells(), kForGood);
   EXPECT_FALSE(cluster.is_vouched_for_within(kB, 12s));
   EXPECT_TRUE(cluster.is_vouched_for_within(kB, 1min));
   cluster.wait(10s);
