@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-488 fixed, 37 open, 14 no fix possible.
+490 fixed, 37 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -75,6 +75,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T201](T201.md) | 1 | fixed | A subreaper's scope does not wait for an orphan that begins after its end | `test_so_does_an_adopted_orphan_that_began_after_the_block` in `tests/test_scopes.py` |
 | [T260](T260.md) | 1 | fixed | A guest's definition goes stale under a libvirtd that marks no changes | `test_a_change_is_marked_though_the_lock_manager_has_been_turned_off`, `test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library` in `tests/test_libvirt_definitions.py` |
 | [T330](T330.md) | 1 | fixed | The audit of pages skips an unpaged host's, and the cache later hides that holder | `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc` |
+| [T333](T333.md) | 1 | fixed | An heir that joins in a crowd drops the drain for a record that every disk has lost | `BootingCrowd.InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf` in `tools/sim/stories/boots_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -191,6 +192,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T202](T202.md) | 2 | fixed | A joiner that freezes on young snapshots grants through them once they are old | `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/stories/probation_test.cc` |
 | [T230](T230.md) | 2 | fixed | A rescued command puts its old definition back after 10 s | `test_a_rescued_command_undoes_no_change_of_its_definition` in `tests/test_lost.py` |
 | [T290](T290.md) | 2 | fixed | After a restore to different moments, a joiner grants too low a generation | `WallClocks.DoSoAfterARestoreToDifferentMoments` in `tools/sim/stories/wall_clocks_test.cc` |
+| [T332](T332.md) | 2 | fixed | A watcher never hears of a leader behind a gate that it has not seen open | `Gates.HideNoLeaderFromAWatcher` in `tools/sim/stories/growth_test.cc` |
 | [T334](T334.md) | 2 | fixed | A disk that catches up gets a holder's page, but no flag | `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |

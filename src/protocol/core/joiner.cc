@@ -367,6 +367,13 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
   co_await await_open_cluster();
+  // The board may be all that is left of an earlier claim or record, and no audit has read it.
+  if (disks_.puts_off_audit() && scheduler_.defends("an-unaudited-heir-heeds-the-board")) {
+    const Layout& layout = disks_.layout();
+    co_await roster_.read(Ranges(layout.notice_page(id)).add({layout.record(id)}), From::kMajority);
+    if (roster_.record(id).highest < roster_.board()[id].highest)
+      roster_.hidden().note_bad_record();
+  }
   const Stamp nonce{epoch, scheduler_.defends("claim-nonce-is-random") ? scheduler_.random() : 1};
   if (!co_await claim(disks_, roster_, recovery_, id, nonce, armed)) co_return nullptr;
 

@@ -229,10 +229,11 @@ class QuorumRead {
 };
 
 // What one disk has forgotten is on another, so all of them together need no audit.
-Task<std::optional<Reading>> read_without_audit(Disks& disks, Ranges ranges, Lane lane) {
-  QuorumRead read(disks, ranges, {From::kEvery, lane});
+Task<std::optional<Reading>> read_without_audit(Disks& disks, Ranges ranges, ReadOptions options) {
+  QuorumRead read(disks, ranges, {From::kEvery, options.lane});
   Reading reading = co_await read.run();
-  const bool counts = disks.counts_without_audit() && reading.is_intact_on(disks.all());
+  const bool counts = disks.counts_without_audit() && disks.is_everything(reading.answered()) &&
+                      (options.takes_any_copy || reading.is_intact_on(disks.all()));
   if (!counts && disks.scheduler().defends("untrusted-reads-all")) co_return std::nullopt;
   reading.rely_on(disks.all(), reading.settled(), true);
   co_return reading;
@@ -246,7 +247,7 @@ Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
     if (!disks.is_majority(options.preferred)) options.from = From::kAll;
   }
   if (needs_votes(options.from) && disks.puts_off_audit() && !disks.is_majority(disks.trusted())) {
-    if (auto reading = co_await read_without_audit(disks, ranges, options.lane))
+    if (auto reading = co_await read_without_audit(disks, ranges, options))
       co_return std::move(*reading);
     disks.put_off_audit(false);
   }

@@ -47,7 +47,11 @@ Task<std::vector<Bells::Ring>> Bells::listen(Set wanted, From from) {
       const SectorView copy = reading.copy(place, sector);
       const uint64_t nonce = stamp_of(copy).version;
       const auto host = FieldReader(copy).get<HostId>();
-      const bool known = host >= 1 && host <= disks_.layout().open_ids();
+      const Layout& layout = disks_.layout();
+      if (layout.has_gate(host) && host <= layout.host_ids &&
+          disks_.scheduler().defends("a-ring-shows-its-gate-open"))
+        disks_.note_open_gate(layout.gate_of(host));
+      const bool known = host >= 1 && host <= layout.open_ids();
       if (known && std::ranges::count(heard_[bell], nonce) == 0) rings.push_back({bell, host});
       heard_[bell][place] = nonce;
     }

@@ -8,6 +8,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kPatience = 1s;
+constexpr Duration kTimeToConnect = 3s;
 // An audit reads 2 KiB for each ID. At most one knock stands in 2.7 times this wait, so all the
 // audits together read under 100 MiB/s.
 constexpr Duration kKnockPerId = 8us;
@@ -25,18 +26,28 @@ Crowd::Crowd(Disks& disks, Roster& roster, Recovery& recovery, std::optional<Hos
 
 Task<> Crowd::run(std::optional<HostId> wanted_id) {
   const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
-  if (co_await disks_.changed().until(all_answer, scheduler_.now() + kPatience) &&
+  if (co_await disks_.changed().until(all_answer, scheduler_.now() + kTimeToConnect) &&
       !co_await is_alone()) {
     co_await roster_.read(disks_.layout().marks_and_head(), From::kMajority);
     const HostId any = 1 + scheduler_.random() % roster_.size();
     const HostId id = std::clamp<HostId>(wanted_id.value_or(any), 1, roster_.size());
     if (co_await read_group(disks_.layout().group_of(id))) {
       scheduler_.reached("crowd: put off its audit");
+      scheduler_.log(
+          LogLevel::kInfo,
+          "other hosts are starting too, so this one joins before it compares the disks");
       tasks_.spawn(take_census());
       co_await await_turn_to_audit();
     }
   }
   disks_.put_off_audit(false);
+  // A host that came early in a slow boot would take itself for one of few survivors, and judge
+  // all.
+  co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
+  const Duration third = disks_.timers().expiry / 3;
+  co_await scheduler_.sleep(3 * third / 2 + scheduler_.random_up_to(third));
+  if (2 * roster_.live_ids().size() < roster_.size())
+    co_await roster_.read(disks_.layout().table(), {From::kOne, Lane::kHint});
 }
 
 // A disk that is slow to tell is probably crowded.

@@ -13,9 +13,11 @@ namespace {
 
 // One look takes in the hosts among so many neighbouring IDs.
 constexpr HostId kIdsInALook = 16;
+constexpr HostId kMostIdsOfASmallFleet = 256;
 constexpr int kLooksPerRenewal = 8;
 // Hosts that have not proved to vote after so many renewals make way for others.
 constexpr int kRenewalsInATurn = 3;
+constexpr int kLooksInATurn = 3;
 constexpr Duration kLongestRest = 2s;
 constexpr Duration kLookAtDrainsEvery = 250ms;
 // In a large fleet, most hosts wait nearly this long for another's drain check.
@@ -35,6 +37,8 @@ class Probation {
   }
 
  private:
+  // As a fleet boots, each host knows of only a few of the others.
+  bool is_large() const { return roster_.are_many() || roster_.size() > kMostIdsOfASmallFleet; }
   bool is_drained_for(HostId id, Epoch epoch) const {
     return roster_.retired(id, epoch) && (must_drain() & ~roster_.drained(id)).none();
   }
@@ -65,14 +69,14 @@ class Probation {
       if (is_last) co_return false;
       // After a power loss the whole fleet waits here, and nobody has anything to say.
       const Duration rest = std::min((scheduler_.now() - began) / 4, kLongestRest);
-      co_await scheduler_.sleep_until(std::min(
-          scheduler_.now() + std::max(least_rest, roster_.are_many() ? rest : 0us), reset_by()));
+      co_await scheduler_.sleep_until(
+          std::min(scheduler_.now() + std::max(least_rest, is_large() ? rest : 0us), reset_by()));
     }
   }
 
   // Reads a few hosts' pulses from every disk. Returns whether one of them has proved to vote.
   Task<bool> look() {
-    if (scheduler_.now() >= turn_ends_) choose_hosts();
+    if (--looks_left_ <= 0 && scheduler_.now() >= turn_ends_) choose_hosts();
     const Layout& layout = disks_.layout();
     Ranges ranges;
     if (!roster_.are_many()) add_records(add_notices(ranges, layout, watched_), layout, watched_);
@@ -86,11 +90,12 @@ class Probation {
   }
 
   void choose_hosts() {
+    looks_left_ = kLooksInATurn;
     turn_ends_ = scheduler_.now() + kRenewalsInATurn * renewal_interval();
     const std::vector<HostId>& live = roster_.live_ids();
     if (live.empty()) return;
     watched_ = live;
-    if (!roster_.are_many()) return;
+    if (!is_large()) return;
     // In a crowd, the lowest IDs are the first to vote.
     const size_t among =
         turns_++ % 2 == 0 ? std::min<size_t>(live.size(), 2 * kIdsInALook) : live.size();
@@ -130,8 +135,7 @@ class Probation {
              ((must_drain() & ~disks_.drained_since(reset_by())).none() ||
               std::ranges::any_of(shown_, will_do));
     };
-    const Duration turn =
-        roster_.are_many() ? stagger(scheduler_, shown_.size(), kLastTurnToDrain) : 0us;
+    const Duration turn = is_large() ? stagger(scheduler_, shown_.size(), kLastTurnToDrain) : 0us;
     while (!is_drained()) {
       if (scheduler_.now() >= reset_by() + turn) disks_.drain_since(reset_by(), must_drain());
       if (!co_await disks_.changed().until(is_drained, scheduler_.now() + kLookAtDrainsEvery)) {
@@ -163,6 +167,7 @@ class Probation {
   std::vector<HostId> watched_ = roster_.live_ids();
   Time turn_ends_ = kLongAgo;
   size_t turns_ = 0;
+  int looks_left_ = 0;
   std::map<std::pair<HostId, size_t>, Rises> rises_;  // By ID and disk.
 };
 

@@ -25,6 +25,9 @@ TEST(BootingCrowd, JoinsWithNoAuditAndSoonVotes) {
   Stage cluster({.hosts = 120, .grouping = kSmallGroups});
   for (HostNumber host = 60; host < 120; ++host) cluster.kill_host(host);
   cluster.wait(1min);
+  // As tenured does. That sector is filler, which has no checksum.
+  for (HostNumber host = 60; host < 120; ++host)
+    cluster.world.start(host, {.follows_cordons = true});
   ASSERT_TRUE(cluster.start_all(2s));
   const auto has_no_audit = [&](HostNumber host) {
     const Vitals vitals = cluster.world.boot(host)->daemon().node().vitals();
@@ -73,6 +76,33 @@ TEST(BootingCrowd, ClaimsNoIdThatOnlyAnUnreadDiskShowsTaken) {
     cluster.corrupt(kA, sector);
   start_in_a_crowd(cluster, kRival, kId, 300ms);
   EXPECT_FALSE(cluster.joins(kRival, 2min));
+}
+
+// T333. A and B lose the dead holder's record in turn, and C holds its write to the image.
+TEST(BootingCrowd, InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf) {
+  constexpr HostId kId = 12;
+  Stage cluster({.hosts = 12, .hostility = kHostile, .grouping = kSmallGroups});
+  kill_all(cluster);
+  cluster.world.start(kHolder, {.host_id = kId});
+  for (const HostNumber host : {kRival, kWitness}) cluster.world.start(host, {.host_id = host});
+  cluster.wait(3min);
+  const std::array copies{cluster.contents(kA), cluster.contents(kB)};
+  cluster.stall({kC}, 20min, Traffic::kWrites);
+  const Instant stall_ends = cluster.now() + 20min;
+  cluster.hide(kHolder, {kC}, 1s);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  cluster.wait(1100ms);
+  cluster.kill_host(kHolder);
+  for (const DiskNumber disk : {kA, kB}) {
+    cluster.swap_disk(disk, copies[disk]);
+    cluster.wait(5min);
+    ASSERT_EQ(cluster.state_of(disk, kWitness), DiskState::kOk);
+    cluster.end_doubt(disk);
+  }
+  start_in_a_crowd(cluster, kHolder, kId, 300ms);
+  ASSERT_TRUE(cluster.joins(kHolder, 2min));
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 1h), granted());
+  EXPECT_GT(cluster.now(), stall_ends);
 }
 
 // Q1, for a host whose own group shows nobody.

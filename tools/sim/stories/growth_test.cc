@@ -145,6 +145,20 @@ TEST_F(Growth, MaintenanceKeepsTheWillsBehindAGate) {
   EXPECT_EQ(cluster.body(kWitness, "vm"), "x");
 }
 
+// T332.
+TEST(Gates, HideNoLeaderFromAWatcher) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 30, .grouping = {8, 32, 0}, .ids = 100});
+    cluster.wait(20s);
+    cluster.clients(kWitness).watch("manager");
+    cluster.wait(1s);
+    const auto& told = cluster.clients(kWitness).watches().at("manager").log.last();
+    cluster.reboot(kHolder, {.host_id = 90});
+    ASSERT_THAT(cluster.await(cluster.campaign(kHolder, "manager")), granted());
+    EXPECT_TRUE(cluster.world.run_until([&] { return told->holder.has_value(); }, 1s)) << seed;
+  }
+}
+
 // The disks are for three of the twelve hosts.
 class FullCluster : public testing::Test {
  protected:

@@ -91,6 +91,7 @@ TEST_P(LateRecords, HoldUpNoGrantIfEveryHostStopsAsTheyLand) {
   await_the_verdict();
   await_the_landing();
   for (const HostNumber host : {kRival, kWitness}) cluster.reboot(host);
+  cluster.wait(cluster.world.setup().timers.fence);  // Its probation.
   ASSERT_TRUE(cluster.joins(kWitness));
   EXPECT_THAT(cluster.acquire(kWitness, "new", 5s), granted());
   EXPECT_THAT(cluster.acquire(kWitness, lease, 10s), granted());
