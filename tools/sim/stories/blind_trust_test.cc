@@ -87,7 +87,7 @@ void expect_no_blind_grant(Flaw flaw) {
   if (flaw != Flaw::kDoorAndSlot) cluster.fail_sectors({kHolder}, {kC}, layout.doors(id), kLong);
   cluster.world.start(kHolder, {.host_id = id});
   ASSERT_THAT(cluster.acquire(kHolder, "vm", kFailover), granted());
-  const Epoch epoch = cluster.holder_of("vm", kHolder).value().epoch;
+  const Epoch epoch = cluster.world.boot(kHolder)->daemon().node().vitals().epoch;
   cluster.hide(kHolder, {kB}, kLong);
   cluster.swap_disk(kB, old_b);
   if (flaw == Flaw::kDoorAndSlot) keep_bad(cluster, kHolder, kC, layout.door(id, epoch));
