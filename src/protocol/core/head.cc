@@ -7,10 +7,17 @@ bool Head::learn(const Reading& reading) {
   bool is_new = false;
   for (const size_t place : places_in(reading.intact(sector))) {
     is_new |= !notes_[place] || notes_[place]->nonce != nonce_of(reading.copy(place, sector));
+    read_at_[place] = reading.started();
     notes_[place] = decode_table_note(reading.copy(place, sector));
   }
-  read_at_ = reading.started();
   return is_new;
+}
+
+DiskSet Head::read_since(Time time) const {
+  DiskSet disks;
+  for (size_t place = 0; place < kMaxDisks; ++place)
+    disks[place] = notes_[place] && read_at_[place] >= time;
+  return disks;
 }
 
 DiskSet Head::stale_in(const Reading& reading) const {

@@ -13,7 +13,7 @@ class Head {
 
   // Returns whether any note is new.
   bool learn(const Reading& reading);
-  Time read_at() const { return read_at_; }
+  DiskSet read_since(Time time) const;
 
   // The IDs up to `last` that the notes list. Unset unless, on every disk of the reading, the
   // table's flag has the nonce of the note that is known here.
@@ -24,7 +24,7 @@ class Head {
  private:
   const Layout* layout_;
   std::array<std::optional<TableNote>, kMaxDisks> notes_;
-  Time read_at_ = kLongAgo;
+  std::array<Time, kMaxDisks> read_at_{};
 };
 
 }  // namespace tenure

@@ -63,7 +63,8 @@ Task<Sights> Search::run(Announcement* claim) {
 }
 
 void Search::read_early(bool notes) {
-  const bool head = finder_.head_.read_at() + kHeadLasts < scheduler_.now();
+  const bool head =
+      (disks_.keeping_up() & ~finder_.head_.read_since(scheduler_.now() - kHeadLasts)).any();
   if (!screens_.empty() && (head || notes)) early_.emplace(read_ahead(head, notes)).start();
 }
 

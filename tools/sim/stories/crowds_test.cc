@@ -27,5 +27,17 @@ TEST(Crowds, ClearSoonAfterAnOverload) {
   }
 }
 
+TEST(Crowds, AreNotSuspectedOfADelayThatGuestsCause) {
+  Stage cluster({.grouping = kTinyGroups});
+  cluster.wait(20s);
+  ASSERT_THAT(cluster.acquire(kHolder, "first"), granted());
+  cluster.slow({kA, kB, kC}, {.latency = 40ms}, kForGood);
+  cluster.wait(10s);
+  const Instant asked = cluster.now();
+  for (int lease = 0; lease < 7; ++lease) cluster.ask(kHolder, std::to_string(lease), 1min);
+  EXPECT_THAT(cluster.acquire(kHolder, "last", 1min), granted());
+  EXPECT_LT(cluster.now() - asked, 1s);
+}
+
 }  // namespace
 }  // namespace tenure::sim
