@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-490 fixed, 37 open, 14 no fix possible.
+491 fixed, 38 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -507,6 +507,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T234](T234.md) | 4 | fixed | Power cuts make `tenure-ha` give up on every guest | `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py` |
 | [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
+| [T300](T300.md) | 4 | fixed | A batch waits for seconds once guests have slowed the arrays | `Crowds.AreNotSuspectedOfADelayThatGuestsCause` in `tools/sim/stories/crowds_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -534,6 +535,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W23](W23.md) | 4 | open | A high queue bound makes failovers late on slow arrays | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [X1](X1.md) | 4 | fixed | A change of the timers loses to a host that has just joined | `Retiming.OutranksAHostThatAsksForALongerSpanAtThatMoment` in `tools/sim/stories/retiming_test.cc` |
+| [X11](X11.md) | 4 | open | With the cache, overloaded or slow arrays delay a failover for longer | `NarrowCaches.LetNoOverloadDelayAFailover` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [X80](X80.md) | 4 | fixed | A shutdown waits many minutes for a mounted shared volume | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
 | [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |

@@ -46,8 +46,9 @@ Task<RollCall> Announcement::gather() {
   do {
     co_await disks_.changed().until(has_majority);
     if (!scheduler_.defends("claim-goes-to-every-disk")) break;
+    const Time too_late = scheduler_.now() + Link::kLongestLag;
     co_await mirror.await_the_rest(claims_);
-    co_await disks_.changed().until(has_the_rest, scheduler_.now() + Link::kLongestLag);
+    co_await disks_.changed().until(has_the_rest, too_late);
   } while (!has_majority());
   gathered_ = holders();
   for (const size_t place : places_in(gathered_)) {

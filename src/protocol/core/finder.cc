@@ -58,6 +58,9 @@ bool Finder::uses_cache(size_t rows) const {
       !roster_.strays().running().empty())
     return false;
   if (roster_.size() > Publisher::kMostIdsInACheapTable) return true;
+  // Each round trip would wait for one slow disk.
+  if ((disks_.keeping_up() & disks_.slow()).any() && !disks_.is_majority(disks_.slow()))
+    return false;
   return disks_.is_majority(disks_.cached() & ~disks_.slow_for_long()) &&
          !table_costs_less(rows * 2 * open_groups(), rows);
 }

@@ -44,9 +44,10 @@ class Storm : public Stage {
 };
 
 // Each host has a backlog of other ballots, which keep a winner's claim waiting for seconds.
-inline void expect_a_failover_under_overload(disk::QueuePolicy queue, uint64_t seed) {
+inline void expect_a_failover_under_overload(disk::QueuePolicy queue, uint64_t seed,
+                                             Grouping grouping = {}) {
   constexpr uint32_t kHosts = 100;
-  Storm storm({.seed = seed, .hosts = kHosts, .queue = queue}, 20);
+  Storm storm({.seed = seed, .hosts = kHosts, .queue = queue, .grouping = grouping}, 20);
   const Calls calls = storm.race(1, kHosts);
   storm.wait(5s);
   storm.slow({kA, kB, kC}, {.iops = 625, .mib_s = 3}, kForGood);
