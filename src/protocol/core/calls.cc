@@ -5,7 +5,8 @@ namespace {
 
 constexpr int kRoundTripsToGather = 16;
 constexpr Duration kSlowestPoll = 400ms;
-constexpr int kMostPolls = 8;
+// Of the slowest. Hosts that give up sweep at once, and their notes may then land out of order.
+constexpr int kMostPolls = 6;
 // Their calls and replies are one small request.
 constexpr uint32_t kGroupsInAPoll = 8;
 constexpr size_t kCallsOfACrowd = 3;
@@ -32,14 +33,9 @@ class Call {
     for (int polls = 0; polls < kMostPolls || !scheduler_.defends("call-times-out");) {
       if (!co_await poll()) co_return false;
       const Nonce call = nonce_at(call_);
-      if (call == own && !is_crowded()) {
-        if (!is_rush() || std::exchange(has_waited_for_the_beat_, true))
-          co_return co_await answer(call, swept_early);
-        scheduler_.reached("calls: swept on the beat");
-        co_await scheduler_.sleep(kBeat - Duration(cells_.date()) % kBeat);
-        rest_ = 0us;
-        continue;
-      }
+      if (call == own && !is_crowded() && (is_on_the_beat_ || !is_rush()))
+        co_return co_await answer(call, swept_early);
+      may_be_last_ = call == own;
       later_calls.insert(call);
       // The sweep for an earlier call may have passed a row before this host's page was there.
       const Nonce reply = nonce_at(reply_);
@@ -48,7 +44,7 @@ class Call {
         scheduler_.reached("calls: one host swept for another");
         co_return true;
       }
-      if (!is_crowded()) ++polls;
+      if (!is_crowded() && rest_ >= kSlowestPoll) ++polls;
     }
     scheduler_.reached("calls: no reply came");
     co_return co_await sweep(rows, Lane::kBallot);
@@ -66,8 +62,11 @@ class Call {
  private:
   Task<bool> poll() {
     rest_ = std::min(rest_, kSlowestPoll);
-    co_await scheduler_.sleep(rest_ / 2 + scheduler_.random_up_to(rest_));
-    rest_ = rest_ == 0us || is_rush() ? kSlowestPoll : 2 * rest_;
+    const Duration rest = rest_ / 2 + scheduler_.random_up_to(rest_);
+    const Duration to_the_beat = kBeat - Duration(cells_.date()) % kBeat;
+    is_on_the_beat_ = may_be_last_ && to_the_beat < rest;
+    co_await scheduler_.sleep(is_on_the_beat_ ? to_the_beat : rest);
+    rest_ = is_rush() ? kSlowestPoll : 2 * rest_;
     const uint32_t open = std::max(layout_.group_of(layout_.open_ids()), group_) + 1;
     const uint32_t end = std::min(group_ + kGroupsInAPoll, open);
     const uint32_t first = end - std::min(end, kGroupsInAPoll);
@@ -129,9 +128,10 @@ class Call {
   const SectorNo reply_ = layout_.reply(group_);
   const Time patient_until_ = scheduler_.now() + kLongestCrowd;
   Duration rest_{};
-  bool has_waited_for_the_beat_ = false;
   // What the last poll showed.
   std::optional<Reading> poll_;
+  bool may_be_last_ = true;
+  bool is_on_the_beat_ = false;
   bool is_busy_ = false;
   size_t recent_ = 0;
   size_t unanswered_ = 0;
