@@ -1,6 +1,6 @@
 # Flags and notes
 
-This is a design with two models. Every figure is from a model unless it says otherwise. [Searching the cache](searching-the-cache.md) has what changed as it was built, and what it then measured.
+This is the design, which is built. Every figure is from a model unless it says otherwise. [Searching the cache](searching-the-cache.md) and [Writing the cache](writing-the-cache.md) have what changed on the way, and what it then measured.
 
 ## The problem
 
@@ -129,28 +129,7 @@ These were ruled out on paper:
 
 ## Sectors
 
-With `N` IDs there are `G = ceil(N / 64)` groups. `format` takes as many IDs as fit, up to 8,192. The header gains `open_ids`: the hosts plus a third, rounded up to a group, or `N` if that is less. IDs up to that have no gate.
-Gate `i`, from 0, is for the others among the IDs from `1024 * i + 1` to `1024 * (i + 1)`.
-
-| Region | Sectors, in order | Where |
-| --- | --- | --- |
-| Head | The table's note, the table's flag, 8 gates | Just before the notices, so that a read of the table has it |
-| Cells | For each of 48 rows: the notes of groups `G - 1` down to 0, then the flags of 0 up to `G - 1` | After the pages. The open groups' notes, flags or both are then one request. |
-| Calls | For each group: a call, then a reply | After the cells |
-
-`format`, `maintain` and `disk repair` write all those, and every page, with all fields zero. So each note starts fresh and empty. Each sector has the usual frame, with epoch 0.
-
-| Sector | Version | Fields |
-| --- | --- | --- |
-| Flag, call | A random nonce, never 0 | 8 bytes: the generation clock, as a hint of its age |
-| Reply | The call's nonce | |
-| Note | The flag's nonce | 8 bytes: floor. 1 byte: probes, or 0 if it matches every key. 464 bytes: filter. |
-| The table's note | The flag's nonce | 464 bytes: bit `(ID - 1) % 3712` for each unpaged ID |
-| Gate | 1 if it is open | |
-
-A *key* is a slot's fingerprint and role. A note of `n` distinct keys has `round(2573 / n)` probes, from 1 to 8. Pass the key through the SplitMix64 finaliser, and the result through it again. Each 16 bits `x` of the two, lowest first, give bit `x * 3712 >> 16`.
-
-The record gains the bit `unpaged`. The pulse gains one that vouches for the cache of the disk that it is on. A notice gains the bit `laggard`, which copies unite and nobody clears.
+[The disk format](../docs/dev/disk-format.md#the-cache) has them.
 
 ## Rules
 
