@@ -21,7 +21,29 @@ The model searches each disk apart. The code makes each step one quorum read, an
 
 ## Results
 
-The fleet has yet to be measured.
+| | The table (`3a77d85b`) | The cache (about `ae5fc4c9`) |
+| --- | --- | --- |
+| **800 hosts, 75 leases each** | | |
+| A lone acquire, p50 | 2.6 ms | 1.4 ms, which is two round trips |
+| A handover, p50 and p99 | 5.1 and 5.9 ms | 4.0 and 6.0 ms |
+| One array 40 ms away, p50 | 2.5 ms | 1.4 ms |
+| From 2 s after one falls silent, p99 | 2.7 ms | 2.0 ms |
+| A batch of 150 | 6.1 ms | 25 ms |
+| A cold start | 0.9 s | 1.2 s |
+| **200 hosts, 1,000 each, 3,000 acquires a second** | | |
+| p99 | 3,190 ms | 5.4 ms |
+| Read for each | 172 KiB | 65 KiB |
+| **1,000 hosts, 149,000 uneven leases** | | |
+| 3,000 a second, p99 | | 7.9 ms, and 67 KiB each |
+| A batch of 150, p50 and p99 | | 30 and 35 ms |
+| A cold start | | 12 s |
+| **1,000 hosts, 5,000 leases, 3,000 a second** | | |
+| Usual waits after three times that for 10 s | | 15 s |
+| After a stall of 30 s | | **Not within the 22 s that were run** |
+
+Each rate ran for 4 s. The dense and recovery rows are of `ac8f053d`. **No run of 2,000 hosts was completed.** Their ballots read 21 KiB more, and their arrays have less to spare.
+
+A presenter takes six round trips: the claim, the search, the giver's record, its entry beside the record again, what it takes, and a roll call.
 
 ## Each change
 
