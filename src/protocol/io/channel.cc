@@ -171,6 +171,7 @@ void Channel::end(uint64_t number, const std::string* error) {
       .add(request.range.count, took, error != nullptr);
   if (error == nullptr || now > request.overdue) queue_.note_delay(request.range.count, took);
   queue_.ended(request.lane, IoQueue::cost_of(request.range.count));
+  if (request.write && queue_.last_prompt() == now) last_prompt_write_ = now;
 
   if (error != nullptr || now > request.overdue || !answered_after(listened_after_)) {
     changed_.notify();

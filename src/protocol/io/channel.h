@@ -64,6 +64,7 @@ class Channel {
   // For how long requests have gone unanswered, with no answer to any other.
   Duration silence() const;
   Time last_answer() const { return last_answer_; }
+  Time last_prompt_write() const { return last_prompt_write_; }
   // What has failed and has not worked since, or has failed again and again of late.
   std::optional<Fault> fault() const;
   bool is_unreadable(Range range) const { return failed_reads_.is_unreadable(range); }
@@ -117,6 +118,7 @@ class Channel {
   Time write_given_up_ = kNever;  // The same for writes.
   Time last_answer_ = kLongAgo;
   Time last_write_answer_ = kLongAgo;
+  Time last_prompt_write_ = scheduler_.now();
   Traffic traffic_;
 
   FailedReads failed_reads_;

@@ -162,7 +162,10 @@ DiskSet Disks::slow() const {
 DiskSet Disks::slow_for_long() const {
   constexpr Duration kLongestBurst = 30s;
   const Time since = scheduler_.now() - kLongestBurst;
-  return slow() & where([&](size_t d) { return links_[d].queue().last_prompt() < since; });
+  // An array may serve reads from its cache.
+  return where([&](size_t d) {
+    return links_[d].queue().was_slow_lately() && links_[d].last_prompt_write() < since;
+  });
 }
 
 DiskSet Disks::drain_since(Time time, DiskSet wanted, Lane lane) {

@@ -127,6 +127,7 @@ class Link {
   Duration delay() const { return channel_.delay(); }
   Duration longest_wait() const { return channel_.longest_wait(); }
   Time last_answer() const { return channel_.last_answer(); }
+  Time last_prompt_write() const { return channel_.last_prompt_write(); }
   IoQueue& queue() { return channel_.queue(); }
   const IoQueue& queue() const { return channel_.queue(); }
   // Why the disk is not answering, or nothing if it is.

@@ -165,10 +165,12 @@ Task<> FailureDetector::keep_judging() {
         kTurnsInLatencies * disks_.latency_in_a_crowd() * std::sqrt(place));
     const Duration waited = next > judged ? began - next : 0us;
     co_await scheduler_.sleep(turn - std::min(turn, waited));
-    // Many hosts that judged many deaths would make the disks slow.
+    // Many hosts that judged many deaths would make the disks slow. If they are so already, the
+    // turns are long, and running hosts may seem dead too.
     const auto deaths =
         std::ranges::count_if(ids_to_watch(), [&](HostId id) { return seems_dead(id, sampled_); });
-    if (rank >= kProveTheExpiry && deaths > 1 && !ids.empty() && roster_.are_many())
+    if (rank >= kProveTheExpiry && deaths > 1 && !ids.empty() && roster_.are_many() &&
+        disks_.slow().none())
       co_await scheduler_.sleep(kLeadWithManyDeaths);
     // Whoever gives a verdict drains for it, so those who can check more disks go first.
     if ((roster_.use_of_disks().by_some & ~disks_.answering()).any())
