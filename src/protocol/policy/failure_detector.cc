@@ -33,6 +33,7 @@ FailureDetector::FailureDetector(Disks& disks, Roster& roster, HostId own_id)
   tasks_.spawn(keep_sampling());
   tasks_.spawn(keep_judging());
   tasks_.spawn(keep_up_with_the_rest());
+  tasks_.spawn(keep_announcing());
   tasks_.spawn(keep_hearing_slow_disks());
   tasks_.spawn(keep_hearing_for_others());
 }
@@ -240,6 +241,23 @@ Task<> FailureDetector::look_into_next_sample() {
     co_await follow_late_rings(sampled, Lane::kHint);
   for (const HostId id : ids) {
     if (seems_dead(id)) roster_.announce_takeover(id);
+  }
+}
+
+// On overloaded disks the chores can take until a verdict is due, so this does not wait for them.
+Task<> FailureDetector::keep_announcing() {
+  for (;;) {
+    co_await has_sampled_.wait(kNever);
+    if (disks_.slow().none() || disks_[0].queue().is_takeover_announced()) continue;
+    const std::vector<HostId> ids = ids_to_watch();
+    const auto id =
+        std::ranges::find_if(ids, [&](HostId one) { return seems_dead(one, sampled_); });
+    if (id == ids.end()) continue;
+    const Layout& layout = disks_.layout();
+    Ranges ranges = Ranges(layout.marks()).add({layout.record(*id)});
+    const Reading reading =
+        co_await roster_.read(add_rings(ranges, layout, {id, 1}), From::kSettled);
+    if (seems_dead(*id, reading.started())) roster_.announce_takeover(*id);
   }
 }
 
