@@ -89,3 +89,63 @@ On overloaded arrays, a request that is made shortly before a verdict, or after 
 | Twenty judges each checked the drain, and their posts wiped out each other's verdicts. | One host says in the marks that it checks for all, and takes on every verdict. Judges mend the board until the drain is posted. | 43 s; none |
 
 The checker is a hint. If it dies, the other checks go on after 2 s, or 4.4 s on slow disks.
+
+### One round for all the deaths
+
+The same model, after wills had added a receipt to each grant. Rows add up, and are single runs of seed 1.
+
+| Cause | Change | The last lease |
+| --- | --- | --- |
+| | | 45.6 s |
+| Waiters read only the first slot, missed last pulses, and all judged too early. Each verdict brought its own round of ballots. | They read two slots of a silent host, and give the lookouts longer. With over four verdicts due, they wait 1.2 s for the rest. | 42.9 s |
+| All 50 watchers of a block still judged it, as quick disks give them no turns. | With several deaths, the first four have a lead of 1.5 s. | 42.0 s |
+| Late verdicts still caused second rounds. | The wait ends with the last verdict, or after 1.5 s. | 40.8 s |
+
+That is not yet robust. Seed 2 took 44.1 s, as its last verdicts came after the wait, and seed 1 took 42.1 s a few commits later.
+At 800 hosts on the usual arrays, 40 deaths with 600 leases took 38.6 s before any of this. The changes cut the reads of pulses around the verdicts from 74,000 an array to 16,000.
+
+Two guesses were wrong. Turns of 0.6 s for the watchers gave 43.8 s. And the lead must not apply on slow disks, where running hosts seem dead too:
+with it, five seeds of a single failover on arrays with the least capacity averaged 56.8 s, against 50.2 s. They average 50.5 s now that a lookout also announces a takeover apart from its chores.
+
+### The losers' refusals
+
+When its wait ended, each loser of `storm` read every winner's notice, record, area and pulse again. A holder whose generation is seconds younger than the request, and follows a death
+that the request waited for, cannot have released before it. So that is now named unchecked, and one batch of refusals reads at most 16 hosts' pulses.
+A batch also asks a holder that it knows of before it reads the table, and polls an old holder four times a second from the start.
+
+| `storm`, before the cache | Before | After |
+| --- | --: | --: |
+| Unanswered 2 s after the waits ended, of 119,850 | 85,706 | 0 |
+| Read from the busiest array, MiB | 1,321 | 956 |
+| The last lease, s | 38.2 | 38.3 |
+
+### Half of a fleet
+
+200 of 400 hosts die with 30,000 leases, each host's going to one standby, on arrays of 10,000 IOPS and 200 MiB/s. Turns split each takeover into five to eight glances and ballots,
+of notes that the others had made stale: 55.8 s. A standby that sees five deaths in its block, and no racers in a sample, now claims everything together: 44.2 s.
+Several standbys for one host then no longer share its leases out.
+
+`fleet-storm`, `fleet-40` and `fleet-half` have not been run to their end. Each had used 15 to 19 minutes of a core, and 13 to 17 GiB.
+
+### Hot leases and the cache
+
+A queued writer's ballot sought the other waiters, and so read most groups' pages from every disk. Now only its glances do. In 3 s of `hot`, the median wait was 0.83 s by the table,
+and 4.6 s by the cache, both with 16,000 other leases. With this change and no other leases it was 0.82 s. [U21](bugs/U21.md) has the whole row.
+
+## Sick arrays again
+
+Single runs under `fifo`, in seconds. The second column has the fixes of [Y4](bugs/Y4.md) and [T204](bugs/T204.md), and but for its first row those for many deaths.
+
+| Row | Before | After | With the cache |
+| --- | --: | --: | --: |
+| `slow-then-away` | 66.7 | 47.0 | 49.1 |
+| `flapping` | 56.5 | 46.4 | 44.2 |
+| `two-slow` | 50.4 | 48.0 | 55.5 |
+| `slow-restarts` | 52.0 | 49.4 | |
+| `slow-writes` | 49.2 | | 49.1 |
+| `narrow` | 37.9 | | 37.8 |
+| `one-away` | 40.8 | | [47.1](bugs/X40.md) |
+
+`slow-writes` is at its floor, of eight rounds of 1.8 s. It took 56.3 s with the cache until slow writes alone made a disk count as slow.
+`starved-quick` made 9.3 grants a second, or about 2,790, before any of this.
+On healthy arrays `one-standby` took 38.2 s without the cache, and `storm-quick` 9.6 s with it.

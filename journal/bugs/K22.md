@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py`
-- **Known issue:** If dozens of hosts die together and every other host waits for all their leases, the last can move 6 s late on narrow arrays. Let only a few hosts wait for each lease.
+- **Known issue:** If dozens of hosts die together and every other host waits for all their leases, the last can move up to 6 s late on narrow arrays. Let only a few hosts wait for each lease.
 
 ## How it showed
 
@@ -13,5 +13,5 @@ The test is a smaller model of that: 20 of 120 hosts die on narrow arrays, and 1
 
 ## Cause
 
-Too many judges, drain checks and losers filled the arrays. With [those mended](../storms.md#many-deaths-at-once), the model's last lease moves after 44.5 s, where 41.5 s is wanted.
+Too many judges, drain checks and losers filled the arrays. With [those mended](../storms.md#many-deaths-at-once), the model's last lease moves after 40.8 to 44.1 s, where 41.5 s is wanted.
 The winners' claims still lengthen the rounds of the drain check, which must span four of its slowest. `storm-40` has not been run since.

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py`
 - **Found by:** the `hot` row in the simulator
-- **Known issue:** At 800 hosts, on arrays that hot leases fill and that serve small requests first, waits take twice as long as with 10 s renewals, and up to 1 in 1,000 lasts over 20 s. Ask again, or wait longer.
+- **Known issue:** At 800 hosts, on arrays that hot leases fill and that serve small requests first, most waits can last over 20 s. Ask again, or wait longer.
 
 **This is a regression.** It makes [O9](O9.md) worse.
 
@@ -23,6 +23,9 @@ These are single runs of `hot` under `two-lane`, each of 14,400 to 15,070 waits 
 
 With pages, seed 1 has 10 timeouts, a p50 of 4.7 s and a p99 of 14.9 s.
 
+**With the cache it is far worse.** At `e69769d2`, seed 1 had 10,508 timeouts in 14,400 waits. Under `fifo` a grant then cost each array about 45 requests, so the row
+needs nearly all their IOPS. The hosts also take up their pages during it. The collapse itself was not traced.
+
 ## Cause
 
 The row asks for more than the arrays can serve, so its queues grow for as long as it lasts. Each host now writes a pulse every second, and reads back that and any record that has changed.
@@ -31,4 +34,4 @@ So each array gets 13,400 requests a second where it had 9,500, and the small on
 ## Options
 
 The table's last line wins back half of the wait. It still misses the target, and a silent rollback would go unseen for longer ([G6b](G6b.md)).
-A ballot that reads less than the whole table would make room.
+Waiters that raised no flags, and glanced at one disk's table, would save about 10 of the 45 requests.

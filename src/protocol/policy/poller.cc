@@ -158,8 +158,7 @@ bool Poller::are_many_due() const { return due_.size() > kSlowAtOnce && roster_.
 
 Task<> Poller::await_other_verdicts() {
   const Time now = scheduler_.now();
-  if (now > verdicts_end_ + kExpectVerdictEarlyBy && are_many_due() &&
-      scheduler_.defends("many-deaths-share-a-round"))
+  if (now > verdicts_end_ + kExpectVerdictEarlyBy && are_many_due())
     verdicts_end_ = now + kVerdictsSpread;
   if (now < verdicts_end_) co_await verdicts_came_.wait(verdicts_end_);
 }
