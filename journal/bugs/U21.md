@@ -26,6 +26,9 @@ With pages, seed 1 has 10 timeouts, a p50 of 4.7 s and a p99 of 14.9 s.
 **With the cache it is far worse.** At `e69769d2`, seed 1 had 10,508 timeouts in 14,400 waits. Under `fifo` a grant then cost each array about 45 requests, so the row
 needs nearly all their IOPS. The hosts also take up their pages during it. The collapse itself was not traced.
 
+A waiter in line has since glanced at one disk's table instead. In 3 s of the row, with waits of 6 s and no other leases, that cut the timeouts from 152 to 2 of 3,220.
+The whole row has not been run again.
+
 ## Cause
 
 The row asks for more than the arrays can serve, so its queues grow for as long as it lasts. Each host now writes a pulse every second, and reads back that and any record that has changed.
@@ -34,4 +37,4 @@ So each array gets 13,400 requests a second where it had 9,500, and the small on
 ## Options
 
 The table's last line wins back half of the wait. It still misses the target, and a silent rollback would go unseen for longer ([G6b](G6b.md)).
-Waiters that raised no flags, and glanced at one disk's table, would save about 10 of the 45 requests.
+Waiters that raised no flags would save about 4 of the 45 requests.

@@ -22,6 +22,8 @@ constexpr Duration kTurnToLookLate = 8ms;
 constexpr int kManyDeaths = 5;
 // By then the other verdicts are in, and the drain check has yet to end.
 constexpr Duration kBatchAfter = 1500ms;
+constexpr std::array kStatesOfARacer{EntryState::kWaiting, EntryState::kClaiming,
+                                     EntryState::kHeld};
 
 }  // namespace
 
@@ -132,8 +134,7 @@ Task<bool> Front::await_lone_batch(const Bid& bid, HostId own_id) {
     co_return false;
   if (firsts_.size() < kNearRanks) {
     const Rank rank = rank_of(bid.key, own_id, roster_.live_ids());
-    if (rank.ahead > 0)
-      firsts_.emplace_back(rank.front.front(), bid.as(bid.state_at(Bid::Stage::kQueued)));
+    if (rank.ahead > 0) firsts_.emplace_back(rank.front.front(), bid.key);
   }
   if (!co_await is_alone_.next()) co_return false;
   scheduler_.reached("front: claimed in one batch");
@@ -152,11 +153,13 @@ Task<bool> Front::is_a_lone_standby() {
     deaths += silence > fence / 2 && silence < 2 * fence ? 1 : 0;
   }
   if (deaths < kManyDeaths) co_return false;
-  for (const auto& [id, waiting] : firsts) peeked_.insert(id);
+  for (const auto& [id, lease] : firsts) peeked_.insert(id);
   co_await peeks_.next();
   // A few of them may be the standbys of other hosts, with full filters.
   const auto racers = std::ranges::count_if(firsts, [this](const auto& first) {
-    return roster_.filters().matches(first.first, first.second);
+    return std::ranges::any_of(kStatesOfARacer, [&](EntryState state) {
+      return roster_.filters().matches(first.first, Filter::positions(first.second, state));
+    });
   });
   co_return 4 * racers < std::ssize(firsts);
 }

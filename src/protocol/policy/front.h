@@ -59,8 +59,8 @@ class Front {
   Elevator samples_{scheduler_, 1};
   std::set<HostId> peeked_;
   Batcher<bool> peeks_;
-  // The first in rank of a few leases, and how each would show that it waits.
-  std::vector<std::pair<HostId, Filter::Positions>> firsts_;
+  // The first in rank of a few leases.
+  std::vector<std::pair<HostId, LeaseKey>> firsts_;
   Batcher<bool> is_alone_{scheduler_, [this] { return is_a_lone_standby(); }};
   Time batch_at_ = kLongAgo;
   int score_ = 0;  // The samples that showed a racer, less those that did not.

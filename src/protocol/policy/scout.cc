@@ -26,6 +26,12 @@ Scout::Scout(Disks& disks, Roster& roster, Areas& areas, Rivals& rivals, CanVote
       likely_holders_(disks.scheduler(), [this] { return weigh_matches(); }) {}
 
 Task<> Scout::glance(Bid& bid, Lane lane) {
+  // A line's pages and records would take dozens of requests, and the table takes a few.
+  if (bid.stage == Bid::Stage::kQueued && bid.queues && areas_.finder().uses_cache()) {
+    co_await voting_.watch(roster_.read(disks_.layout().table(), From::kOne));
+    bid.sight = {};
+    co_return;
+  }
   if (lane == Lane::kBallot && !is_timing_) tasks_.spawn(time_a_glance({bid.key}));
   bid.sight = co_await areas_.finder().glance({bid.key}, lane);
 }
