@@ -149,3 +149,6 @@ Single runs under `fifo`, in seconds. The second column has the fixes of [Y4](bu
 `slow-writes` is at its floor, of eight rounds of 1.8 s. It took 56.3 s with the cache until slow writes alone made a disk count as slow.
 `starved-quick` made 9.3 grants a second, or about 2,790, before any of this.
 On healthy arrays `one-standby` took 38.2 s without the cache, and `storm-quick` 9.6 s with it.
+
+With the cache, `tenth` left 7 leases unmoved after 72 s. Up to 1,280 IDs, hosts now read the table while a takeover is announced.
+A model of 260 hosts went from 11 unmoved to a failover of 48.1 s. The row itself has not been run again.

@@ -16,10 +16,9 @@ These are single runs under `fifo`, before the cache and at `e69769d2`.
 | --- | --: | --: | --: |
 | `one-away`, failover | 42.9 s | 40.8 s | 47.1 s |
 | `one-away`, p99 afterwards | 0.1 s | 0.02 s | 8.9 s |
-| `tenth`, failover | 60 s | 47.4 s in 0.3.0 | Over 68 s |
 | `two-slow`, failover | 56 s | 48.0 s | 55.5 s |
 
 ## Cause
 
 Not traced. The trouble begins while hosts are still taking up their pages, and they keep to the cache until a disk has been slow for 30 s.
-Reading the table whenever a takeover is announced changed nothing in `one-away` at 260 hosts, which took 55.9 s either way.
+Reading the table whenever a takeover is announced, as hosts now do, changed nothing in `one-away` at 260 hosts, which took 55.9 s either way.

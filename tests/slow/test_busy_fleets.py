@@ -14,6 +14,14 @@ def test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads(bin_dir, t
     assert_fails_over(simulate(bin_dir, tmp_path, cluster, [*storm, *churn, slow]), 150, 60)
 
 
+def test_they_do_so_in_a_fleet_that_has_the_cache(bin_dir, tmp_path):
+    size = ["--hosts", 260, "--settle", 6, "--seed", 1]
+    cluster, storm = generate(bin_dir, "storm", "--length", 72, *size)
+    _, churn = generate(bin_dir, "churn", "--leases", 0, "--length", 68, "--rate", 325, *size)
+    slow = at(6, "slow", disks="all", for_=1000, latency_ms=0.5, jitter_ms=0.2, iops=1625, mib_s=11)
+    assert_fails_over(simulate(bin_dir, tmp_path, cluster, [*storm, *churn, slow]), 150, 60)
+
+
 def test_an_acquire_is_as_quick_among_dense_hosts(bin_dir, tmp_path):
     def usual_wait(leases_each):
         hosts = range(100)

@@ -54,6 +54,10 @@ Generation Finder::orphaned_before() const {
 // A stray and the host that outranks it write over each other's pages. On slow disks, the cache's
 // further requests cost more than a small table's sectors.
 bool Finder::uses_cache(size_t rows) const {
+  // Hosts that give way to a takeover leave their notes stale.
+  if (disks_[0].queue().is_takeover_announced() &&
+      roster_.size() <= Publisher::kMostIdsInACheapTable)
+    return false;
   if (!disks_.layout().has_cache() || !disks_.is_majority(disks_.cached()) ||
       !roster_.strays().running().empty())
     return false;
