@@ -155,7 +155,7 @@ void for_each_in(const fs::path& folder, const std::function<void(int, const dir
 
 void add_nodes(const std::string& folder, std::vector<Node>& found) {
   for_each_in(folder, [&](int listing, const dirent& entry) {
-    struct stat node {};
+    struct stat node{};
     if ((entry.d_type != DT_BLK && entry.d_type != DT_UNKNOWN) ||
         fstatat(listing, entry.d_name, &node, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISBLK(node.st_mode))
       return;
@@ -171,7 +171,7 @@ fs::path folder_of(dev_t device) {
 }
 
 std::optional<dev_t> number_at(const std::string& path) {
-  struct stat node {};
+  struct stat node{};
   if (path.starts_with("/dev/") && stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode))
     return node.st_rdev;
   return std::nullopt;
@@ -180,12 +180,12 @@ std::optional<dev_t> number_at(const std::string& path) {
 // RESOLVE_NO_XDEV would refuse an absolute link, which passes through the root.
 std::optional<dev_t> number_within_dev(const std::string& path) {
   constexpr int kMostSteps = 256;
-  struct stat top {};
+  struct stat top{};
   if (!path.starts_with("/dev/") || stat("/dev", &top) != 0) return std::nullopt;
   const fs::path whole = path;
   std::deque<fs::path> parts(whole.begin(), whole.end());
   fs::path folder;
-  struct stat node {};
+  struct stat node{};
   for (int step = 0; !parts.empty() && step < kMostSteps; ++step) {
     const fs::path next = (folder / parts.front()).lexically_normal();
     parts.pop_front();

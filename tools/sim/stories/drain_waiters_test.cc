@@ -46,8 +46,7 @@ TEST_F(DrainWaiters, AWriterThatWaitsForALiveHostsDrainLetsAReaderPass) {
   stage.ask(kRival, unmapped(1h));
   stage.wait(1s);
   stage.stall({kC}, kForGood);
-  stage.world.context().sessions.linger(
-      kHolder, kC, [] { return false; }, [] {});
+  stage.world.context().sessions.linger(kHolder, kC, [] { return false; }, [] {});
   stage.clients(kHolder).crash_holder(lease);
   stage.wait(1min);
   ASSERT_EQ(stage.view(kWitness, {lease}).leases.at(0).undrained, DiskSet().set(kC));
@@ -122,8 +121,7 @@ TEST_F(DrainWaiters, APresenterOnTheEndedHoldersOwnHostHearsThatItIsTooLate) {
 TEST_F(DrainWaiters, ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased) {
   const Generation ended = get(kHolder, unmapped()).generation;
   stage.stall({kC}, kForGood);
-  stage.world.context().sessions.linger(
-      kHolder, kC, [] { return false; }, [] {});
+  stage.world.context().sessions.linger(kHolder, kC, [] { return false; }, [] {});
   stage.clients(kHolder).crash_holder(lease);
   stage.wait(1min);
   ASSERT_THAT(get(kHolder, mapped()), granted());
