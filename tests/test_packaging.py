@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from conftest import ROOT
+from simulated import open_bug
 from small_cluster import PATIENCE, Host
 
 
@@ -78,3 +79,11 @@ def test_a_host_whose_daemon_has_just_crashed_still_runs(cluster, installed):
     host.daemon.kill()
     host.daemon.wait()
     assert preinst(installed, "other").returncode == 1
+
+
+@open_bug("X81: nothing starts lvmlocks.service again")
+def test_shared_groups_are_started_again_after_a_failure(bin_dir, tmp_path):
+    subprocess.run(["cmake", "--install", bin_dir.parent, "--component", "tenure-libvirt",
+                    "--prefix", tmp_path], check=True, capture_output=True)
+    drop_ins = tmp_path.glob("lib/systemd/system/lvmlocks.service.d/*.conf")
+    assert any("\nRestart=on-failure\n" in drop_in.read_text() for drop_in in drop_ins)
