@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-491 fixed, 40 open, 14 no fix possible.
+492 fixed, 41 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -374,6 +374,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T232](T232.md) | 3 | fixed | Any user's share, or a request that fails, takes a lost guest off the list | `test_a_reader_takes_no_guest_off_the_list` in `tests/test_lost.py`; `LostLeases.AShareLeavesItListed`, `LostLeases.ACallForAllOrNoneLeavesThemListedUntilItHasAll`, `LostLeases.ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted` in `tools/sim/stories/lost_leases_test.cc` |
 | [T233](T233.md) | 3 | fixed | A rescue by a host whose will is full loses the guest's definition | `test_a_rescue_into_a_full_will_loses_no_definition` in `tests/test_lost.py`; `Rescues.AHostWithNoRoomForTheDefinitionIsRefused`, `Rescues.OneThatCannotReadTheDefinitionWritesNoReceiptUntilItsGuestStops`, `Rescues.AHostWhoseWillWasFullTakesAllItsGuestsBackAndDefinesThemAgain` in `tools/sim/stories/rescues_test.cc` |
 | [T301](T301.md) | 3 | fixed | The guests of a host on a spare ID are never listed as lost | `Growth.AWillThatADiskDidNotFillIsListedWhileAnotherIsDown` in `tools/sim/stories/growth_test.cc` |
+| [T331](T331.md) | 3 | open | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc` |
+| [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |

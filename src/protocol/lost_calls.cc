@@ -1,6 +1,5 @@
 #include "protocol/lost_calls.h"
 
-#include "protocol/admin/chore.h"
 #include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/refusal.h"
@@ -14,6 +13,8 @@ constexpr size_t kMaxKindBytes = 32;
 constexpr Duration kPatienceWithObstacles = 3s;
 // A client gives up on the daemon after 30 s.
 constexpr Duration kPatience = 25s;
+// As a lone request has. A receipt that lands after a refusal still ends the listing.
+constexpr Duration kPatienceWithReceipts = 12s;
 constexpr Duration kLookEvery = 100ms;
 
 tl::unexpected<AcquireResult> refuse(std::string reason) {
@@ -45,15 +46,18 @@ std::optional<AcquireResult> LostCalls::refusal() const {
   return unavailable(obstacle_().value_or("this host has no ID"));
 }
 
-// A change of a definition is never given up halfway.
-template <typename T, typename Start>
-Task<> LostCalls::answer(Start start, Done<T> done, bool may_give_up) {
-  co_await scheduler_.yield();
-  if (const std::optional<AcquireResult> why = refusal()) co_return done(tl::make_unexpected(*why));
-  if (!may_give_up) co_return done(co_await start(*leases_.lost()));
-  const Wanted worth_waiting = [this, began = scheduler_.now()] {
+Wanted LostCalls::usual_patience() const {
+  return [this, began = scheduler_.now()] {
     return scheduler_.now() < began + (obstacle_() ? kPatienceWithObstacles : kPatience);
   };
+}
+
+// A change of a definition is never given up halfway.
+template <typename T, typename Start>
+Task<> LostCalls::answer(Start start, Done<T> done, Wanted worth_waiting) {
+  co_await scheduler_.yield();
+  if (const std::optional<AcquireResult> why = refusal()) co_return done(tl::make_unexpected(*why));
+  if (!worth_waiting) co_return done(co_await start(*leases_.lost()));
   std::optional<Answered<T>> result;
   const auto reading = [&]() -> Task<Chore<>> {
     result = co_await start(*leases_.lost());
@@ -72,7 +76,7 @@ void LostCalls::list(LostQuery query, Done<LostList> done) {
     }
     co_return co_await lost.list(query);
   };
-  tasks_.spawn(answer(start, std::move(done), true));
+  tasks_.spawn(answer(start, std::move(done), usual_patience()));
 }
 
 Task<Answered<Estates>> LostCalls::await_change(uint64_t seen) {
@@ -105,7 +109,7 @@ void LostCalls::mark(std::string lease, Generation generation, Defined defined, 
 
 void LostCalls::definition(std::string lease, Generation generation, Done<Definition> done) {
   const auto start = [=](LostLeases& lost) { return lost.definition(lease, generation); };
-  tasks_.spawn(answer(start, std::move(done), true));
+  tasks_.spawn(answer(start, std::move(done), usual_patience()));
 }
 
 void LostCalls::settle(std::string lease, Generation generation, Done<> done) {
@@ -137,7 +141,7 @@ void LostCalls::forget(std::string lease, Done<> done) {
   leases_.acquire({.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration}, release);
 }
 
-void LostCalls::confirm(std::vector<std::string> leases, Done<> done) {
+void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> done) {
   if (leases_.lost() == nullptr) done = [done = std::move(done)](const Answered<>&) { done({}); };
   const auto start = [leases = std::move(leases), this](LostLeases& lost) -> Task<Answered<>> {
     std::vector<Task<>> each;
@@ -146,7 +150,10 @@ void LostCalls::confirm(std::vector<std::string> leases, Done<> done) {
     co_await run_together(scheduler_, std::move(each));
     co_return {};
   };
-  tasks_.spawn(answer(start, std::move(done), true));
+  const Time until = std::max(wait_ends, scheduler_.now()) + kPatienceWithReceipts;
+  tasks_.spawn(answer(start, std::move(done), [this, until, usual = usual_patience()] {
+    return usual() || (scheduler_.now() < until && scheduler_.defends("receipts-outlast-a-stall"));
+  }));
 }
 
 std::vector<LostLease> LostCalls::guests() const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/scheduler.h"
+#include "protocol/admin/chore.h"
 #include "protocol/api.h"
 #include "tenure/lost.h"
 
@@ -39,14 +40,15 @@ class LostCalls {
   void give_back(std::string lease, Generation generation, Done<> done);
   void forget(std::string lease, Done<> done);
   // For tentative grants. Their holder may hear of them only once this has succeeded.
-  void confirm(std::vector<std::string> leases, Done<> done);
+  void confirm(std::vector<std::string> leases, Time wait_ends, Done<> done);
 
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
  private:
   template <typename T, typename Start>
-  Task<> answer(Start start, Done<T> done, bool may_give_up = false);
+  Task<> answer(Start start, Done<T> done, Wanted worth_waiting = {});
+  Wanted usual_patience() const;
   std::optional<AcquireResult> refusal() const;
 
   Scheduler& scheduler_;

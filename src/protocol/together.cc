@@ -155,8 +155,9 @@ Task<> Together::attempt(Call& call, size_t end, Duration wait) {
 }
 
 Task<std::optional<Together::Refusal>> Together::confirm(std::shared_ptr<Call> call) {
-  const Answered<> confirmed = co_await await_callback<Answered<>>(
-      scheduler_, [&](auto done) { node_.confirm(std::move(call->to_confirm), done); });
+  const Answered<> confirmed = co_await await_callback<Answered<>>(scheduler_, [&](auto done) {
+    node_.confirm(std::move(call->to_confirm), call->deadline, done);
+  });
   co_return confirmed ? std::nullopt : std::optional(Refusal{0, confirmed.error()});
 }
 

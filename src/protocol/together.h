@@ -30,7 +30,7 @@ class Together {
     std::function<Node::RequestId(AcquireRequest, std::function<void(AcquireResult)>)> acquire;
     std::function<void(Node::RequestId)> cancel;
     std::function<Result<>(const std::string&, ImageWrites, std::function<void()>)> release;
-    std::function<void(std::vector<std::string>, LostCalls::Done<>)> confirm;
+    std::function<void(std::vector<std::string>, Time, LostCalls::Done<>)> confirm;
   };
 
   Together(Scheduler& scheduler, NodeCalls node) : scheduler_(scheduler), node_(std::move(node)) {}

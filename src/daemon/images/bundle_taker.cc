@@ -103,7 +103,7 @@ Task<BundleTaker::Refused> BundleTaker::confirm(Shared call) {
     if (part.generation != 0) held.push_back(part.request.lease);
   }
   const Answered<> confirmed = co_await await_callback<Answered<>>(
-      scheduler_, [&](auto done) { node_.lost().confirm(std::move(held), done); });
+      scheduler_, [&](auto done) { node_.lost().confirm(std::move(held), call->deadline, done); });
   co_return confirmed ? Refused() : Together::Refusal{0, confirmed.error()};
 }
 

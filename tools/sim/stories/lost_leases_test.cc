@@ -152,6 +152,16 @@ TEST(LostLeases, ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted) {
   EXPECT_THAT(cluster.acquire(kRival, "vm", 4s), granted());
 }
 
+TEST(LostLeases, ACallForAllOrNoneSitsOutAShortStallOfItsReceipts) {
+  LostStage cluster;
+  cluster.run_guest(kHolder, "vm", "x");
+  cluster.bury(kHolder);
+  cluster.stall_receipts(kRival, 7s, [&] {
+    cluster.clients(kRival).acquire_all({{.lease = "other"}, {.lease = "vm"}});
+  });
+  EXPECT_TRUE(cluster.holder_of("vm", kWitness));
+}
+
 // The last version of the host's will reaches only A, which either the taker or the reader lacks.
 void die_in_a_write(LostStage& cluster, HostNumber lacks_a, const Step& change) {
   cluster.wait(1min);

@@ -84,6 +84,17 @@ class LostStage : public Stage {
     wait(10s);
   }
 
+  // The host's requests are held back from just as that call of its writes the receipts.
+  void stall_receipts(HostNumber host, Duration length, const Step& call) {
+    hold_up(host, full_layout(host).wills());
+    call();
+    wait(100ms);
+    cut({host}, world.all_disks(), Cut::kHoldRequests, length);
+    wait(length);
+    let_go(host);
+    wait(1min);
+  }
+
   // Only A still has the dead host's will, and no sweep succeeds for five minutes. Meanwhile the
   // rival, which lacks A, asks for the lease, and releases it once it has it.
   void ask_before_the_sweep() {

@@ -1,0 +1,23 @@
+# T331. A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list
+
+- **Status:** open
+- **Rank:** 3
+- **Test:** `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc`
+- **Found by:** a tester of [T232](T232.md)'s fix
+- **Known issue:** If you start a lost guest by hand, and its host loses most disks just before the grant and until 12 s past the request's wait, the start fails but the guest leaves `tenure lost` with its definition. Start it again by hand. `tenure-ha`'s rescues are not affected.
+
+## How it showed
+
+The asker was cut off for 14 s as its receipt reached A. It was told that the list could not be written, and was not reset. The guest was never listed again.
+
+## Cause
+
+A receipt on any one disk is final, and a request must be answered (C7). The host cannot tell whether its receipt is on one disk or on none.
+
+## Options
+
+| Option | It costs |
+| --- | --- |
+| Never refuse once a receipt is sent | C7, in an outage of 30 s or if those sectors fail for good |
+| Grant in the refusal's place, and let the release wait for the receipt | Q8, as a held lease is listed meanwhile. A new daemon must finish the receipt. |
+| First write a mark that hides the item while its writer lives, and can be taken back | A new rule, and one more write for each takeover |
