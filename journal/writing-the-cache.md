@@ -33,6 +33,8 @@ The cost is that `tenure dump` can show a claim that has been granted, or a hold
 
 Calls miss the promised 3 s. So a batch of 24 rows does without pages, if at most 1,280 IDs are open and its host has under 128 entries. The host takes them up 2 to 6 s later.
 
+After a power loss, when each grant also writes a receipt, 99.5% were granted within 3 s and the rest within 4. Those were counted by whole seconds.
+
 At random times, nearly every host then swept alone, which took 100,000 writes. With each group on a turn of the generation clock, it takes 39,000.
 
 Until then every ballot reads the table. 2,000 acquires a second that began in those seconds had a p50 of 1.4 s, and had not caught up 12 s later. That was before claims waited out a crowd, and has not been run since.
@@ -50,6 +52,9 @@ The case is half the fleet: 149,200 leases on 1,000 hosts, unevenly spread. Othe
 | A caller polls on the beat even if it has only just called. | A late caller made its group miss the beat. The others gave up, and swept over each other. | All, in 8.2 s, against 8.8 just before |
 
 What is left is stale cells. A large batch still reads 20 to 70 groups' pages, since a sweep is slow once searches fill the array.
+Polling one row until its notes had landed, before reading all rows again, gained nothing: 8.8 s either way, at `96013838`. So the last row above may be chance.
+
+The whole fleet has not been simulated. It has twice the hosts, and each reads twice the cells, so it may well miss its 20 s.
 
 A lone batch of 150 on 1,000 hosts takes 27 ms.
 
