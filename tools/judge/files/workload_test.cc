@@ -120,7 +120,7 @@ TEST(Workload, RefusesABadClusterLine) {
       {"", "the workload is empty"},
       {R"({"at": 0, "do": "stop_host", "hosts": [0]})", "must describe the cluster"},
       {R"({"hosts": 2})", R"("duration" is missing)"},
-      {R"({"hosts": 0, "duration": 1})", R"("hosts" must be from 1 to 4000)"},
+      {R"({"hosts": 0, "duration": 1})", R"("hosts" must be from 1 to 8192)"},
       {R"({"hosts": 2, "disks": 0, "duration": 1})", R"("disks" must be from 1 to 5)"},
       {R"({"hosts": 2, "duration": 1, "down": [2]})", "host 2 is out of range"},
       {R"({"hosts": 2, "duration": 1, "timers": "hasty"})", "unknown timer profile"},

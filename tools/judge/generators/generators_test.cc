@@ -193,7 +193,7 @@ TEST(Generators, ChaosLeavesOutWhatItIsToldTo) {
 
 TEST(Generators, RefuseWhatTheyCannotMake) {
   EXPECT_THAT(generate("flood", {}).error(), HasSubstr("use one of stall, storm"));
-  EXPECT_THAT(generate("storm", {.hosts = 1}).error(), HasSubstr("from 2 to 4000 hosts"));
+  EXPECT_THAT(generate("storm", {.hosts = 1}).error(), HasSubstr("from 2 to 8192 hosts"));
   EXPECT_THAT(generate("storm", {.hosts = 3, .victims = 3}).error(), HasSubstr("from 1 to 2"));
   EXPECT_THAT(generate("churn", {.rate = 0}).error(), HasSubstr("rate must be above 0"));
   EXPECT_THAT(generate("churn", {.length = 1e6, .rate = 1e6}).error(), HasSubstr("at most"));
