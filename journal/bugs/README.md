@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-492 fixed, 41 open, 14 no fix possible.
+493 fixed, 41 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -376,6 +376,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T301](T301.md) | 3 | fixed | The guests of a host on a spare ID are never listed as lost | `Growth.AWillThatADiskDidNotFillIsListedWhileAnotherIsDown` in `tools/sim/stories/growth_test.cc` |
 | [T331](T331.md) | 3 | open | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc` |
 | [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
+| [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |

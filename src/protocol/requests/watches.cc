@@ -113,6 +113,11 @@ Task<> Watches::follow(std::string lease) {
         opened_.notify();
       }
       subject.open_to_all = sightings.open_to_all();
+      if (subject.open_to_all && std::exchange(subject.may_have_lost_a_ring, false) &&
+          scheduler_.defends("a-ring-while-held-is-made-up-for")) {
+        rung_.set(subject.bell);
+        opened_.notify();
+      }
       // A host that could not be read may be the holder.
       if (settled || sightings.status().holder) tell(subject, sightings);
       co_await subject.changed.until([&] { return subject.has_news; },
@@ -194,11 +199,13 @@ Task<> Watches::make_up_for_lost_rings() {
     co_await opened_.until([this] { return rung_.any(); });
     const Bells::Set rung = std::exchange(rung_, {});
     co_await scheduler_.sleep(kSlowestListen);
+    for (auto& [lease, subject] : subjects_) {
+      if (!rung[subject.bell]) continue;
+      subject.may_have_lost_a_ring = !subject.open_to_all;
+      if (subject.open_to_all) subject.ask_for_a_search();
+    }
     if ((rung & bells_wanted()).none()) continue;
     scheduler_.reached("watches: a ring may have hidden another");
-    for (auto& [lease, subject] : subjects_) {
-      if (subject.open_to_all && rung[subject.bell]) subject.ask_for_a_search();
-    }
     co_await scheduler_.sleep(2 * kRestPerSector * disks_.layout().table().count);
   }
 }

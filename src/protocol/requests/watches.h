@@ -51,7 +51,8 @@ class Watches {
     std::map<Id, Watcher> watchers;
     Time last_watched = kLongAgo;
     bool open_to_all = false;
-    uint64_t searches = 0;  // That have begun.
+    bool may_have_lost_a_ring = false;  // While it seemed to be held.
+    uint64_t searches = 0;              // That have begun.
     uint64_t searches_wanted = 1;
     std::vector<HostId> ringers;  // Of its bell, since it was last looked at.
   };
