@@ -1,7 +1,7 @@
 # A migration with no drain at its switch
 
 A live migration's downtime was 2,070 ms, against 30 with no lock manager. libvirt offers at QEMU's STOP event, which comes before the last flush, and nothing showed whether a write had failed.
-So both ends ran a drain check while the guest stood still. [The manual](../docs/libvirt.md#clean-offers) has the rule that replaced that.
+So both ends ran a drain check while the guest stood still. [The manual](../docs/reference/libvirt.md#clean-offers) has the rule that replaced that.
 
 ## How to know that no write has failed
 

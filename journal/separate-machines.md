@@ -7,7 +7,7 @@ Four things did badly there that had done well on one machine.
 
 A partition of 14.5 s reset 682 of 800 hosts. Both ends double their wait after each lost packet, so a
 connection stayed silent for up to as long again. The stand-in's cuts hold requests above TCP, and could
-not show that. The fix is the [cut watch](../docs/disks.md#connections). The records of those first runs are
+not show that. The fix is the [cut watch](../docs/reference/disks.md#connections). The records of those first runs are
 lost, so that figure is from memory.
 
 With `fast`, 16 s still resets some hosts: 8 then, and 16 and 21 of 720 since. A renewal that was sent into the cut must

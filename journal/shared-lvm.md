@@ -34,7 +34,7 @@ Left: with neither counts nor a map, as on virtio, a lost array can hold up a re
 
 ## Speed
 
-Under emulation a command takes 0.2 to 0.6 s longer than with sanlock: see [the figures](../docs/lvm.md#speed). That has not been profiled. Each grant reads the metadata and sysfs again, and in such a guest on a busy machine `tenured` used
+Under emulation a command takes 0.2 to 0.6 s longer than with sanlock: see [the figures](../docs/reference/lvm.md#speed). That has not been profiled. Each grant reads the metadata and sysfs again, and in such a guest on a busy machine `tenured` used
 half of a CPU or more.
 
 ## What failed

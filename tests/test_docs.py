@@ -118,7 +118,7 @@ def test_every_sample_uses_options_that_exist(help_of):
 
 
 def test_the_page_of_commands_has_exactly_the_options_of_the_programs(help_of):
-    page = (ROOT / "docs/commands.md").read_text()
+    page = (ROOT / "docs/reference/commands.md").read_text()
     commands = [("tenured",), ("tenure",)]
     for command in commands:
         commands += [(*command, word) for word in subcommands(help_of(*command))]

@@ -64,7 +64,7 @@ def test_the_alerts_and_the_manual_name_the_metrics_that_exist(hosts):
     assert set(re.findall(r"tenure_(\w+)", (ALERTS / "alerts.yml").read_text())) <= {
         name.partition("{")[0] for name in samples(text)} | set(
             re.findall(r"# TYPE tenure_(\w+) gauge", text))
-    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    manual = (ROOT / "docs" / "reference" / "monitoring.md").read_text()
     assert [name for name in re.findall(r"# TYPE tenure_(\w+)", text)
             if not re.search(f"`{name}[`{{]", manual)] == []
 

@@ -15,7 +15,7 @@ The daemon followed a holder's descendants only after the holder had ended. It t
 
 ## Fix
 
-The end of a scope, and a release after a failure, wait for [what was started under the lease](../../docs/holders.md#the-end-of-a-scope). The daemon does the waiting, so that an exception is not held up for as long as a guest runs.
+The end of a scope, and a release after a failure, wait for [what was started under the lease](../../docs/reference/holders.md#the-end-of-a-scope). The daemon does the waiting, so that an exception is not held up for as long as a guest runs.
 
 Nothing tells which of a program's leases a process serves. These were weighed:
 

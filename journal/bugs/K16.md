@@ -6,7 +6,7 @@
 
 ## How it showed
 
-docs/performance.md showed `churn-paused` as met, at 3.8 ms, from 0.2.0. At `8d02686` it takes 1,652 ms. The known issues said that [P5](P5.md) stops grants for 46 s, but
+docs/reference/performance.md showed `churn-paused` as met, at 3.8 ms, from 0.2.0. At `8d02686` it takes 1,652 ms. The known issues said that [P5](P5.md) stops grants for 46 s, but
 with the default image disks it stops them for as long as the array is down.
 
 ## Cause

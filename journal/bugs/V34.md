@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py`
 - **Found by:** a review of the limits in the manual
-- **Known issue:** If the image's array stalls at the switch of a migration, or its drain checks take 20 s more than `--drain`, the guest can stay paused at its source and refuse to resume. If it has not run elsewhere, plug one of its leases in again, as docs/libvirt.md describes, and resume it.
+- **Known issue:** If the image's array stalls at the switch of a migration, or its drain checks take 20 s more than `--drain`, the guest can stay paused at its source and refuse to resume. If it has not run elsewhere, plug one of its leases in again, as docs/reference/libvirt.md describes, and resume it.
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-"""Measures the rows of docs/performance.md, one line for each run.
+"""Measures the rows of docs/reference/performance.md, one line for each run.
 
     scripts/bench                    the usual rows; about 40 minutes on 32 cores
     scripts/bench storm lone         those rows
