@@ -63,8 +63,12 @@ void TestFleet::lose(Guest& guest) {
 
 void TestFleet::kill(HostId id) {
   host(id).service.reset();
+  const auto most_are_down = [this] {
+    return 2 * std::ranges::count(hosts, true, &Host::is_up) < std::ssize(hosts);
+  };
+  const bool were_down = most_are_down();
   host(id).is_up = false;
-  had_an_outage_ |= 2 * std::ranges::count(hosts, true, &Host::is_up) < std::ssize(hosts);
+  if (most_are_down() && !were_down) ++outages_;
   for (Guest& guest : guests) {
     if (guest.host != id) continue;
     ++guest.lease.hosts_lost;
@@ -245,8 +249,7 @@ Task<Result<>> TestFleet::Host::start(std::string lease, uint64_t generation,
               guest.lease.generation == generation)
       << name << " has not won " << lease;
   EXPECT_EQ(guest.lease.defined, Defined::kReady) << lease;
-  EXPECT_LE(guest.lease.hosts_lost, fleet_.config.give_up_after + (fleet_.had_an_outage_ ? 10 : 0))
-      << lease;
+  EXPECT_LE(guest.lease.hosts_lost, fleet_.config.give_up_after + fleet_.outages_) << lease;
   ++guest.starts;
   guest.started = fleet_.env.now();
   co_await fleet_.env.scheduler().sleep(fleet_.start_time / 2);

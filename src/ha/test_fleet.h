@@ -104,7 +104,7 @@ class TestFleet {
 
   std::map<std::string, Guest*> by_name_;
   std::map<HostId, Will> wills_;
-  bool had_an_outage_ = false;  // Most hosts were down at once.
+  uint32_t outages_ = 0;  // How often most hosts have been down at once.
   uint64_t clock_ = 1;
   uint64_t token_ = 1;
   std::vector<HostId> doomed_;
