@@ -113,7 +113,7 @@ done
 
 
 def check_metadata(hosts: list[Host]) -> int:
-    """Returns how many changes were confirmed."""
+    """Returns how many changes were confirmed. The first host activates every volume."""
     confirmed = [line.split() for log in on_each(hosts, "cat /root/confirmed")
                  for line in log.splitlines()]
     views = on_each(hosts, "vgck shared; lvs --noheadings --nosuffix --units m -o name,size")
@@ -175,7 +175,7 @@ def volumes_through_a_reset_and_a_cut(cluster: Cluster) -> str:
     on_each(survivors, "touch /run/stop; while systemctl -q is-active grower contender; do sleep 1;"
                        " done; vgchange -an shared")
     succeeds(victim, "lvchange -ay shared/hot")
-    changes = check_metadata(hosts)
+    changes = check_metadata([victim, *survivors])
     cluster.expect_no_interleaving()
     for host in survivors:
         host.expect_no_reset()
