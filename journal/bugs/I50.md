@@ -19,4 +19,4 @@ A grant reads heads by the same rule as a list, as `model/wills.pml` always had 
 
 That alone would hold up a host that boots with a path down for a fence time. So a pulse says whether its disk has kept some connection for that long, and the word travels with vouchers.
 
-The cost falls on a host that lacks one disk within a fence time of another's restart, or before a loss has been swept. If it has a dead host's head to read, it grants nothing until then.
+The cost falls on a host that lacks one disk within a fence time of another's restart, or before a loss has been swept. If it has a dead host's head to read, it grants nothing until then: see [T425](T425.md).

@@ -39,4 +39,4 @@ No second reader has checked these two arguments yet.
 ## Cost
 
 A host's first grant comes up to two renewals after its start: 2 s, or 20 s with renewals 10 s apart. If every host has died, no lease is granted for a fence time and a drain after the first one boots, where a new name was granted at once.
-That is the 38 s that A2 allows when every host restarts. A request that does not wait so long is refused after 12 s, with that reason.
+That is the 38 s that A2 allows when every host restarts. A request that does not wait so long is refused after 12 s, with that reason: see [T424](T424.md).

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-493 fixed, 41 open, 14 no fix possible.
+493 fixed, 48 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -194,6 +194,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T290](T290.md) | 2 | fixed | After a restore to different moments, a joiner grants too low a generation | `WallClocks.DoSoAfterARestoreToDifferentMoments` in `tools/sim/stories/wall_clocks_test.cc` |
 | [T332](T332.md) | 2 | fixed | A watcher never hears of a leader behind a gate that it has not seen open | `Gates.HideNoLeaderFromAWatcher` in `tools/sim/stories/growth_test.cc` |
 | [T334](T334.md) | 2 | fixed | A disk that catches up gets a holder's page, but no flag | `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc` |
+| [T420](T420.md) | 2 | open | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `FirstLeave.HidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots` in `tools/sim/open_bugs/first_leaves_test.cc` |
+| [T421](T421.md) | 2 | open | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/open_bugs/far_cells_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -377,6 +379,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T331](T331.md) | 3 | open | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc` |
 | [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
 | [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
+| [T422](T422.md) | 3 | open | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/open_bugs/spare_wills_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -511,6 +514,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [T300](T300.md) | 4 | fixed | A batch waits for seconds once guests have slowed the arrays | `Crowds.AreNotSuspectedOfADelayThatGuestsCause` in `tools/sim/stories/crowds_test.cc` |
+| [T423](T423.md) | 4 | open | Old data in a spare ID's will holds up the list of lost leases while a disk is down | `SpareWill.WithOldDataOnOneDiskIsListedWhileAnotherIsDown` in `tools/sim/open_bugs/spare_wills_test.cc` |
+| [T424](T424.md) | 4 | open | A host that starts just after every other has died grants nothing for a fence time | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
+| [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
+| [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -538,7 +545,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W23](W23.md) | 4 | open | A high queue bound makes failovers late on slow arrays | `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [X1](X1.md) | 4 | fixed | A change of the timers loses to a host that has just joined | `Retiming.OutranksAHostThatAsksForALongerSpanAtThatMoment` in `tools/sim/stories/retiming_test.cc` |
-| [X11](X11.md) | 4 | open | With the cache, overloaded or slow arrays delay a failover for longer | `NarrowCaches.LetNoOverloadDelayAFailover` in `tools/sim/open_bugs/narrow_caches_test.cc` |
+| [X11](X11.md) | 4 | open | With the cache, overloaded or slow arrays delay a failover for longer | `NarrowCaches.LetNoOverloadDelayAFailover`, `SlowCache.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [X40](X40.md) | 4 | open | With the cache, a failover is later while one array is down and another is narrow | `test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow` in `tests/slow/test_busy_fleets.py` |
 | [X80](X80.md) | 4 | fixed | A shutdown waits many minutes for a mounted shared volume | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
 | [X81](X81.md) | 4 | open | Shared groups are not started at boot if the daemon's first start fails | `test_shared_groups_are_started_again_after_a_failure` in `tests/test_packaging.py` |

@@ -19,4 +19,4 @@ In a spare ID's will a blank counts too, and any copy does once every disk has a
 
 ## Cost
 
-There, a receipt that is zeroed on one disk, or damaged on all that had it, can be missed. A disk that was not filled and has old data still holds the list up while another is down.
+There, a receipt that is zeroed on one disk, or damaged on all that had it, can be missed ([T422](T422.md)). A disk that was not filled and has old data still holds the list up while another is down ([T423](T423.md)).

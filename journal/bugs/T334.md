@@ -19,4 +19,4 @@ A host remembers the rows that each disk missed, and announces them there within
 
 ## What remains
 
-A flag that goes with its page to a disk that the search then passes over is not checked. If a neighbour's flag and note came between the two there, that note lacks the name. It takes a silent loss as well to matter.
+A flag that goes with its page to a disk that the search then passes over is not checked. If a neighbour's flag and note came between the two there, that note lacks the name. It takes a silent loss as well to matter: see [T421](T421.md).

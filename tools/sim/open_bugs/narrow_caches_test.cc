@@ -9,5 +9,31 @@ TEST(NarrowCaches, LetNoOverloadDelayAFailover) {
   expect_a_failover_under_overload(disk::QueuePolicy::kFair, 4, kTinyGroups);
 }
 
+TEST(SlowCache, LeavesAFailoverWithinItsPromise) {
+  for (Duration latency = 500ms; latency < 1500ms && !HasFailure(); latency += 50ms) {
+    Stage cluster({.hosts = 6, .grouping = kTinyGroups});
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    const Story::Call& call = cluster.ask(kRival, image_on(kB), 5min);
+    cluster.wait(1min);
+    cluster.slow({kA}, {.latency = latency}, kForGood);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    cluster.wait(kFailover);
+    EXPECT_TRUE(call.granted());
+  }
+}
+
+// T426
+TEST(NarrowCaches, LeaveRoomForWorkAfterABoot) {
+  constexpr uint32_t kHosts = 200;
+  Stage cluster({.hosts = kHosts});
+  cluster.slow({kA, kB, kC}, {.iops = 2 * kHosts, .mib_s = kHosts / 64.0}, kForGood);
+  cluster.wait(30s);
+  cluster.world.array(kA).take_io();
+  cluster.wait(2min);
+  const judge::IoRecord io = cluster.world.array(kA).take_io();
+  EXPECT_LT(static_cast<double>(io.reads + io.writes) / kHosts / 120, 1.4);
+}
+
 }  // namespace
 }  // namespace tenure::sim

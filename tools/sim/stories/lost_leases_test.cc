@@ -266,7 +266,10 @@ TEST_P(LostOnTwoDisks, AHostThatLacksTheOtherWaitsForTheSweep) {
 
 TEST(LostLeases, AGrantWaitsForTheSweepSoThatItsHostMayDie) {
   LostStage cluster;
-  cluster.ask_before_the_sweep();
+  cluster.hold_up_a_sweep();
+  const Ask ask{.lease = image_on(kB), .wait = 4min, .hold = 0s};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, ask)), granted());
+  cluster.wait(1s);
   cluster.kill_host(kRival);
   cluster.wait(10min);
   EXPECT_THAT(cluster.names(kWitness), IsEmpty());

@@ -95,9 +95,9 @@ class LostStage : public Stage {
     wait(1min);
   }
 
-  // Only A still has the dead host's will, and no sweep succeeds for five minutes. Meanwhile the
-  // rival, which lacks A, asks for the lease, and releases it once it has it.
-  void ask_before_the_sweep() {
+  // Only A, which the rival lacks, still has the dead host's will for `image_on(kB)`. No sweep
+  // succeeds until three minutes after this returns.
+  void hold_up_a_sweep() {
     wait(1min);
     hide(kHolder, {kC});
     lose_sight(kRival, kA);
@@ -108,8 +108,6 @@ class LostStage : public Stage {
     swap_disk(kB, old);
     kill_daemon(kRival, 1s);
     wait(2min);
-    ASSERT_THAT(await(ask(kRival, {.lease = image_on(kB), .wait = 8min, .hold = 0s})), granted());
-    wait(1s);
   }
 };
 

@@ -1,0 +1,17 @@
+# T424. A host that starts just after every other has died grants nothing for a fence time
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
+- **Found by:** a second reader of [Q1](Q1.md)'s fix
+- **Known issue:** If every host has died, no lease is granted for 38 s after the first one boots, even a new name. Release 0.3.0 granted at once. Ask with a wait of over a fence time.
+
+**This is a regression,** and the price of Q1's fix, as [U20](U20.md) is of K6's.
+
+## How it showed
+
+The test is `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder` as it passed before probation. Promises A1 and F8 want a grant at the first attempt.
+
+## Cause
+
+The disks show a host that seems to run, and is silent. The newcomer reads the same from restored copies while that host is cut off, and may hold any lease. So it can keep those promises or close Q1's first case, but not both.

@@ -1,0 +1,17 @@
+# T425. A will that awaits its sweep holds up every grant of a host that lacks a disk
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc`
+- **Found by:** a second reader of [I50](I50.md)'s fix
+- **Known issue:** After one array is restored, a host that lacks another is granted no lease until some host that has all three has copied the lists of lost leases. Mend its path.
+
+**This is a regression,** and the price of I50's fix.
+
+## How it showed
+
+In I50's story no sweep succeeds for three more minutes. A request used to be granted within its wait of one minute. It now takes 227 s, and so does one for a name that nobody has held.
+
+## Cause
+
+A grant must know that no will lists its lease, and the disks that this host has may have forgotten one. Unlike in [P5](P5.md), a fence time does not end the wait.

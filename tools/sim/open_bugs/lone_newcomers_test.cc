@@ -1,0 +1,21 @@
+// journal/bugs/T424.md
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(LoneNewcomer, IsGrantedALongDeadHoldersLeaseAtOnce) {
+  Stage cluster;
+  cluster.acquire(kHolder, "vm");
+  cluster.kill_host(kHolder);
+  cluster.wait(1min);
+  cluster.kill_host(kWitness);
+
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival, 1s));
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
