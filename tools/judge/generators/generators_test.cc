@@ -207,6 +207,7 @@ TEST(Generators, SpreadLeasesUnevenlyWithTheDensestAsAsked) {
   const Workload workload =
       generate("cold-start", {.hosts = 200, .leases = 30'000, .densest = 2000}).value();
   std::vector<size_t> shares;
+  shares.reserve(workload.events.size());
   for (const Event& event : workload.events) shares.push_back(event.leases.size());
   EXPECT_EQ(std::accumulate(shares.begin(), shares.end(), size_t{0}), 30'000);
   EXPECT_EQ(std::ranges::max(shares), 2000);
