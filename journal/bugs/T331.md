@@ -1,10 +1,9 @@
 # T331. A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc`
+- **Test:** `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed`, `LateReceipt.IsWrittenByTheNextDaemon` in `tools/sim/stories/late_receipts_test.cc`
 - **Found by:** a tester of [T232](T232.md)'s fix
-- **Known issue:** If you start a lost guest by hand, and its host loses most disks just before the grant and until 12 s past the request's wait, the start fails but the guest leaves `tenure lost` with its definition. Start it again by hand. `tenure-ha`'s rescues are not affected.
 
 ## How it showed
 
@@ -21,3 +20,8 @@ A receipt on any one disk is final, and a request must be answered (C7). The hos
 | Never refuse once a receipt is sent | C7, in an outage of 30 s or if those sectors fail for good |
 | Grant in the refusal's place, and let the release wait for the receipt | Q8, as a held lease is listed meanwhile. A new daemon must finish the receipt. |
 | First write a mark that hides the item while its writer lives, and can be taken back | A new rule, and one more write for each takeover |
+
+## Fix
+
+The last, since a rescue's trial is such a mark. An ordinary grant of a lost guest writes one, and its receipt follows the grant. A release, an offer or a new definition waits for that receipt.
+A lease that has had no definition has no sector for a trial: see [X90](X90.md).

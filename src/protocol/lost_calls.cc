@@ -146,8 +146,15 @@ void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> 
   const auto start = [leases = std::move(leases), this](LostLeases& lost) -> Task<Answered<>> {
     std::vector<Task<>> each;
     each.reserve(leases.size());
-    for (const std::string& lease : leases) each.push_back(lost.confirm(lease));
+    std::map<std::string, Generation> grants;
+    for (const std::string& lease : leases) {
+      grants[lease] = lost.held(lease);
+      each.push_back(lost.before_confirming(lease));
+    }
     co_await run_together(scheduler_, std::move(each));
+    for (const auto& [lease, generation] : grants) {
+      if (lost.held(lease) == generation) lost.confirm(lease);
+    }
     co_return {};
   };
   const Time until = std::max(wait_ends, scheduler_.now()) + kPatienceWithReceipts;

@@ -38,18 +38,22 @@ void LostLeases::start(const Holdings& kept) {
   holdings_ = kept;
   std::erase_if(holdings_,
                 [](const auto& each) { return each.first.starts_with(kOwnLeasePrefix); });
-  const Notebook::Notes notes = member_.notebook().inherited(Notebook::Kind::kRescue);
-  for (auto& [lease, holding] : holdings_) holding.is_deferred = notes.contains(lease);
-  will_.start(holdings_);
-  estates_.keep_fresh();
-  for (auto [lease, note] : notes) {
+  for (auto [lease, note] : member_.notebook().inherited(Notebook::Kind::kRescue)) {
     Rescue& rescue = rescues_[lease];
     std::string packed;
     std::apply([&](auto&... fields) { note.get(fields...); }, noted(rescue, packed));
     rescue.found.item = decode_index(packed, {}, disks_.layout()).value().items.at(0);
+  }
+  for (auto& [lease, holding] : holdings_)
+    holding.is_deferred = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
+  will_.start(holdings_);
+  estates_.keep_fresh();
+  for (const auto& [lease, rescue] : std::map(rescues_)) {
     if (rescue.stage == Rescue::Stage::kSettling) {
       tasks_.spawn(settle_unasked(lease));
-    } else if (!holdings_.contains(lease)) {
+    } else if (rescue.stage == Rescue::Stage::kGranted) {
+      finish_signing(lease);
+    } else if (!holdings_.contains(lease) || rescue.stage == Rescue::Stage::kUngranted) {
       tasks_.spawn(give_back(lease));
     } else {
       tasks_.spawn(resume_rescue(rescue));
@@ -125,7 +129,7 @@ Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generatio
     if (!lost && scheduler_.defends("rescue-looks-again-after-its-ballot"))
       co_return tl::make_unexpected(std::move(lost.error()));
     if (lost && asked.if_lost != kAnyGeneration) {
-      co_await begin_rescue(std::move(*lost), generation);
+      co_await begin_rescue(std::move(*lost), generation, Rescue::Stage::kOpen);
       co_return {};
     }
   }
@@ -142,22 +146,54 @@ Generation LostLeases::held(const std::string& lease) const {
 Task<> LostLeases::sign(std::string lease, Generation generation) {
   const bool is_made = held(lease) == generation;
   std::vector<Estates::Found> items = co_await estates_.find(lease);
+  const auto has_room = [](const Estates::Found& found) { return found.item.trial != kNoSlot; };
+  std::optional<Estates::Lost> guest;
+  if (std::ranges::any_of(items, has_room) &&
+      scheduler_.defends("guests-receipt-follows-its-grant"))
+    guest = co_await estates_.look_up(lease);
   if (is_made && held(lease) != generation) co_return;
   if (items.empty() || !scheduler_.defends("grant-writes-a-receipt")) co_return;
   if (!is_made) signing_.insert(lease);
-  co_await write_receipts(std::move(items));
+  co_await (guest && has_room(*guest) ? begin_rescue(*guest, generation, Rescue::Stage::kUngranted)
+                                      : write_receipts(std::move(items)));
 }
 
-Task<> LostLeases::confirm(std::string lease) {
+bool LostLeases::is_at(const std::string& lease, Rescue::Stage stage) const {
+  return is_rescuing(lease) && rescues_.at(lease).stage == stage;
+}
+
+// Until that ends, the lease is behind, and its definition cannot be changed.
+void LostLeases::finish_signing(const std::string& lease) {
+  Rescue& rescue = rescues_.at(lease);
+  rescue.stage = Rescue::Stage::kGranted;
+  rescue.is_redefined = true;
+  note(rescue);
+  tasks_.spawn([](LostLeases& self, Rescue granted) -> Task<> {
+    co_await self.write_receipts({granted.found});
+    self.end_rescue(granted.found.item.lease, granted.trial.generation);
+  }(*this, rescue));
+}
+
+Task<> LostLeases::before_confirming(std::string lease) {
   const Generation generation = held(lease);
-  if (generation == 0 || !holdings_.at(lease).is_deferred || is_rescuing(lease)) co_return;
-  co_await sign(lease, generation);
-  if (held(lease) != generation) co_return;
+  while (is_at(lease, Rescue::Stage::kGivingBack)) co_await changed_.wait();
+  if (generation != 0 && held(lease) == generation && holdings_.at(lease).is_deferred &&
+      !is_rescuing(lease))
+    co_await sign(lease, generation);
+}
+
+void LostLeases::confirm(const std::string& lease) {
+  if (held(lease) == 0 || !holdings_.at(lease).is_deferred) return;
+  if (is_at(lease, Rescue::Stage::kUngranted)) {
+    finish_signing(lease);
+  } else if (is_rescuing(lease)) {
+    return;
+  }
   holdings_.at(lease).is_deferred = false;
   will_.add(lease, holdings_.at(lease), 0);
 }
 
-Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation) {
+Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation, Rescue::Stage stage) {
   const std::string& lease = lost.lease.name;
   std::vector<Estates::Found> others = co_await estates_.find(lease);
   std::erase_if(others, [&](const Estates::Found& found) {
@@ -174,7 +210,7 @@ Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation) {
                     .host_name = self.host_name,
                     .tries = lost.lease.tries + 1,
                     .hosts_lost = static_cast<uint8_t>(std::min(lost.lease.hosts_lost, 255U))};
-  const Rescue& rescue = rescues_[lease] = {lost, trial};
+  const Rescue& rescue = rescues_[lease] = {lost, trial, stage};
   note(rescue);
   co_await write_trial(rescue);
 }
@@ -277,7 +313,9 @@ Task<> LostLeases::settle_unasked(std::string lease) {
 void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding) {
   if (asked.lease.starts_with(kOwnLeasePrefix)) return;
   Holding& noted = holdings_[asked.lease] = holding;
-  noted.is_deferred = asked.tentative || is_rescuing(asked.lease);
+  const bool signs = is_at(asked.lease, Rescue::Stage::kUngranted);
+  if (signs) finish_signing(asked.lease);
+  noted.is_deferred = asked.tentative || (is_rescuing(asked.lease) && !signs);
   will_.add(asked.lease, noted, asked.presents);
 }
 
@@ -300,8 +338,7 @@ void LostLeases::note_release(const std::string& lease) {
   holdings_.erase(lease);
   released_.notify();
   will_.drop(lease);
-  const auto rescue = rescues_.find(lease);
-  if (rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
+  if (is_at(lease, Rescue::Stage::kOpen) || is_at(lease, Rescue::Stage::kUngranted))
     tasks_.spawn(give_back(lease));
 }
 
@@ -328,6 +365,7 @@ bool LostLeases::has_trial(const std::string& lease) const {
 
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
                                     std::optional<Will::Change> change) {
+  while (is_at(lease, Rescue::Stage::kGranted)) co_await changed_.wait();
   const auto holding = holdings_.find(lease);
   Result<bool> changed = false;
   if (holding != holdings_.end() && (generation == 0 || generation == holding->second.generation)) {
@@ -380,8 +418,8 @@ Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation 
 std::vector<LostLease> LostLeases::guests() const {
   std::vector<LostLease> guests;
   for (const auto& [lease, holding] : holdings_) {
-    const auto rescue = rescues_.find(lease);
-    const Item* item = rescue != rescues_.end() ? &rescue->second.found.item : will_.item(lease);
+    const bool is_rescue = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
+    const Item* item = is_rescue ? &rescues_.at(lease).found.item : will_.item(lease);
     if (item == nullptr || item->defined == Defined::kNone) continue;
     const Holder self = member_.as_holder(holding.generation);
     guests.push_back({lease, self.generation, self.id, self.host_name, self.id,

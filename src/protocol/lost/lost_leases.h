@@ -12,6 +12,8 @@ namespace tenure::wills {
 //
 // - An exclusive grant of a lost lease writes its receipt just before its holder hears of it. A
 //   share writes none, and nor does a tentative grant that is released unconfirmed.
+// - A request can still fail with its receipt on one disk. So for a guest, it writes a trial, which
+//   can be given back, and the receipt follows the grant.
 // - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
 // - A lease leaves this host's will before any other host can be granted it.
@@ -52,7 +54,9 @@ class LostLeases {
   Task<Answered<>> change(std::string lease, Generation generation,
                           std::optional<Will::Change> change);
   Task<Answered<Definition>> definition(std::string lease, Generation generation);
-  Task<> confirm(std::string lease);
+  Generation held(const std::string& lease) const;
+  Task<> before_confirming(std::string lease);
+  void confirm(const std::string& lease);
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
@@ -60,7 +64,8 @@ class LostLeases {
 
  private:
   struct Rescue {
-    enum class Stage : uint8_t { kOpen, kSettling, kGivingBack };
+    // The last two are an ordinary grant's, before and after it is made.
+    enum class Stage : uint8_t { kOpen, kSettling, kGivingBack, kUngranted, kGranted };
 
     Estates::Found found;
     Trial trial;
@@ -70,9 +75,10 @@ class LostLeases {
 
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);
-  Generation held(const std::string& lease) const;
   Task<> sign(std::string lease, Generation generation);
-  Task<> begin_rescue(Estates::Lost lost, Generation generation);
+  bool is_at(const std::string& lease, Rescue::Stage stage) const;
+  void finish_signing(const std::string& lease);
+  Task<> begin_rescue(Estates::Lost lost, Generation generation, Rescue::Stage stage);
   Task<> resume_rescue(Rescue rescue);
   Task<> await_copy(const Rescue& rescue);
   Task<> look_ahead(std::string lease, bool is_nearly_granted);

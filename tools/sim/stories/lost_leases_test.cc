@@ -96,12 +96,17 @@ TEST(LostLeases, AnExclusiveGrantEndsTheListingForGood) {
       {{.lease = "other", .hold = 0s}, {.lease = "together", .hold = 0s}});
   cluster.acquire(3, "left");
   cluster.world.boot(3)->stop();
+  const Generation old = cluster.list(kWitness).at(0).generation;
   cluster.ask(kRival, "died");
   cluster.upon(kRival, {Moment::kGrant, 1}, [&] { cluster.kill_host(kRival); });
   EXPECT_THAT(cluster.names(kWitness), IsEmpty());
   cluster.wait(kFailover);
   ASSERT_TRUE(cluster.start_all());
-  EXPECT_THAT(cluster.names(kHolder), IsEmpty());
+  // Only the grant whose host died with it is lost.
+  const std::vector<LostLease> lost = cluster.list(kHolder);
+  ASSERT_THAT(lost, SizeIs(1));
+  EXPECT_EQ(lost[0].name, "died");
+  EXPECT_GT(lost[0].generation, old);
 }
 
 // T232.

@@ -5,16 +5,17 @@
 namespace tenure::sim {
 namespace {
 
-TEST(LateReceipt, OfARequestThatWasRefusedLeavesTheGuestListed) {
+TEST(LateReceipt, OfARequestThatWasRefusedLeavesALeaseWithNoDefinitionListed) {
   LostStage cluster;
-  cluster.run_guest(kHolder, "vm", "x");
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.wait(5s);
   cluster.bury(kHolder);
   const Story::Call* call = nullptr;
   cluster.stall_receipts(kRival, 14s, [&] {
     cluster.world.array(kA).hold_sectors(kRival, {});
     call = &cluster.ask(kRival, "vm");
   });
-  EXPECT_TRUE(call->granted() || cluster.body(kWitness, "vm") == "x");
+  EXPECT_TRUE(call->granted() || cluster.names(kWitness) == Names{"vm"});
 }
 
 }  // namespace
