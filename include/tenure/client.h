@@ -44,7 +44,8 @@ class Client {
 
   // A call that is given generations acts on those grants or offers and no others, however late it
   // comes. Without them it acts on whatever has each name by then, unless this thread made an offer
-  // of that name and another thread has been granted it since: see docs/library.md, "Late calls".
+  // of that name and another thread has been granted it since: see docs/reference/library.md, "Late
+  // calls".
 
   // Refused as a whole unless this client holds or has offered every lease. Returns once other
   // hosts can take them. After any other error they are no longer the caller's, and the daemon

@@ -1,6 +1,6 @@
 #pragma once
 
-// What dead hosts held, and how to start it again. See docs/lost.md.
+// What dead hosts held, and how to start it again. See docs/reference/lost.md.
 
 #include <cstdint>
 #include <string>

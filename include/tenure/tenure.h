@@ -208,8 +208,8 @@ int tenure_acquire_each(tenure_client* client, const tenure_request* leases, siz
 
 /* A call that is given generations, one for each lease, acts on those grants or offers and no
  * others, however late it comes. The rest act on whatever has each name by then, unless this thread
- * made an offer of that name and another thread has been granted it since: see docs/library.md,
- * "Late calls". */
+ * made an offer of that name and another thread has been granted it since: see
+ * docs/reference/library.md, "Late calls". */
 
 /* Frees leases, and closes offers. TENURE_REFUSED changes nothing. After any other failure they
  * are no longer the caller's, and the daemon finishes the release. */
@@ -273,7 +273,7 @@ int tenure_watch(tenure_client* client, const char* election, uint64_t seen_term
                  const void* seen_value, size_t seen_value_size, uint64_t wait_us,
                  const tenure_canceller* canceller, tenure_holder** leader, tenure_error** error);
 
-/* What dead hosts held, from a fresh read of the disks. See docs/lost.md. */
+/* What dead hosts held, from a fresh read of the disks. See docs/reference/lost.md. */
 int tenure_lost(tenure_client* client, const tenure_canceller* canceller, tenure_lost_list** list,
                 tenure_error** error);
 /* Returns once the list may not be what it was at the token `seen`. Pass 0 first, and read the list

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-493 fixed, 48 open, 14 no fix possible.
+494 fixed, 48 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -376,7 +376,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T232](T232.md) | 3 | fixed | Any user's share, or a request that fails, takes a lost guest off the list | `test_a_reader_takes_no_guest_off_the_list` in `tests/test_lost.py`; `LostLeases.AShareLeavesItListed`, `LostLeases.ACallForAllOrNoneLeavesThemListedUntilItHasAll`, `LostLeases.ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted` in `tools/sim/stories/lost_leases_test.cc` |
 | [T233](T233.md) | 3 | fixed | A rescue by a host whose will is full loses the guest's definition | `test_a_rescue_into_a_full_will_loses_no_definition` in `tests/test_lost.py`; `Rescues.AHostWithNoRoomForTheDefinitionIsRefused`, `Rescues.OneThatCannotReadTheDefinitionWritesNoReceiptUntilItsGuestStops`, `Rescues.AHostWhoseWillWasFullTakesAllItsGuestsBackAndDefinesThemAgain` in `tools/sim/stories/rescues_test.cc` |
 | [T301](T301.md) | 3 | fixed | The guests of a host on a spare ID are never listed as lost | `Growth.AWillThatADiskDidNotFillIsListedWhileAnotherIsDown` in `tools/sim/stories/growth_test.cc` |
-| [T331](T331.md) | 3 | open | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed` in `tools/sim/open_bugs/late_receipts_test.cc` |
+| [T331](T331.md) | 3 | fixed | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed`, `LateReceipt.IsWrittenByTheNextDaemon` in `tools/sim/stories/late_receipts_test.cc` |
 | [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
 | [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
 | [T422](T422.md) | 3 | open | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/open_bugs/spare_wills_test.cc` |
@@ -402,6 +402,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [X60](X60.md) | 3 | fixed | A guest that powers off while libvirtd is down is restarted at its host's death | `test_nor_is_one_that_powered_off_while_libvirtd_was_down` in `tests/libvirt/comeback_stories.py` |
 | [X61](X61.md) | 3 | fixed | A sweep and one restore lose all of a cut-off host's guests | `LostLeases.AVersionThatOnlyARestoredDiskHadHidesNoneBeforeIt` in `tools/sim/stories/lost_leases_test.cc` |
+| [X90](X90.md) | 3 | open | A refused request can take a lost lease that has no definition off the list | `LateReceipt.OfARequestThatWasRefusedLeavesALeaseWithNoDefinitionListed` in `tools/sim/open_bugs/plain_receipts_test.cc` |
 | [Y2](Y2.md) | 3 | fixed | After every disk is restored, a lone survivor gives no verdict and no lease | `RestoredDisks.LetALoneSurvivorJudgeTheRest` in `tools/sim/stories/restored_together_test.cc` |
 | [Z1](Z1.md) | 3 | fixed | A destination refuses a migration for a stall of a few seconds | `test_a_destination_gives_an_image_disk_time_to_return` in `tests/test_libvirt_guests.py` |
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |

@@ -1,6 +1,6 @@
 #pragma once
 
-// Decodes whatever some disks hold. docs/commands.md describes the output.
+// Decodes whatever some disks hold. docs/reference/commands.md describes the output.
 
 #include <nlohmann/json.hpp>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The leases of file system pools and other mounts. This process takes them. If other hosts may
-// reach the device, the daemon keeps them until it is unmounted: see docs/holders.md.
+// reach the device, the daemon keeps them until it is unmounted: see docs/reference/holders.md.
 
 #include <string>
 #include <vector>

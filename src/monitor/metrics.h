@@ -1,6 +1,6 @@
 #pragma once
 
-// The daemon's metrics. docs/monitoring.md lists them.
+// The daemon's metrics. docs/reference/monitoring.md lists them.
 
 #include <map>
 #include <optional>

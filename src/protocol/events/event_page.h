@@ -17,7 +17,7 @@ namespace tenure::events {
 inline constexpr HostId kMaintenanceLog = 0;
 
 struct Event {
-  std::string kind;  // A word: see docs/events.md.
+  std::string kind;  // A word: see docs/reference/events.md.
   std::string host;  // The one that it happened to, if any.
   std::string text;
   std::string lease;
