@@ -7,7 +7,7 @@ from crossed_faults.sweep import failures_of
 
 RUNS = 100
 # The runs that show U20, and how each fails. Any other kind of failure in them still counts.
-U20 = {407: ["refused"], 674: ["refused", "late"], 677: ["late"]}
+U20 = {134: ["late"], 407: ["refused"], 674: ["refused", "late"], 677: ["late"]}
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))

@@ -161,6 +161,15 @@ class Run:
         most = min(self.T[s[2]] for s in spans) - 10 * self.latency
         return max(s[1] for s in spans) - min(s[0] for s in spans) <= most + 0.001
 
+    def starts_among_the_dead(self, start):
+        """Whether no host runs then, though one ran too lately for the others to have judged it."""
+        earlier = [(j["host"], j["boot"]) for j in self.records["joined"] if j["t"] < start]
+        ends = [self.downs.get(boot, {"t": INF}) for boot in earlier]
+        last = max((end["t"] for end in ends), default=INF)
+        return last <= start and any(
+            end["why"] != "stopped" and end["t"] > last - self.F - 2 for end in ends
+        )
+
     def due(self, host, asked, before, waits_for_deaths):
         """When the documents have a request granted, given all that happened until `before`."""
         F, step = self.F, 6 + 30 * self.latency
@@ -188,6 +197,12 @@ class Run:
         if waits_for_deaths or not whole:
             times += [t + F + 2 + step for t in clocks if t < before]
         times += [t + F + 2 + step + F * (not whole) for _, t in self.losses if t < before]
+        # No peer can end such a host's probation.
+        times += [
+            s["t"] + F + 2 + step
+            for s in self.records["started"]
+            if s["host"] == host and s["t"] < before and self.starts_among_the_dead(s["t"])
+        ]
         if waits_for_deaths:
             times += [
                 r["t"] + step + (self.R + 6 if r["why"] == "reset" else F)
