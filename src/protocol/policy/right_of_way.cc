@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kLookEvery = 50ms;
 constexpr Duration kQuick = 10ms;
 constexpr Duration kSilent = 150ms;
+constexpr Duration kLapsesAfter = 1s;
 
 }  // namespace
 
@@ -17,6 +18,13 @@ RightOfWay::Takeover::Takeover(RightOfWay& way) : way_(way), hurry_(way.disks_) 
 
 RightOfWay::Takeover::~Takeover() {
   if (--way_.takeovers_ == 0) way_.ended_.notify();
+}
+
+Task<> RightOfWay::let_lapse(std::optional<Takeover>& takeover) {
+  do {
+    co_await scheduler_.sleep(kLapsesAfter);
+  } while (disks_.slow().any());
+  takeover.reset();
 }
 
 Task<> RightOfWay::stand_aside(Task<> until) {

@@ -40,6 +40,8 @@ class RightOfWay {
   bool must_withdraw() const;
   // Returns once an ordinary ballot may begin.
   Task<> await_turn();
+  // For a takeover whose wait can last a fence time on quick disks, as that for the wills can.
+  Task<> let_lapse(std::optional<Takeover>& takeover);
 
  private:
   bool is_held_back() const;

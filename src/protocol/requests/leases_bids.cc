@@ -94,8 +94,11 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
   if (takeover && lost_) lost_->read_ahead(bid.lease);
   Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
-  if (outcome.kind == Kind::kWon && lost_ && !co_await ask_wills(id, bid))
-    outcome.kind = Kind::kOutdated;
+  if (outcome.kind == Kind::kWon && lost_) {
+    Tasks lapsing;
+    if (takeover) lapsing.spawn(pacer_->right_of_way().let_lapse(takeover));
+    if (!co_await ask_wills(id, bid)) outcome.kind = Kind::kOutdated;
+  }
   if (outcome.awaits_drain() && lost_) prepare_wills(id, bid, outcome.undrained);
   takeover.reset();
   if (manner.hurry && bid.stage != Stage::kClaiming) {

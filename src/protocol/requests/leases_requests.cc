@@ -18,7 +18,10 @@ constexpr Duration kPatienceWithRivals = 3s;
 // A comparison of the disks, or a drain check, usually takes a moment. But a sector that fails can
 // hold the one up for good, and the other can be set to a minute.
 constexpr Duration kPatienceWithAudits = 12s;
+constexpr Duration kLeastPatienceWithWills = 2s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
+constexpr const char* kNoWills =
+    "the list of lost leases cannot be read or written on a majority of disks";
 
 // Whether the refusal lasts until that host acts, or is found dead.
 bool awaits_its_host(const Outcome& refusal) {
@@ -159,8 +162,12 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Time wills_due = std::clamp(lease.awaits_wills_since, request.deadline,
                                     request.deadline + kPatienceWithAudits + kPatienceWithRivals);
   if (lease.awaits_wills_since != kNever && wills_due < now - kPatienceWithAudits)
-    return unavailable("the list of lost leases cannot be read or written on a majority of disks");
+    return unavailable(kNoWills);
   if (is_being_granted(id)) return std::nullopt;
+  // An earlier request may have used up that patience, and quick disks need only a moment.
+  if (lease.awaits_wills_since < now - kLeastPatienceWithWills && disks_.slow().none() &&
+      now > request.deadline + kPatienceWithAudits)
+    return unavailable(kNoWills);
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());
   const bool is_new =
