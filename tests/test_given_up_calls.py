@@ -1,10 +1,12 @@
 """Calls that are cancelled and clients that are closed leave no lease held by mistake."""
 
+import select
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_restart import kill_daemon, resume
 from test_users import paused
 
@@ -58,6 +60,53 @@ def test_a_cancelled_release_takes_effect_though_no_daemon_runs(hosts, python, t
     cancel_the_release(holder)
     resume(hosts[0])
     assert hosts[1].gets(name, wait=PATIENCE)
+
+
+def with_searches_that_wait_for(file):
+    """The words that start a daemon whose searches for writes, which begin at /dev, hang."""
+    library = file.with_suffix(".so")
+    source = f"""
+        #include <fcntl.h>
+        #include <string.h>
+        #include <sys/stat.h>
+        #include <unistd.h>
+        int stat(const char* path, struct stat* found) {{
+          while (!strcmp(path, "/dev") && access("{file}", F_OK)) usleep(10000);
+          return fstatat(AT_FDCWD, path, found, 0);
+        }}"""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source, text=True,
+                   check=True)
+    return ["env", f"LD_PRELOAD={library}"]
+
+
+def test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart(
+        cluster, hosts, python):
+    written = cluster.folder / "written"
+    under = with_searches_that_wait_for(written)
+    kill_daemon(hosts[0])
+    resume(hosts[0], under=under)
+    try:
+        holder = python(hosts[0], f"""
+            lease = client.acquire("vm")
+            print("data", file=(image := open("{cluster.folder}/image", "w")), flush=True)
+            stop = tenure.Canceller()
+            stop.cancel()
+            try:
+                lease.offer(canceller=stop)
+            except tenure.Cancelled:
+                print("releasing")
+            lease.release()
+            print("released")
+            """)
+        assert holder.stdout.readline() == "releasing\n"
+        assert not hosts[1].gets("vm", wait=1)
+        kill_daemon(hosts[0])
+        resume(hosts[0], under=under)
+        assert not select.select([holder.stdout], [], [], WRONG_RELEASE_SHOWS)[0]
+    finally:
+        written.touch()
+    assert holder.stdout.readline() == "released\n"
+    assert hosts[1].gets("vm")
 
 
 def test_closing_a_client_closes_its_offers_though_it_has_started_a_program(cluster, hosts, python):

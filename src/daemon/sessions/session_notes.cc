@@ -218,18 +218,22 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   const auto reply = std::make_shared<wire::Done>(id);
   if (names_the_forgotten({}, offers)) reply->error = forgotten_error();
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
-  for (const std::string& lease : leases) {
-    const auto await = [this, lease, reply, check, step_done] {
-      if (check) check(lease, *reply);
-      host_.await_written(bundles_.first_of(lease), step_done);
-    };
+  // An offer that was closed before it was made ends as a grant does.
+  const auto once_ended = [this](const std::string& lease, const auto& await) {
     Grant* newest = nullptr;
     for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {
       if (held->second.ending) newest = &held->second;
     }
     newest != nullptr ? newest->closings.push_back(lifetime_.guard(await)) : await();
+  };
+  for (const std::string& lease : leases) {
+    once_ended(lease, [this, lease, reply, check, step_done] {
+      if (check) check(lease, *reply);
+      host_.await_written(bundles_.first_of(lease), step_done);
+    });
   }
-  for (const std::string& lease : offers) host_.await_written(lease, step_done);
+  for (const std::string& lease : offers)
+    once_ended(lease, [this, lease, step_done] { host_.await_written(lease, step_done); });
   step_done();
   return false;
 }
