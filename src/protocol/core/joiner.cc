@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kBoardPoll = 250ms;
 constexpr Duration kWholeBoardPoll = 1s;
 constexpr Duration kPatienceForOwnId = 3s;
+constexpr Duration kLeadOfLookouts = 3s;
 constexpr Duration kWritePoll = 5ms;
 constexpr Duration kLabelPoll = 1s;
 constexpr Duration kRingPoll = 1s;
@@ -252,11 +253,25 @@ Task<> Joiner::open_a_gate() {
   co_await stand_down();
 }
 
+// Hosts that have joined post their verdicts and drains. A crowd's own checks would only slow
+// those.
+Duration Joiner::turn_to_judge() const {
+  const auto runs = [this](HostId id) {
+    return roster_.in_use(id) &&
+           roster_.renewals(id).newest() > scheduler_.now() - roster_.span(id).fence / 2;
+  };
+  return std::ranges::any_of(crowd_.group(), runs) ? kLeadOfLookouts + disks_.timers().drain : 0us;
+}
+
 // After a power loss nobody else is watching, so a joiner gives verdicts of its own.
 Task<> Joiner::survey() {
   const Layout& layout = disks_.layout();
   surveyed_ = scheduler_.now();
-  co_await judge_due(disks_, roster_, watched_);
+  std::vector<HostId> due = watched_;
+  std::erase_if(due, [&, by = surveyed_ - turn_to_judge()](HostId id) {
+    return roster_.verdict_due(id) > by;
+  });
+  co_await judge_due(disks_, roster_, due);
   if (pick()) co_return;
   Ranges ranges;
   for (const HostId id : watched_) ranges.add(layout.doors(id));
@@ -277,12 +292,14 @@ Task<> Joiner::wait_for_an_id() {
     has_waited_ = true;
     co_await open_a_gate();
     Time next_survey = surveyed_ + disks_.timers().refresh();
+    const Duration turn = turn_to_judge();
     for (const HostId id : watched_) {
-      if (roster_.verdict_due(id) > surveyed_)
-        next_survey = std::min(next_survey, roster_.verdict_due(id));
+      const Time due = roster_.verdict_due(id);
+      if (due != kNever && due + turn > surveyed_) next_survey = std::min(next_survey, due + turn);
     }
     for (const HostId id : candidates()) {
-      if (!roster_.in_use(id)) roster_.vacate(id);
+      if (!roster_.in_use(id) && roster_.board().retired_at(id) <= scheduler_.now() - turn)
+        roster_.vacate(id);
     }
     const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
     if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;

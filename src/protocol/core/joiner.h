@@ -39,6 +39,7 @@ class Joiner {
   std::vector<HostId> candidates() const;
   std::optional<uint32_t> gate_to_open() const;
   Task<> open_a_gate();
+  Duration turn_to_judge() const;
   Task<> survey();
   Task<> wait_for_an_id();
   Task<> pass_on_losses();
