@@ -16,3 +16,19 @@ The needless resets are of two kinds. In one, a host lacks a second disk while a
 while one disk is stalled and another is slow. The causes have not been traced. That commit also made hosts give way to false takeovers,
 which kept some requests waiting for a minute. `606439c` mends that, and has had only seven rounds with `fast` timers.
 Those had no needless reset, held every lease and kept their waits, but **failed** as the busy daemons grew by 722 KiB.
+
+## The first soaks of format 3
+
+Both had seed 1 and default timers, and shared a 32-core machine with a load of 60 to 360. It also had 55,000 [leftover cgroups](../bugs/README.md), which slowed each daemon's start. So neither says much about waits.
+
+| | 120 hosts, 4 rounds, at `48129c9a` | 800 hosts, 12 rounds, at `420ca7fa` |
+| --- | --- | --- |
+| Promises | Held, over 49,572 grants | Held, over 604,848 grants and 2,446,091 image writes |
+| Needless resets | 0 of 19 | **183 of 316** |
+| Repairs | 8.6 s | **One of three took 96.5 s** |
+| Least leases held through a calm | All | **49,033 of 60,000** |
+| The daemons' mean memory, KiB | **2,946 to 3,647** | **4,455 to 6,690** |
+| The busy ones' | **3,166 to 4,540** | **5,987 to 16,147** |
+| p50 in the calms | 8 to 10 ms | 8 to 35 ms in eight, and **0.3 to 22 s in five** |
+
+Only the larger had the cache of flags and notes. Its memory was highest in the calms with long waits. [N6](../bugs/N6.md) has the cause of the resets that were traced.
