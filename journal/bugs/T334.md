@@ -16,7 +16,4 @@ C got the record and the page. Its note stayed fresh without the name.
 ## Fix
 
 A host remembers the rows that each disk missed, and announces them there within seconds of its having a voucher again.
-
-## What remains
-
-A flag that goes with its page to a disk that the search then passes over is not checked. If a neighbour's flag and note came between the two there, that note lacks the name. It takes a silent loss as well to matter: see [T421](T421.md).
+A disk that the search passes over is [T421](T421.md).

@@ -60,8 +60,12 @@ Task<RollCall> Announcement::gather() {
 }
 
 Cells::Flagged Announcement::flag(size_t place, size_t row) const {
-  return {place, announced_[place].session, row, disks_.layout().group_of(member_.id()),
-          announced_[place].nonces[row]};
+  return {place,
+          announced_[place].session,
+          row,
+          disks_.layout().group_of(member_.id()),
+          announced_[place].nonces[row],
+          way_ == Way::kFlagsWithPages && !gathered_[place]};
 }
 
 bool Announcement::awaits_note(size_t row) const {

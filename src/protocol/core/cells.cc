@@ -91,8 +91,14 @@ Task<> Cells::keep_noting(Cell cell) {
     noted = flag.nonce;
     const Ranges ranges = Ranges(layout_.pages(flag.row, flag.group)).add({sector});
     const auto reading = co_await read(place, flag.session, ranges, Lane::kBallot);
-    if (!reading || !reading->intact(sector)[place]) continue;
-    flag.nonce = nonce_of(reading->copy(place, sector));
+    const bool is_read = reading && reading->intact(sector)[place];
+    flag.nonce = is_read ? nonce_of(reading->copy(place, sector)) : 0;
+    // A neighbour's note may lack the page.
+    if (flag.nonce != noted && flag.must_stand && scheduler_.defends("late-flag-must-stand")) {
+      co_await refresh(place, flag.row, flag.group);
+      continue;
+    }
+    if (!is_read) continue;
     // These pages may have been read before another host's flag landed.
     if (flag.nonce != noted && scheduler_.defends("note-has-own-nonce")) continue;
     co_await deliver(place, flag.session, note_of(flag, *reading));

@@ -26,6 +26,7 @@ class Cells {
     size_t row = 0;
     uint32_t group = 0;
     Nonce nonce = 0;
+    bool must_stand = false;  // It may have landed before its page, and no search has checked it.
   };
 
   // `may_write` is false unless the watchdog is armed, as a maintenance can move these sectors.
