@@ -80,22 +80,28 @@ void expect_no_blind_grant(Flaw flaw) {
   const Layout layout = cluster.layout();
   cluster.kill_host(kHolder);
   cluster.wait(2min);
-  cluster.kill_host(kRival);
+  // If it died, the holder would serve a probation.
+  cluster.world.boot(kRival)->stop();
+  cluster.wait(10s);
   const Storage old_b = cluster.contents(kB);
   cluster.fail_sectors({kHolder}, {kC}, {layout.record(id)}, kLong);
   cluster.fail_sectors({kHolder}, {kA, kB, kC}, notice_pages(cluster), kLong);
   if (flaw != Flaw::kDoorAndSlot) cluster.fail_sectors({kHolder}, {kC}, layout.doors(id), kLong);
   cluster.world.start(kHolder, {.host_id = id});
-  ASSERT_THAT(cluster.acquire(kHolder, "vm", kFailover), granted());
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
   const Epoch epoch = cluster.world.boot(kHolder)->daemon().node().vitals().epoch;
   cluster.hide(kHolder, {kB}, kLong);
   cluster.swap_disk(kB, old_b);
   if (flaw == Flaw::kDoorAndSlot) keep_bad(cluster, kHolder, kC, layout.door(id, epoch));
-  if (flaw != Flaw::kSlotAtTheLook) keep_bad(cluster, kHolder, kC, layout.pulse(id, 0));
+  // Any good slot would show the holder.
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+    if (flaw == Flaw::kSlotAtTheLook) spoil_for_the_rival(cluster, layout.pulse(id, slot));
+    if (flaw == Flaw::kDoorAndSlot) keep_bad(cluster, kHolder, kC, layout.pulse(id, slot));
+  }
+  if (flaw == Flaw::kSlot) keep_bad(cluster, kHolder, kC, layout.pulse(id, 0));
 
   cluster.hide(kRival, {kA}, kLong);
   cluster.world.start(kRival, {.host_id = id % layout.host_ids + 1});
-  if (flaw == Flaw::kSlotAtTheLook) spoil_for_the_rival(cluster, layout.pulse(id, 0));
   EXPECT_THAT(cluster.acquire(kRival, "vm", 5min), Not(granted()));
   EXPECT_EQ(cluster.resets(), 0);
 }
@@ -121,8 +127,9 @@ TEST(BlindTrust, APulseNamesAGrantThatAnAdmissionDecided) {
   cluster.fail_sectors({kHolder}, {kC}, record, kLong);
   cluster.fail_sectors({kWitness}, {kA, kB, kC}, record_of(cluster, kWitness), 15s);
   ASSERT_TRUE(cluster.repair(kRival, kB));
-  cluster.when(kHolder, Moment::kGrant,
-               [&](DiskNumber) { cluster.fail_sectors({kHolder}, {kA, kB}, record, kLong); });
+  cluster.when(kHolder, Moment::kGrant, [&](DiskNumber) {
+    cluster.fail_sectors({kHolder}, {kA, kB}, record, kLong);
+  });
   const Story::Call& call = cluster.ask(kHolder, "vm", 5min);
   cluster.wait(3s);
   ASSERT_FALSE(call.result);
