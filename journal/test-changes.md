@@ -362,3 +362,27 @@ The guests' chaos left three guests down in one of 18 runs under load. Their sta
 a second, and had already reported success, so `tenure-ha` took those ends for stops. The command now waits for the stand-in's attempt. The faults and the checks are unchanged.
 
 In 2 of 20 more runs it said that a guest ran twice. The stand-in had exited at its host's shutdown 4 s before, but had not recorded that its guests had ended. It now does.
+
+## Changes since `9e70fbb0`
+
+These verdicts are another language model's, which wrote none of the changes. It ran ten switches and a few other mutations, and no SAN, QEMU or libvirt suite. Its own additions had no second reader.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `Verdicts.ANewcomerNeitherShows…` may wait out a probation | No. Promises A1 and F8 demand it. | **No.** Its old case is [T424](bugs/T424.md). |
+| The sweep of crossed faults excuses a probation, and its run 134 joins [U20](bugs/U20.md) | No. Both runs passed before. | **No,** though the excuse is narrow. Both are T424. |
+| `AnExclusiveGrantEndsTheListingForGood` lists a guest whose host dies at its grant | Yes. It demanded that the guest be dropped. | Yes. It demands just that guest, at a later generation. |
+| `BlindTrust.DoesNotTakeAnId…` wait out a probation in their set-up | No. | **Their two mutations survived,** as the holder's other slots showed it. Both are now caught, and the set-up has its 10 s again. |
+| Other stories, the seeds' recovery and the lab wait for probations, or fix an ID | Their set-ups took an instant grant or a lucky draw for granted. | Yes, but for T424. The limits after the set-up are the same. |
+| `TestFleet` allows ten more deaths after an outage | Yes: [T234](bugs/T234.md). | **No, and now restored:** it allows one for each outage. |
+| [I50](bugs/I50.md)'s grant may wait 8 minutes, not 1 | Yes. That early grant was the bug. | It is now 4, of which the sweep is blocked for 3. New names wait too, which is [T425](bugs/T425.md). |
+| `Rescues.ThoseThatQueue…` also restarts B | Its set-up no longer made the list slow. | Yes. It checks its scene. |
+| The cache starts above 256 IDs, after a storm of 150 hosts was late with it | No. | It is unchanged, but no longer met the cache. Its new twin of 200 hosts takes 41.2 s of the 42 allowed, and 40.5 s with no cache. |
+| `table_only.txt` leaves stories out when the cache is forced on | Most miss their scene, or count requests that the cache adds. | Two are [X11](bugs/X11.md). **Two of `PulseCosts` hid [T426](bugs/T426.md).** No story bounds the cache's cost for hot leases or many readers. |
+| LVM's victim is whoever holds the volume, which must move and need not visit every host | Yes. `lvchange` does not queue. | Yes, and each host must still change the metadata. That was then checked on a host that could be refused, which is mended. The story has yet to run to its end. |
+| [K22](bugs/K22.md)'s expected failure is not strict | It lies on its limit. | Its twin still demands 50.2 s. |
+| Promise Q8 and its audit let a share leave a lease listed | Yes: [T232](bugs/T232.md). | Yes. |
+| The seeds draw the cache, and ask only for holders | No. | Yes. With no cache, or no names, a status is whole. |
+| The benchmark's rows of 2,000 hosts have 300,000 leases, not 500,000 | No. | **Lighter.** |
+| Six mutations become switches | No. | Yes. Each is caught. |
+| Other tests follow new sectors, fields and names | No. | Yes, by reading. |

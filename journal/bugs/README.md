@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-496 fixed, 48 open, 14 no fix possible.
+497 fixed, 47 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -195,7 +195,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T332](T332.md) | 2 | fixed | A watcher never hears of a leader behind a gate that it has not seen open | `Gates.HideNoLeaderFromAWatcher` in `tools/sim/stories/growth_test.cc` |
 | [T334](T334.md) | 2 | fixed | A disk that catches up gets a holder's page, but no flag | `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc` |
 | [T420](T420.md) | 2 | open | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `FirstLeave.HidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots` in `tools/sim/open_bugs/first_leaves_test.cc` |
-| [T421](T421.md) | 2 | open | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/open_bugs/far_cells_test.cc` |
+| [T421](T421.md) | 2 | fixed | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/stories/far_cells_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |

@@ -12,6 +12,8 @@
 
 The test is `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder` as it passed before probation. Promises A1 and F8 want a grant at the first attempt.
 
+The sweep of crossed faults met it in run 115, and now excuses it. In run 134 a probation of 2 s lets a request meet U20.
+
 ## Cause
 
 The disks show a host that seems to run, and is silent. The newcomer reads the same from restored copies while that host is cut off, and may hold any lease. So it can keep those promises or close Q1's first case, but not both.
