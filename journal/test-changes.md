@@ -373,6 +373,8 @@ These verdicts are another language model's, which wrote none of the changes. It
 | The sweep of crossed faults excuses a probation, and its run 134 joins [U20](bugs/U20.md) | No. Both runs passed before. | **No,** though the excuse is narrow. Both are T424. |
 | `AnExclusiveGrantEndsTheListingForGood` lists a guest whose host dies at its grant | Yes. It demanded that the guest be dropped. | Yes. It demands just that guest, at a later generation. |
 | `BlindTrust.DoesNotTakeAnId…` wait out a probation in their set-up | No. | **Their two mutations survived,** as the holder's other slots showed it. Both are now caught, and the set-up has its 10 s again. |
+| `LostRecord.IsPassedOnByAHostThatHasYetToJoin` is unchanged | No. | **Its mutation survived,** since a probation now follows the wall clock. With slow clocks it is caught again. |
+| `replacement-voids-a-claim` follows moved code | No. | **It survives its story,** in which the thawed host reads the marks for another reason. That is not mended. |
 | Other stories, the seeds' recovery and the lab wait for probations, or fix an ID | Their set-ups took an instant grant or a lucky draw for granted. | Yes, but for T424. The limits after the set-up are the same. |
 | `TestFleet` allows ten more deaths after an outage | Yes: [T234](bugs/T234.md). | **No, and now restored:** it allows one for each outage. |
 | [I50](bugs/I50.md)'s grant may wait 8 minutes, not 1 | Yes. That early grant was the bug. | It is now 4, of which the sweep is blocked for 3. New names wait too, which is [T425](bugs/T425.md). |

@@ -193,6 +193,9 @@ TEST(LostRecord, IsPassedOnByAHostThatHasYetToJoin) {
 
     cluster.hide(kRival, {kC});
     cluster.hide(kWitness, {kB});
+    // A right clock would raise the generation by itself.
+    for (const HostNumber host : {kRival, kWitness})
+      cluster.world.context().wall_errors[host] = -1h;
     cluster.world.start(kWitness);
     cluster.world.start(kRival);
     EXPECT_GT(cluster.acquire(kRival, image_on(kA), 5min).generation, old) << seed;
