@@ -12,6 +12,7 @@ import pytest
 
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually, running
 from test_holders import ESCAPE, assert_held_until_killed, start_raw_client
+from test_restart import kill_daemon
 
 HIERARCHY = next((path for path in map(Path, ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"])
                   if (path / "cgroup.controllers").exists()), None)
@@ -97,6 +98,22 @@ def test_a_descendant_that_drops_its_mark_keeps_the_lease(cluster, hosts):
     cgroup = cgroup_of(orphan)
     assert_held_until_killed(hosts[1], orphan)
     eventually(lambda: not cgroup.exists())
+
+
+@needs_cgroups
+def test_a_new_daemon_removes_the_cgroup_that_a_dead_one_left(hosts):
+    run = hosts[0].hold("vm")
+    eventually(lambda: enclosed(run.pid, run.pid))
+    cgroup = cgroup_of(run.pid)
+    kill_daemon(hosts[0])
+    (cgroup / "cgroup.kill").write_text("1")
+
+    def is_gone_after_a_restart():
+        """A daemon does not look while another on this kernel is looking."""
+        hosts[1].tenure("restart")
+        time.sleep(1)
+        return not cgroup.exists()
+    eventually(is_gone_after_a_restart)
 
 
 @needs_cgroups

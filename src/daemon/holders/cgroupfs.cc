@@ -58,7 +58,7 @@ Path twin_of(const Path& cgroup) {
 }
 
 bool has_left_a_mount(const Path& cgroup) try {
-  return own_mounts::any_newer_than(ledger_of(cgroup));
+  return own_mounts::may_be_needed(ledger_of(cgroup));
 } catch (const std::system_error&) {
   return true;
 }

@@ -68,13 +68,16 @@ FileSystems with_unlisted(FileSystems listed) {
 
 FileSystems of_host() { return with_unlisted(listed_now()); }
 
-bool any_newer_than(ledger::Id ledger) {
+bool may_be_needed(ledger::Id ledger) {
   if (ledger == 0) return false;
   const ledger::Entries own = ledger::read(ledger);
+  // Linux may still have writes for a device that it opened, and only the ledger names that.
+  if (!own.opened.empty()) return true;
+  const Claim ever{.since = Duration(1)};  // A time of 0 means never.
   return std::ranges::any_of(of_host(), [&](const auto& entry) {
     const auto& [device, file_system] = entry;
-    return may_be_newer(own, {}, device, file_system) &&
-           (has_used(own, {}, device) || !block_devices::is_package(device));
+    return may_be_newer(own, ever, device, file_system) &&
+           (has_used(own, ever, device) || !block_devices::is_package(device));
   });
 }
 

@@ -46,8 +46,8 @@ using IsElsewhere = std::function<bool(DiskSet, dev_t)>;
 FileSystems of_host();
 // Adds those that no table and no folder of sysfs lists, and the states that none shows.
 FileSystems with_unlisted(FileSystems listed);
-// Whether one of them may keep a lease of that ledger's holder.
-bool any_newer_than(ledger::Id ledger);
+// Whether one of them, or a device, may keep a lease of that ledger's holder.
+bool may_be_needed(ledger::Id ledger);
 // Brings the ledgers of holders that are about to hear of a grant up to date.
 void take_stock(const std::set<ledger::Id>& ledgers);
 
