@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 
-@pytest.mark.parametrize("seed", [20179, 21276, 24828, 34616, 301299, 308851, 9304608,
+@pytest.mark.parametrize("seed", [4774, 20179, 21276, 24828, 34616, 301299, 308851, 9304608,
                                   12046150, 13041158, 15028525, 31019553])
 def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,

@@ -398,7 +398,8 @@ Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation 
     } else if (const Rescue* rescue = find_rescue(lease, holding->second.generation);
                rescue != nullptr && !rescue->is_redefined) {
       found = rescue->found;
-      if (auto body = will_.recall(lease)) co_return Definition{found.item.guest, std::move(*body)};
+      if (auto copy = will_.recall(lease); copy && found.item.defined == Defined::kReady)
+        co_return std::move(*copy);
     } else if (const Item* own = will_.item(lease)) {
       found.item = *own;
     }

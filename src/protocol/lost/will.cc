@@ -357,11 +357,13 @@ bool Will::take_room(const Estates::Found& lost, Room room) {
   return fits;
 }
 
-std::optional<std::string> Will::recall(const std::string& lease) const {
+std::optional<Definition> Will::recall(const std::string& lease) const {
   if (!aside_.contains(lease)) return std::nullopt;
   const Own& item = aside_.at(lease);
   if (!item.part || !item.part->extent.data) return std::nullopt;
-  return decompress(decode_blob(item.body, *item.part->extent.data));
+  auto body = decompress(decode_blob(item.body, *item.part->extent.data));
+  if (!body) return std::nullopt;
+  return Definition{item.guest, std::move(*body)};
 }
 
 void Will::free_aside(const std::string& lease) {

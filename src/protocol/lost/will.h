@@ -66,7 +66,7 @@ class Will {
   Task<Result<bool>> change(std::string lease, Generation generation, Change change);
 
   // The definition that is set aside, if that is in memory.
-  std::optional<std::string> recall(const std::string& lease) const;
+  std::optional<Definition> recall(const std::string& lease) const;
   const Item* item(const std::string& lease) const {
     return held_.contains(lease) ? &items_.at(held_.at(lease)) : nullptr;
   }
