@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-497 fixed, 47 open, 14 no fix possible.
+499 fixed, 47 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -379,6 +379,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T331](T331.md) | 3 | fixed | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed`, `LateReceipt.IsWrittenByTheNextDaemon` in `tools/sim/stories/late_receipts_test.cc` |
 | [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
 | [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
+| [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_open_seeds.py` |
 | [T422](T422.md) | 3 | open | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/open_bugs/spare_wills_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
@@ -515,6 +516,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T235](T235.md) | 4 | fixed | `tenure lost --forget` is refused on a cordoned host | `test_a_cordoned_host_can_forget` in `tests/test_lost.py` |
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [T300](T300.md) | 4 | fixed | A batch waits for seconds once guests have slowed the arrays | `Crowds.AreNotSuspectedOfADelayThatGuestsCause` in `tools/sim/stories/crowds_test.cc` |
+| [T360](T360.md) | 4 | fixed | The cgroups that a dead daemon leaves are never removed | `test_a_new_daemon_removes_the_cgroup_that_a_dead_one_left` in `tests/test_escapes.py` |
 | [T423](T423.md) | 4 | open | Old data in a spare ID's will holds up the list of lost leases while a disk is down | `SpareWill.WithOldDataOnOneDiskIsListedWhileAnotherIsDown` in `tools/sim/open_bugs/spare_wills_test.cc` |
 | [T424](T424.md) | 4 | open | A host that starts just after every other has died grants nothing for a fence time | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |

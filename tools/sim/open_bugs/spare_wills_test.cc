@@ -27,6 +27,7 @@ TEST_F(SpareWill, ListsNoStoppedGuestWhoseReceiptsAreDamaged) {
   cluster.lose_sight(kRival, kC);
   ASSERT_THAT(cluster.await(cluster.ask(kRival, {.lease = lease, .wait = 1min, .hold = 0s})),
               granted());
+  cluster.wait(1s);  // The receipt follows the grant.
   for (SectorNo sector = will.first; sector < will.end(); ++sector) {
     if (*before.read(sector, 1) == *cluster.contents(kA).read(sector, 1)) continue;
     for (const DiskNumber disk : {kA, kB}) cluster.corrupt(disk, sector);
