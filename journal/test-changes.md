@@ -365,7 +365,7 @@ In 2 of 20 more runs it said that a guest ran twice. The stand-in had exited at 
 
 ## Changes since `9e70fbb0`
 
-These verdicts are another language model's, which wrote none of the changes. It ran ten switches and a few other mutations, and no SAN, QEMU or libvirt suite. Its own additions had no second reader.
+These verdicts are another language model's, which wrote none of the changes. It ran 169 switches and 13 other mutations, and no SAN, QEMU or libvirt suite. Its own additions had no second reader.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
@@ -386,5 +386,6 @@ These verdicts are another language model's, which wrote none of the changes. It
 | Promise Q8 and its audit let a share leave a lease listed | Yes: [T232](bugs/T232.md). | Yes. |
 | The seeds draw the cache, and ask only for holders | No. | Yes. With no cache, or no names, a status is whole. |
 | The benchmark's rows of 2,000 hosts have 300,000 leases, not 500,000 | No. | **Lighter.** |
+| Five switches keep their stories | No. | **They survived,** since probation or [T331](bugs/T331.md)'s fix now backs each up. Each is caught once that backup is off, which its `given` now says. |
 | Six mutations become switches | No. | Yes. Each is caught. |
 | Other tests follow new sectors, fields and names | No. | Yes, by reading. |
