@@ -20,6 +20,10 @@ class Caretaker {
   bool may_demand(HostId id) const {
     return ids_ == Ids::kOwn ? id <= world_.setup().hosts : ids_ == Ids::kShared && id <= 2;
   }
+  // Whether a host asks for the last ID, and that lies behind a gate.
+  bool demands_the_last_gate() const {
+    return ids_ == Ids::kOwn && world_.setup().layout().has_gate(world_.setup().ids);
+  }
 
  private:
   enum class Ids : uint8_t { kAutomatic, kOwn, kShared };

@@ -68,13 +68,17 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
       contents.ids_with_bad_doors(), [&](HostId id) { return caretaker.may_demand(id); });
   // With a long span, a host can come back from a cut and find a loss that the others had healed.
   if (plan_.setup.longer_fence > 0s && plan_.forgetting) world_.run_for(2 * round());
-  if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door)
+  const Duration to_join = kSlowestReset + kClaimRounds * round();
+  if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door) {
+    // The first claim behind a gate needs every disk. All later ones must do with a majority.
+    if (caretaker.demands_the_last_gate() && !demand([&] { return unclaimed_gate(); }, to_join))
+      return;
     lose_a_minority();
+  }
   if (random_.chance(0.75)) {
     for (const HostNumber host : world_.hosts_up()) world_.boot(host)->clients().cancel_all();
   }
 
-  const Duration to_join = kSlowestReset + kClaimRounds * round();
   const auto repaired = [&] {
     return contents.idle() || contents.progress_waived() ? "" : "a disk has not been repaired";
   };
@@ -108,6 +112,19 @@ std::string Recovery::unvouched_cache() {
     }
   }
   return "";
+}
+
+std::string Recovery::unclaimed_gate() {
+  const Layout layout = plan_.setup.layout();
+  const uint32_t gate = layout.gate_of(layout.host_ids);
+  for (HostId id = layout.host_ids; layout.has_gate(id) && layout.gate_of(id) == gate; --id) {
+    const size_t shown_by = std::ranges::count_if(world_.all_disks(), [&](DiskNumber disk) {
+      const Buffer record = world_.array(disk).storage().read(layout.record(id), 1);
+      return stamp_of(sector_at(*record, 0)).epoch != 0;
+    });
+    if (shown_by > plan_.setup.minority()) return "";
+  }
+  return "no host has joined behind the last gate";
 }
 
 void Recovery::lose_a_minority() {

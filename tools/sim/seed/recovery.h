@@ -24,6 +24,7 @@ class Recovery {
   bool demand(const Complaint& complaint, Duration limit, Duration period = 100ms);
   Duration round() const;
 
+  std::string unclaimed_gate();
   void lose_a_minority();
   std::string undeclared_disk();
   std::string unsettled_host(Instant healed);
