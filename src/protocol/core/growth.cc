@@ -27,8 +27,25 @@ Task<> fill_blanks(Disks& disks, Link& link, Range whole) {
     if (!found || has_been_written(*found, part, disks.cluster())) break;
     if (!co_await link.write(encode_filler(part), Lane::kUrgent)) break;
   }
-  // A later daemon would not know of a write that may yet land.
-  co_await disks.changed().until([&] { return link.has_ended(whole); });
+}
+
+// The watchdog is armed and nothing renews yet, so a disk that stalls is left unfilled.
+// Membership::note_filler keeps track of what may yet land there.
+Task<> fill_unless_stalled(Disks& disks, Link& link, Range whole) {
+  Scheduler& scheduler = disks.scheduler();
+  const Duration patience = std::min(Link::kLongestLag, disks.claim_span().expiry / 8);
+  bool filled = false;
+  Signal ended(scheduler);
+  const auto fill = [&]() -> Task<> {
+    co_await fill_blanks(disks, link, whole);
+    filled = true;
+    ended.notify();
+  };
+  Tasks filling;
+  filling.spawn(fill());
+  while (!co_await ended.until([&] { return filled; }, scheduler.now() + patience / 4)) {
+    if (link.longest_wait() >= patience && scheduler.defends("filler-passes-over-a-stall")) break;
+  }
 }
 
 }  // namespace
@@ -80,7 +97,7 @@ Task<> fill_spare_id(Disks& disks, const Roster& roster, HostId id) {
   std::vector<Task<>> writers;
   for (const size_t place : places_in(disks.taking_writes() & roster.vacated(id))) {
     for (const Range space : disks.layout().spaces_of(id))
-      writers.push_back(fill_blanks(disks, disks[place], space));
+      writers.push_back(fill_unless_stalled(disks, disks[place], space));
   }
   co_await run_together(disks.scheduler(), std::move(writers));
 }

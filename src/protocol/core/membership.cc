@@ -61,18 +61,19 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       armed_(armed),
       date_(armed),
       renewed_(scheduler_.now()),
-      mirror_(disks, {[this](Mirror::Version version) { return compose(version); },
-                      [this](size_t place) { return may_write(place); },
-                      [this](size_t d) {
-                        return std::ranges::all_of(
-                            own_sectors(), [&](Range range) { return disks_[d].has_ended(range); });
-                      },
-                      [&recovery](size_t place) { recovery.report_loss(place); },
-                      [this] { commit_progress(); },
-                      [this] {
-                        return publisher_.is_taking_up_pages() ? Rows().set()
-                                                               : ledger_.rows_with_claims();
-                      }}),
+      mirror_(disks,
+              {[this](Mirror::Version version) { return compose(version); },
+               [this](size_t place) { return may_write(place); },
+               [this](size_t d) {
+                 return !note_filler()[d] && std::ranges::all_of(own_sectors(), [&](Range range) {
+                   return disks_[d].has_ended(range);
+                 });
+               },
+               [&recovery](size_t place) { recovery.report_loss(place); },
+               [this] { commit_progress(); },
+               [this] {
+                 return publisher_.is_taking_up_pages() ? Rows().set() : ledger_.rows_with_claims();
+               }}),
       pulses_(disks, id,
               {[this](size_t place) { return may_write(place); }, [this] { return expiry(); },
                [&recovery](size_t place) { recovery.report_loss(place); },
@@ -214,7 +215,17 @@ DiskSet Membership::note_drains() {
   return drained_;
 }
 
+DiskSet Membership::note_filler() {
+  for (const size_t place : places_in(filling_)) {
+    filling_[place] = !std::ranges::all_of(disks_.layout().spaces_of(id_), [&](Range space) {
+      return disks_[place].has_ended(space);
+    });
+  }
+  return filling_;
+}
+
 Task<bool> Membership::establish() {
+  if (disks_.layout().has_gate(id_)) filling_ = disks_.all();
   limit_drains(note_drains());
   begin_pages();
   mirror_.start_after(record_.stamp.version);

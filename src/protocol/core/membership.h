@@ -116,6 +116,7 @@ class Membership {
   Task<bool> live_until(Time time);
   void limit_drains(DiskSet checked);
   DiskSet note_drains();
+  DiskSet note_filler();
   void send_pulse();
   void begin_renewal();
   void read_back();
@@ -132,6 +133,7 @@ class Membership {
   Record record_;
   Filter inherited_;
   DiskSet drained_;  // For those holders.
+  DiskSet filling_;  // A write of fill_spare_id may yet land on these.
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
   Publisher publisher_{disks_.cluster().id, disks_.layout(), id_};

@@ -77,7 +77,8 @@ void Membership::note_progress() {
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
-                 hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size());
+                 hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
+                 note_filler());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -98,7 +99,7 @@ void Membership::resume(Notebook& notebook) {
   bool on_probation = false;
   HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
-                                           enrolled, on_probation, open_ids);
+                                           enrolled, on_probation, open_ids, filling_);
   if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));
   if (enrolled) roster_.note_enrolled();
   if (!on_probation) roster_.end_probation();
@@ -121,6 +122,10 @@ void Membership::resume(Notebook& notebook) {
   for (const size_t place : places_in(progress.unended & disks_.all())) {
     scheduler_.reached("resume: drained for a write in flight");
     disks_[place].assume_unended(disks_.layout().pages());
+  }
+  if (!scheduler_.defends("a-new-daemon-drains-for-filler")) filling_.reset();
+  for (const size_t place : places_in(filling_)) {
+    for (const Range space : disks_.layout().spaces_of(id_)) disks_[place].assume_unended(space);
   }
   Pulses::Progress pulses;
   DiskSet disowned;

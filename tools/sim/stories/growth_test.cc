@@ -145,6 +145,36 @@ TEST_F(Growth, MaintenanceKeepsTheWillsBehindAGate) {
   EXPECT_EQ(cluster.body(kWitness, "vm"), "x");
 }
 
+// T450. The kernel keeps the write, so a claimant that gave up could not disarm.
+TEST(SpareIds, ALunThatStallsWhileOneIsFilledResetsNobody) {
+  Stage cluster({.hostility = {.keeps_writes = true},
+                 .grouping = {.group_size = 4, .gate_span = 8},
+                 .ids = 100});
+  const Range area{cluster.layout().area(kSpare), Layout::kAreaSectors};
+  cluster.reboot(kHolder, {.host_id = kSpare});
+  cluster.hold_sectors(kHolder, {kC}, {area, Traffic::kWrites}, 3min);
+  ASSERT_TRUE(cluster.joins(kHolder, 5s));
+  EXPECT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+  cluster.wait(5min);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
+// The simulator fails a host that writes a sector while its last write there may yet land.
+TEST_F(Growth, ANewDaemonWritesNothingUnderLateFiller) {
+  const Range area{cluster.layout().area(kSpare), Layout::kAreaSectors};
+  cluster.reboot(kHolder, {.host_id = kSpare});
+  cluster.hold_sectors(kHolder, {kC}, {area, Traffic::kWrites}, 3s);
+  ASSERT_TRUE(cluster.joins(kHolder, 5s));
+  cluster.kill_daemon(kHolder, 10ms);
+  cluster.wait(100ms);
+  cluster.run_guest(kHolder, "vm", "x");
+  cluster.wait(1min);
+  cluster.bury(kHolder);
+  cluster.kill_disk(kA);
+  EXPECT_EQ(cluster.body(kRival, "vm"), "x");
+  EXPECT_THAT(cluster.failures(), testing::IsEmpty());
+}
+
 // T332.
 TEST(Gates, HideNoLeaderFromAWatcher) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
