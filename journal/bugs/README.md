@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-499 fixed, 47 open, 14 no fix possible.
+501 fixed, 47 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -196,6 +196,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T334](T334.md) | 2 | fixed | A disk that catches up gets a holder's page, but no flag | `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc` |
 | [T420](T420.md) | 2 | open | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `FirstLeave.HidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots` in `tools/sim/open_bugs/first_leaves_test.cc` |
 | [T421](T421.md) | 2 | fixed | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/stories/far_cells_test.cc` |
+| [T451](T451.md) | 2 | fixed | A write of a failed repair can land on what its host writes later | `Repair.AHostDrainsItsFailedRepairBeforeItUsesAnothers` in `tools/sim/stories/repairs_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -521,6 +522,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T424](T424.md) | 4 | open | A host that starts just after every other has died grants nothing for a fence time | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
+| [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
 | [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |

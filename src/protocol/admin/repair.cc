@@ -121,6 +121,9 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
     co_return done;
   };
   Chore<> done = co_await while_wanted(disks.scheduler(), wanted, prepare());
+  // If this repair fails, another host's can bring the disk into use while a write may yet land.
+  if (disks.scheduler().defends("a-failed-repair-is-drained"))
+    disk.on_write([&] { return disks[place].note_raw_write(); });
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
   if (done) done = co_await post_marks(disks, roster, label);

@@ -188,7 +188,17 @@ bool Link::has_stray_writes(Range range) const {
 
 bool Link::has_ended(Range range) const {
   if (is_cache(range)) return true;
+  if (*raw_writes_ > 0) return false;
   return !channel_.is_writing(range) && !has_stray_writes(range);
+}
+
+std::function<void(bool)> Link::note_raw_write() {
+  ++*raw_writes_;
+  return [this, alive = std::weak_ptr(raw_writes_)](bool ok) {
+    if (alive.expired()) return;
+    if (!ok) assume_unended(Range::between(0, cluster_->layout.sectors()));
+    if (--*raw_writes_ == 0 && session_ != 0) changed_.notify();
+  };
 }
 
 Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents) {
@@ -206,7 +216,9 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
           room = co_await queue().admit(lane, std::min(rest.count, kLargestWrite));
         const Range range = rest.take(room);
         while (!is_cleared() && began.first == session_) co_await gate_.knock();
-        tally->ok = tally->ok && began == std::pair(session_, drops_) &&
+        // No caller knows what a repair has sent. Only its stray covers the signpost.
+        const bool follows_a_repair = *raw_writes_ > 0 || has_stray_writes(Layout::kSignpost);
+        tally->ok = tally->ok && began == std::pair(session_, drops_) && !follows_a_repair &&
                     (contents == Contents::kNew ? may_write(range) : session_ != 0);
         if (!tally->ok) break;
         ++tally->pending;

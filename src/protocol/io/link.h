@@ -97,6 +97,8 @@ class Link {
   void send_pulse(const Extent& pulse, std::function<void(bool)> done);
   // For writes that a dead daemon may have left in flight.
   void assume_unended(Range range) { add_stray(range, Backlog::kOneSession); }
+  // For a repair's write, which goes round this link. Returns what to call when the disk answers.
+  std::function<void(bool ok)> note_raw_write();
   // Whether some write is waiting for its turn or its answer. Probes do not count, nor what has
   // been sent to `spared`.
   bool is_writing(Range spared = {0, 0}) const {
@@ -231,6 +233,7 @@ class Link {
   Time lags_until_ = kLongAgo;
 
   std::vector<Stray> strays_;
+  const std::shared_ptr<size_t> raw_writes_ = std::make_shared<size_t>();
   size_t queued_writes_ = 0;
   uint64_t drops_ = 0;
 

@@ -112,6 +112,14 @@ Task<Result<Buffer>> RawDisk::read_signatures() {
   return read_past_errors(Range::between(0, std::min(size(), kSignatures.end())));
 }
 
+void RawDisk::send_write(const Extent& extent, std::function<void(Result<>)> done) {
+  disk_.write(extent.first, extent.data,
+              [ended = on_write_(), done = std::move(done)](Result<> result) {
+                ended(result.has_value());
+                done(std::move(result));
+              });
+}
+
 Task<Result<>> RawDisk::write_all(std::vector<Extent> extents) {
   for (const Extent& extent : extents) {
     if (Result<> written = co_await write(extent); !written) co_return written;
@@ -123,7 +131,7 @@ Task<Result<>> RawDisk::write(Extent extent) {
   Result<> written;
   for (Range rest = range_of(extent); written && rest.count > 0;) {
     const Extent part = part_of(extent, rest.take(kLargestRequest));
-    written = co_await request<void>([&](auto done) { disk_.write(part.first, part.data, done); });
+    written = co_await request<void>([&](auto done) { send_write(part, done); });
   }
   co_return written;
 }
@@ -134,7 +142,7 @@ Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
   const auto send = [this, extents = std::move(extents)](auto done) {
     const auto left = std::make_shared<size_t>(extents.size());
     for (const Extent& extent : extents) {
-      disk_.write(extent.first, extent.data, [left, done](Result<> result) {
+      send_write(extent, [left, done](Result<> result) {
         if (*left == 0) return;
         *left = result ? *left - 1 : 0;
         if (*left == 0) done(std::move(result));

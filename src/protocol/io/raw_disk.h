@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,11 @@ class RawDisk {
  public:
   RawDisk(Scheduler& scheduler, Disk& disk, size_t place)
       : scheduler_(scheduler), disk_(disk), place_(place) {}
+
+  // It is called as each write is sent, and what it returns once the disk has answered. That may be
+  // long after the write was given up.
+  using OnWrite = std::function<std::function<void(bool ok)>()>;
+  void on_write(OnWrite listener) { on_write_ = std::move(listener); }
 
   // Requests fail once this connection is gone.
   Task<Result<>> connect();
@@ -52,12 +58,14 @@ class RawDisk {
 
   Task<Result<>> read_into(Range range, std::span<uint8_t> bytes, size_t& unreadable);
   Task<bool> reads_elsewhere();
+  void send_write(const Extent& extent, std::function<void(Result<>)> done);
   template <typename T, typename Send>
   Task<Result<T>> request(Send send, Duration patience = kPatience);
 
   Scheduler& scheduler_;
   Disk& disk_;
   size_t place_;
+  OnWrite on_write_ = [] { return [](bool) {}; };
   uint64_t connection_ = 0;
   bool silent_ = false;  // The last request got no answer, which no bad sector explains.
 };

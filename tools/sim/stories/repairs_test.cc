@@ -30,6 +30,20 @@ TEST(Repair, TwoNewDisksForOnePlaceAreNeverBothUsed) {
   EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kEmpty);
 }
 
+// T451. The simulator fails a host that writes a sector while its last write there may yet land.
+TEST(Repair, AHostDrainsItsFailedRepairBeforeItUsesAnothers) {
+  Stage cluster({.hostility = {.keeps_writes = true}});
+  cluster.wait(2min);
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  cluster.hold_sectors(kHolder, {kC}, {{cluster.layout().record(1)}, Traffic::kWrites}, 2min);
+  ASSERT_FALSE(cluster.repair(kHolder, kC));
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.wait(5min);
+  EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kOk);
+  EXPECT_THAT(cluster.failures(), testing::IsEmpty());
+}
+
 // Nobody waits for a host with no ID to hear of a new disk. This one sleeps through the repair, and
 // then reads the old disk and the one that the holder cannot write to.
 TEST(Repair, AHostThatWaitsForAnIdProvesNoDeathWithTheOldDisk) {
