@@ -76,7 +76,7 @@ class Probation {
 
   // Reads a few hosts' pulses from every disk. Returns whether one of them has proved to vote.
   Task<bool> look() {
-    if (--looks_left_ <= 0 && scheduler_.now() >= turn_ends_) choose_hosts();
+    if (--looks_left_ <= 0 && scheduler_.now() >= turn_ends_ && !is_last_turn()) choose_hosts();
     const Layout& layout = disks_.layout();
     Ranges ranges;
     if (!roster_.are_many()) add_records(add_notices(ranges, layout, watched_), layout, watched_);
@@ -89,9 +89,15 @@ class Probation {
     co_return heard;
   }
 
+  // Other hosts' pulses might not rise twice in the time that is left. These may yet come to vote.
+  bool is_last_turn() const {
+    return turns_ > 0 && scheduler_.now() + length_of_a_turn() > reset_by() &&
+           scheduler_.defends("probation-begins-no-turn-too-late");
+  }
+
   void choose_hosts() {
     looks_left_ = kLooksInATurn;
-    turn_ends_ = scheduler_.now() + kRenewalsInATurn * renewal_interval();
+    turn_ends_ = scheduler_.now() + length_of_a_turn();
     const std::vector<HostId>& live = roster_.live_ids();
     if (live.empty()) return;
     watched_ = live;
@@ -103,8 +109,9 @@ class Probation {
     std::erase_if(watched_, [part](HostId id) { return id / kIdsInALook != part; });
   }
 
-  Duration renewal_interval() const {
-    return disks_.slow().any() ? disks_.timers().slow_renew() : disks_.timers().renew;
+  Duration length_of_a_turn() const {
+    return kRenewalsInATurn *
+           (disks_.slow().any() ? disks_.timers().slow_renew() : disks_.timers().renew);
   }
 
   // Disks may have been restored to different moments, so rises count on each by itself.
