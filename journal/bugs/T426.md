@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc`
 - **Found by:** a second reader of `tools/sim/stories/table_only.txt`
-- **Known issue:** In a cluster of over 192 hosts, if the arrays slow to 2 IOPS a host just after the hosts start, idle hosts use nearly all of that for minutes. Let requests wait longer.
+- **Known issue:** In a cluster of over 960 hosts, if the arrays slow to 2 IOPS a host just after the hosts start, idle hosts use nearly all of that for minutes. Let requests wait longer.
 
 **This is a regression.**
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `NarrowCaches.LetNoOverloadDelayAFailover`, `SlowCache.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/narrow_caches_test.cc`
 - **Found by:** `scripts/test-cached`
-- **Known issue:** In a cluster of over 192 hosts, a failover can take over 55 s while acquires overload narrow arrays. Beside one array that takes about a second, it can be 0.2 s late.
+- **Known issue:** In a cluster of over 960 hosts, a failover can take over 55 s while acquires overload narrow arrays. Beside one array that takes about a second, it can be 0.2 s late.
 
 ## How it showed
 

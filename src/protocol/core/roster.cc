@@ -192,7 +192,8 @@ Task<> Roster::see_takeovers_through() {
     if (are_many() && !takeovers_.empty()) drains_.volunteer();
     for (const auto& [id, end] : takeovers_) {
       drain_for(id, disks_.all(), Lane::kUrgent);
-      announce_takeover(id);
+      // An array that has just come back may be the only one left to drain, and needs no help.
+      if ((disks_.slow() & ~drained(id)).any()) announce_takeover(id);
     }
     co_await scheduler_.sleep(kLookAtTheBoardEvery);
   }

@@ -37,7 +37,7 @@ struct Grouping {
   uint16_t group_size = 64;
   uint16_t gate_span = 1024;  // The most IDs for each gate. It is a whole number of groups.
   // While no more IDs than this are open, a ballot does better to read the table.
-  uint16_t cache_above = 256;
+  uint16_t cache_above = 1280;
 
   bool is_sound() const {
     return group_size >= 1 && group_size <= Grouping().group_size && gate_span >= group_size &&

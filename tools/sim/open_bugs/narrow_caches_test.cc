@@ -26,7 +26,7 @@ TEST(SlowCache, LeavesAFailoverWithinItsPromise) {
 // T426
 TEST(NarrowCaches, LeaveRoomForWorkAfterABoot) {
   constexpr uint32_t kHosts = 200;
-  Stage cluster({.hosts = kHosts});
+  Stage cluster({.hosts = kHosts, .grouping = {.cache_above = 256}});
   cluster.slow({kA, kB, kC}, {.iops = 2 * kHosts, .mib_s = kHosts / 64.0}, kForGood);
   cluster.wait(30s);
   cluster.world.array(kA).take_io();

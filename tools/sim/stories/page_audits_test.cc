@@ -45,7 +45,7 @@ TEST(PageAudit, ServesANewClusterWithinSeconds) {
 }
 
 TEST(PageAudit, IsMadeByOneHostForAllOnceArraysHaveRestarted) {
-  Audited cluster({.hosts = 200});
+  Audited cluster({.hosts = 200, .grouping = {.cache_above = 256}});
   ASSERT_TRUE(cluster.all_vouch(12s));
   cluster.wait(10s);
   for (const DiskNumber disk : {kA, kB, kC}) cluster.crash_disk(disk, 1ms, 10ms);

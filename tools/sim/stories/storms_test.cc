@@ -18,9 +18,9 @@ TEST(Storm, OnNarrowDisksTheWinnersDoNotWaitForTheLosers) {
   EXPECT_EQ(storm.resets(), 0);
 }
 
-// The same for about the least cluster that has a cache. Each host has as much of the arrays.
+// The same for a small cluster that has a cache. Each host has as much of the arrays.
 TEST(Storm, NorDoTheyWithACache) {
-  Storm storm({.hosts = 200}, 150);
+  Storm storm({.hosts = 200, .grouping = {.cache_above = 256}}, 150);
   ASSERT_TRUE(storm.layout().has_cache());
   const Calls calls = storm.race(1, 200);
   storm.wait(10s);
