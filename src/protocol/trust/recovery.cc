@@ -456,13 +456,14 @@ Task<> Recovery::keep_listening() {
     const auto could_give_way = [this](size_t d) { return disks_[d].queue().could_give_way(); };
     const bool loads = (disks_.where(could_give_way) & disks_.answering()).any();
     // One that is giving way must hear if the takeover is prolonged, and its ballot lane is shut.
-    const bool rests =
-        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
-            .any();
-    if (!disks_.is_majority(disks_.answering()) ||
-        ((loads || rests) && turn % kListenWhileLoadingOneIn == 0))
+    // The answer also shows whether that disk is still slow.
+    const DiskSet resting =
+        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; });
+    const bool rests = resting.any();
+    if (!disks_.is_majority(disks_.answering()) || rests ||
+        (loads && turn % kListenWhileLoadingOneIn == 0))
       co_await roster_.read({disks_.layout().marks()},
-                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot});
+                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot, resting});
   }
 }
 
