@@ -389,3 +389,7 @@ These verdicts are another language model's, which wrote none of the changes. It
 | Five switches keep their stories | No. | **They survived,** since probation or [T331](bugs/T331.md)'s fix now backs each up. Each is caught once that backup is off, which its `given` now says. |
 | Six mutations become switches | No. | Yes. Each is caught. |
 | Other tests follow new sectors, fields and names | No. | Yes, by reading. |
+
+## A gate's first claim in the seeds
+
+Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind a gate, which needs every disk. The seeds now demand that claim before they lose a minority. The limit is real: a full cluster cannot grow while an array is down.
