@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kTimeToPost = 100ms;
 constexpr int kLatenciesForAComparison = 20;
 // Whole pages of notices. Two such blocks keep the window of a slow disk full.
-constexpr HostId kIdsPerBlock = 4 * Layout::kNoticesPerPage;
+constexpr HostId kIdsPerBlock = 3 * Layout::kNoticesPerPage;
 constexpr int kBlocksAtOnce = 2;
 
 // The disks whose board tells of those epochs and generations. `notices` begins with ID 1.
