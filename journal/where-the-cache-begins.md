@@ -29,6 +29,6 @@ It had another cause. Hosts that had missed a verdict announced that takeover ag
 | --- | --- | --- |
 | A drain that only quick disks owe announces nothing. Kept. | 42.3 s | 1.9 s |
 | And lookouts do not announce early | 42.7 s | 0.024 s |
-| Or a resting host asks the slow disk each second. Kept. | 40.6 s | 0.024 s |
+| Or a resting host asks the slow disk each second. Kept. | 41.6 s | 0.024 s |
 
 Asking any disk that held ballots back, and not only one that the host gave way on, failed two stories. One of those passes only by its seed: [X91](bugs/X91.md).

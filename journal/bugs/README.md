@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-501 fixed, 47 open, 14 no fix possible.
+501 fixed, 48 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -250,6 +250,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [X20](X20.md) | 2 | fixed | A host on young snapshots misses the first leave to pass over a far disk | `Laggards.AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots` in `tools/sim/stories/laggards_test.cc` |
+| [X91](X91.md) | 2 | open | A silent rollback can go unseen for two renewals, and not one | `LateReadBacks.ShowASilentRollbackWithinASecondInAnyPhase` in `tools/sim/open_bugs/late_read_backs_test.cc` |
 | [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |

@@ -456,14 +456,17 @@ Task<> Recovery::keep_listening() {
     const auto could_give_way = [this](size_t d) { return disks_[d].queue().could_give_way(); };
     const bool loads = (disks_.where(could_give_way) & disks_.answering()).any();
     // One that is giving way must hear if the takeover is prolonged, and its ballot lane is shut.
-    // The answer also shows whether that disk is still slow.
-    const DiskSet resting =
-        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; });
-    const bool rests = resting.any();
-    if (!disks_.is_majority(disks_.answering()) || rests ||
-        (loads && turn % kListenWhileLoadingOneIn == 0))
+    const bool rests =
+        disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
+            .any();
+    // A quick answer from the disk that it gives way on ends its rest.
+    const DiskSet spared = disks_.answering() & disks_.where([this](size_t d) {
+      return disks_[d].queue().is_resting() && disks_[d].queue().backlog(Lane::kBallot) > 0us;
+    });
+    if (!disks_.is_majority(disks_.answering()) || spared.any() ||
+        ((loads || rests) && turn % kListenWhileLoadingOneIn == 0))
       co_await roster_.read({disks_.layout().marks()},
-                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot, resting});
+                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot, spared});
   }
 }
 
