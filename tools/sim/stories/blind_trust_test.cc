@@ -127,9 +127,8 @@ TEST(BlindTrust, APulseNamesAGrantThatAnAdmissionDecided) {
   cluster.fail_sectors({kHolder}, {kC}, record, kLong);
   cluster.fail_sectors({kWitness}, {kA, kB, kC}, record_of(cluster, kWitness), 15s);
   ASSERT_TRUE(cluster.repair(kRival, kB));
-  cluster.when(kHolder, Moment::kGrant, [&](DiskNumber) {
-    cluster.fail_sectors({kHolder}, {kA, kB}, record, kLong);
-  });
+  cluster.when(kHolder, Moment::kGrant,
+               [&](DiskNumber) { cluster.fail_sectors({kHolder}, {kA, kB}, record, kLong); });
   const Story::Call& call = cluster.ask(kHolder, "vm", 5min);
   cluster.wait(3s);
   ASSERT_FALSE(call.result);
