@@ -28,7 +28,8 @@ It had another cause. Hosts that had missed a verdict announced that takeover ag
 | Change | Failover | p99 afterwards |
 | --- | --- | --- |
 | A drain that only quick disks owe announces nothing. Kept. | 42.3 s | 1.9 s |
-| And lookouts do not announce early | 42.7 s | 0.024 s |
-| Or a resting host asks the slow disk each second. Kept. | 41.6 s | 0.024 s |
+| And with no cache, lookouts do not announce early. Kept. | 42.0 s | 0.035 s |
+| Or a resting host asks the slow disk each second | 41.6 s | 0.024 s |
 
 Asking any disk that held ballots back, and not only one that the host gave way on, failed two stories. One of those passes only by its seed: [X91](bugs/X91.md).
+Asking only that disk gave two holders in one seed of [H51](bugs/H51.md)'s story, so it was dropped. That run was not traced, and may show that H51 is not wholly fixed.

@@ -33,7 +33,7 @@ FailureDetector::FailureDetector(Disks& disks, Roster& roster, HostId own_id)
   tasks_.spawn(keep_sampling());
   tasks_.spawn(keep_judging());
   tasks_.spawn(keep_up_with_the_rest());
-  tasks_.spawn(keep_announcing());
+  if (disks.layout().has_cache()) tasks_.spawn(keep_announcing());
   tasks_.spawn(keep_hearing_slow_disks());
   tasks_.spawn(keep_hearing_for_others());
 }

@@ -459,14 +459,10 @@ Task<> Recovery::keep_listening() {
     const bool rests =
         disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
             .any();
-    // A quick answer from the disk that it gives way on ends its rest.
-    const DiskSet spared = disks_.answering() & disks_.where([this](size_t d) {
-      return disks_[d].queue().is_resting() && disks_[d].queue().backlog(Lane::kBallot) > 0us;
-    });
-    if (!disks_.is_majority(disks_.answering()) || spared.any() ||
+    if (!disks_.is_majority(disks_.answering()) ||
         ((loads || rests) && turn % kListenWhileLoadingOneIn == 0))
       co_await roster_.read({disks_.layout().marks()},
-                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot, spared});
+                            {From::kOne, rests ? Lane::kUrgent : Lane::kBallot});
   }
 }
 
