@@ -20,3 +20,9 @@ def test_a_disk_that_is_damaged_during_its_repair_is_emptied(bin_dir):
 
 def test_a_watch_keeps_a_holder_that_an_older_record_lacks(bin_dir):
     test_the_seed_passes(bin_dir, 13034963)
+
+
+@pytest.mark.xfail(strict=True, reason="X92: needless resets")
+@pytest.mark.parametrize("seed", [4316, 6412])
+def test_no_host_is_reset_needlessly(bin_dir, seed):
+    test_the_seed_passes(bin_dir, seed)

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-501 fixed, 48 open, 14 no fix possible.
+501 fixed, 49 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -555,6 +555,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [X40](X40.md) | 4 | open | With the cache, a failover is later while one array is down and another is narrow | `test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow` in `tests/slow/test_busy_fleets.py` |
 | [X80](X80.md) | 4 | fixed | A shutdown waits many minutes for a mounted shared volume | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
 | [X81](X81.md) | 4 | open | Shared groups are not started at boot if the daemon's first start fails | `test_shared_groups_are_started_again_after_a_failure` in `tests/test_packaging.py` |
+| [X92](X92.md) | 4 | open | Two seeds reset a host on slow disks needlessly | `test_no_host_is_reset_needlessly` in `tests/test_open_seeds.py` |
 | [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
