@@ -110,8 +110,10 @@ string(CONFIGURE [[
 ]] code @ONLY)
 install(CODE "${code}" COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
 install(TARGETS tenure-lvm-sweep DESTINATION lib/tenure COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
-install(FILES packaging/systemd/lvmlockd.conf RENAME tenure.conf
-  DESTINATION lib/systemd/system/lvmlockd.service.d COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+foreach(unit lvmlockd lvmlocks)
+  install(FILES packaging/systemd/${unit}.conf RENAME tenure.conf
+    DESTINATION lib/systemd/system/${unit}.service.d COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+endforeach()
 add_dependencies(product sanlock_client tenure-libvirt-hook tenure-libvirt-preload tenure-lvm-sweep)
 
 install_programs(tenure-lab tenure-disk tenure-lab tenure-lab-client tenure-sim)

@@ -32,6 +32,8 @@ Medians of 20 migrations each, by turns with no lock manager, from `scripts/benc
 | --- | --- | --- |
 | Clean offers | 20.5 ms | 14 ms |
 | The library looks at each image once, and the taker's own check starts 50 ms late | 16 ms | 10.5 ms |
+| `b1065551`, at a load over 700 | 17 ms | 22.5 ms |
+| `bf4150d8`, beside a soak of 800 hosts | 21.5 ms | 16.5 ms |
 
 Before the second step the library spent 9 to 20 ms of an arrival in sysfs. The two changes in that step were not timed apart.
 

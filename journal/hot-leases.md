@@ -46,6 +46,23 @@ Not built:
   safety argument, and a dead waiter would then block the lease until its verdict.
 - **A crowd that orders itself by ID,** so that each reads the table only as far as its neighbour. It helps only requests that come in the same millisecond.
 
+## Long lines
+
+Pulses every second tipped `hot` over under `two-lane`: [U21](bugs/U21.md). These are single runs of a model that is about 8% tighter, with 3,760 waits:
+
+    tenure-lab generate hot --hosts 200 --rate 250 --iops 12500 --mib-s 64 --names 50 --leases 15000 --settle 15 --length 15 --queue two-lane
+
+| Change, each on top of the last | Timeouts | p50 |
+| --- | --: | --: |
+| None. Release 0.3.0 has 83 and 10.8 s. | 355 | 13.1 s |
+| A waiter's filter shows its *cohort*: the eighth of a second in which it asked. A newcomer to a long line reads only the nearest cohorts' areas. | 371 | 12.9 s |
+| No disk counts as a laggard while large reads have queued on the others within 5 s | 306 | 11.9 s |
+| That is remembered for 15 s, and no ballot stands aside for such a disk. A waiter that still shows its cohort is seldom read again. | 50 | 8.7 s |
+| While large reads queue, waiters poll as if a round took at least 200 ms | 19 | 7.6 s |
+
+The first guess was that area reads were the whole cause. Cohorts cut them from 16,000 a second to 5,000, but surveys and polls took the room, and lines stood still while their heads stood aside.
+About one waiter in five still gives up on its line once, and reads the table again.
+
 ## Hosts that reach different arrays
 
 When a third of the hosts loses each array, any two share only one or two disks. Two waits followed from that.

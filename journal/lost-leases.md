@@ -21,11 +21,11 @@ The hard part is the other direction. Tenure does not remember a released lease,
 - The disks are five times as large, and so are a format and a repair.
 - A lease that is held for over 20 ms costs each disk three more writes, which a host makes at most once a second for all its leases. Its release or offer is two writes in a row, and not one.
 - A host that hears no answers can no longer release such a lease, since the second write waits for the first.
-- A takeover waits for one more write.
+- A takeover waits for one more write, and makes another after its grant.
 
 ## What failed
 
-- **Receipts after the drain.** With 150 hosts racing for 150 leases at 900 IOPS, the failover went from 41.4 s to 44.7 s, since each receipt queued behind the losers. On slow disks a winner now writes it during the drain, unless the lease has a definition. With its reads and that write in the urgent lane, three seeds take 41.3 to 41.9 s, against 40.5 to 42.0 s with no wills. Making the whole host urgent took 47.8 s.
+- **Receipts after the drain.** With 150 hosts racing for 150 leases at 900 IOPS, the failover went from 41.4 s to 44.7 s, since each receipt queued behind the losers. On slow disks a winner now writes its trial during the drain, unless the lease has a definition. With its reads and that write in the urgent lane, three seeds take 41.3 to 41.9 s, against 40.5 to 42.0 s with no wills. Making the whole host urgent took 47.8 s.
 - **Taking the union of the versions that a grant reads.** It misses an item if one disk has the drop, one is far behind, and the unread one lists it. Hence the drop in two steps.
 - **One sector for both a rescue and its receipt.** A failed rescuer's late write would wipe out the receipt.
 - **A random pause before a sweep.** On disks that take 3 s, 200 hosts all began before the first note landed. They now go by rank, and of several that begin together only the last goes on.

@@ -30,12 +30,41 @@ These were made together, so the figures below cannot be put down to one of them
 | Requests to wills and summaries, for each guest | 22.6 | 5.0 | 6.9 |
 
 The first power loss gave each boot a new name, by mistake, so no guest had a home. It overstates the gain.
-On 200 real hosts, on a machine with two to three times more work than cores, a power loss took 102 s before and 97 s after. **800 real hosts have not been timed since.**
+On 200 real hosts, on a machine with two to three times more work than cores, a power loss took 102 s before and 97 s after.
+
+## At 800 real hosts
+
+The simulator was too kind. Real hosts that are short of processors find their disks slow, and then cut each large read into pieces of 16 KiB and give way to takeovers. A trace of one array's requests, by region and second, showed the rest.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| On slow disks, rescues gave way to the takeover that they were: one request each 3.5 s. | A rescue is a takeover. | 20 simulated hosts on overloaded arrays: from 51, 64 and 69 s after the death to 44, 44 and 45 s |
+| After 40 deaths each host was in three crews, and hashes gave one host 28 guests. | Hosts are dealt out to the estates, and guests in runs, whose sectors are neighbours. | With free disks, from 4.2 s to 1.1 s. With one host in ten full, only from 7.7 s to 7.3 s. |
+| The loser of a race polled the winner for 30 s: 12,000 reads a second. | It ends as outdated. | Not timed alone |
+| After a power loss each host read a status of 2 MiB, and later listed 64 estates. | It starts its own guests with no view, and a host that is back has no crew. | Not timed alone |
+| Each host read all heads twice, and each definition by itself. Trials and receipts alternated, so none made one write. | Reads are shared, and slots come from two ends of a run. | Not timed alone |
+| Settlings came two at a time, and summaries were 8 GiB. | Both wait longer when there are more. | Not timed alone |
+| The lab gave each service and start a session, and so as much processor as all daemons and arrays together. | They get a process group. | Not timed alone |
+| Up to 5,000 of the lab's shells slept on the kernel's locks for libc's mapping. | Its start command is one static program. | Not yet run at this size |
+
+Every run, in order. Other work left the lab 8 to 30 of the 32 cores, so they do not compare well.
+
+| | 40 die: s past the failover time | Power loss: s from the boot |
+| --- | --: | --: |
+| Before | 8.8 | 229 |
+| With process groups, and guests dealt one by one | 12.2 | 187 |
+| With no view after a power loss, and shared reads | | 150 |
+| With runs, and rescues as takeovers | 5.1 | |
+| With longer settling | | 200, as the machine ran out of process IDs |
+| With fewer summaries | | 129 and 89 |
+
+A power loss took about 1,200 core-seconds after its verdicts, which is 38 s of this machine. In the simulator, 200 hosts took 51 s before these changes.
 
 ## What is left
 
-- Each host reads the head of each dead host's will, and one status for its view. For the fleet, both grow with the square of the hosts: on paper, 4 s of each array apiece when 2,000 lose power.
-- Half the starts' requests after 40 deaths are not shared, since each host takes about eight guests from several estates.
+- Most hosts wait for an ID after a power loss, and join 5 to 15 s after the verdicts. Meanwhile drain checks write 200,000 probes to each array, where one check needs 400. A host that has not joined cannot leave its check to another.
+- Each host reads the head of each dead host's will, and after 40 deaths a status. For the fleet, both grow with the square of the hosts.
+- A full host costs a turn, which is 1.5 s with 6,000 guests lost. So 40 deaths miss their target if one host in ten is full.
 
 ## What wills cost a plain lease
 

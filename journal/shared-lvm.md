@@ -34,12 +34,27 @@ Left: with neither counts nor a map, as on virtio, a lost array can hold up a re
 
 ## Speed
 
-Under emulation a command takes 0.2 to 0.6 s longer than with sanlock: see [the figures](../docs/reference/lvm.md#speed). That has not been profiled. Each grant reads the metadata and sysfs again, and in such a guest on a busy machine `tenured` used
-half of a CPU or more.
+Under emulation a command is slower than with sanlock: see [the figures](../docs/reference/lvm.md#speed). sanlock is near LVM's own floor, so nothing can be twice as fast.
+
+`strace` of one `lvchange -ay` showed 1,300 system calls in lvmlockd, most of them in sysfs, and seven calls to the daemon. `perf` gave `tenured` twice the CPU of the command itself,
+mostly in the kernel. It looks at a disk's paths after every request.
+
+| Change | `lvchange -ay`, to sanlock's | Seen |
+| --- | --- | --- |
+| None | 1.7 | Three alternate rounds |
+| Guests read the CPU's counter, not an emulated HPET | 1.9 | One round. Clock reads had been 84% of the daemon's time under `strace`, which misled. |
+| A share of the metadata keeps its gate, a settled account is not listed, and a command searches sysfs for arrays once | 1.3 | One round, not alternate. Four calls are left, and lvmlockd's CPU fell from 200 to 85 ms. |
+| A link in sysfs is followed with three system calls, not twenty | 1.2 | Three alternate rounds |
+
+The machine's load differed from row to row. The old code had also shown about 1.2 to 1.4 on an idle machine, where the new has not been timed.
+
+A volume's lock still reads the metadata again. The read for the group's lock comes before that grant, so another host may have added a LUN since.
+A reader of the metadata keeps its image disks too, or it would not wait for a dead writer's drain.
 
 ## What failed
 
 - The shutdown script counted rounds for seconds: [X80](bugs/X80.md).
+- Two stories that failed after a reboot were put down to starved guests. The group had not been started: [X81](bugs/X81.md).
 - The fault story first waited for a chosen host to win the contested volume. Activation does not wait or queue, so that host lost for 400 s. Now the victim is whoever has it.
 
 ## `Session` and `Ward` are still two

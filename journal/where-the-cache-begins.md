@@ -32,4 +32,4 @@ It had another cause. Hosts that had missed a verdict announced that takeover ag
 | Or a resting host asks the slow disk each second | 41.6 s | 0.024 s |
 
 Asking any disk that held ballots back, and not only one that the host gave way on, failed two stories. One of those passes only by its seed: [X91](bugs/X91.md).
-Asking only that disk gave two holders in one seed of [H51](bugs/H51.md)'s story, so it was dropped. That run was not traced, and may show that H51 is not wholly fixed.
+Asking only that disk gave two holders in one seed of [H51](bugs/H51.md)'s story, so it was dropped. The story failed on another seed without that change too: see [Z10](bugs/Z10.md).

@@ -54,7 +54,7 @@ The case is half the fleet: 149,200 leases on 1,000 hosts, unevenly spread. Othe
 What is left is stale cells. A large batch still reads 20 to 70 groups' pages, since a sweep is slow once searches fill the array.
 Polling one row until its notes had landed, before reading all rows again, gained nothing: 8.8 s either way, at `96013838`. So the last row above may be chance.
 
-The whole fleet has not been simulated. It has twice the hosts, and each reads twice the cells, so it may well miss its 20 s.
+The whole fleet missed its 20 s, and needed [more changes](fleet-cold-start.md).
 
 A lone batch of 150 on 1,000 hosts takes 27 ms.
 

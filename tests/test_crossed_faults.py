@@ -3,7 +3,7 @@
 import pytest
 from simulated import open_bug
 
-from crossed_faults.sweep import failures_of
+from crossed_faults.sweep import failures_of, generate, judge, simulate
 
 RUNS = 100
 # The runs that show U20, and how each fails. Any other kind of failure in them still counts.
@@ -27,3 +27,11 @@ def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tm
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+
+
+@open_bug("Z95: a waiter is held up by a live host that lacks one array while another flaps")
+def test_a_flapping_array_delays_no_failover_on_other_seeds(bin_dir):
+    workload, _ = generate(1, 600, bin_dir / "tenure-sim")
+    for seed in range(1, 25):
+        workload[0]["seed"] = seed
+        assert not judge(workload, *simulate(workload, bin_dir / "tenure-sim"))

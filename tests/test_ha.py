@@ -2,9 +2,11 @@
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -139,6 +141,49 @@ def test_a_new_service_settles_what_the_last_one_started(fleet):
     os.kill(int(next(fleet.folder.glob("start.*/pid")).read_text()), signal.SIGTERM)
     fleet.await_free(2, "vm")
     assert not fleet.is_lost(2, "vm")
+
+
+def test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere(fleet, python_path):
+    # Its child is the guest. Files tell that when to ask, and the command when to end.
+    (fleet.folder / "start").write_text(f"""#!{sys.executable}
+import os, sys, time
+sys.path.insert(0, {str(python_path)!r})
+import tenure
+os.chdir(os.path.dirname(sys.argv[0]))
+def await_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+if os.fork():
+    sys.exit(await_file("end"))
+client = tenure.Client()
+first = client.acquire("first", wait=30)
+os.symlink(str(os.getpid()), "pid")
+await_file("ask")
+client.acquire("vm", wait=30)
+open("answered", "w").close()
+""")
+    fleet.run(0, "vm")
+    fleet.serve(1)
+    fleet.lab.do("kill_host", hosts=[0])
+    wait_until((fleet.folder / "pid").is_symlink, "the start", 120)
+    # A daemon that can open no file cannot drop stale pages, so its answer waits.
+    daemon = fleet.lab.host(1)["pids"]["daemon"]
+    limits = resource.prlimit(daemon, resource.RLIMIT_NOFILE)
+    resource.prlimit(daemon, resource.RLIMIT_NOFILE, (3, limits[1]))
+    (fleet.folder / "ask").touch()
+    wait_until(lambda: any("grants wait until stale pages" in log.read_text()
+                           for log in fleet.lab.out.rglob("*tenured.log")), "the grant")
+    (fleet.folder / "end").touch()
+    time.sleep(3)  # For the service to settle it, if it can.
+    os.kill(int(os.readlink(fleet.folder / "pid")), signal.SIGKILL)
+    os.kill(fleet.services[1], signal.SIGKILL)
+    resource.prlimit(daemon, resource.RLIMIT_NOFILE, limits)
+    assert not (fleet.folder / "answered").exists()
+
+    wait_until(lambda: fleet.is_lost(2, "vm"), "the guest to be lost again")
+    (fleet.folder / "start").write_text(START)
+    fleet.serve(2)
+    fleet.await_running(("vm", 2))
 
 
 def test_with_no_room_the_lesser_guest_waits_and_says_so(fleet):

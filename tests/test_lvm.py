@@ -108,7 +108,7 @@ def test_a_volume_keeps_its_own_lock_when_its_slot_goes_to_another(machines):
     assert beta.lock(LV, "ex", FIRST_SLOT + 1) == -EAGAIN
 
 
-@pytest.mark.parametrize("name", [LV, "GLLK"])
+@pytest.mark.parametrize("name", [LV, "GLLK", "VGLK"])
 def test_a_conversion_keeps_the_old_mode_if_it_fails(machines, name):
     alpha, beta = machines
     assert alpha.lock(name, "sh") == beta.lock(name, "sh") == 0
@@ -295,9 +295,11 @@ def show_luns(machine):
     machine.link("sys/class/block/vg-lvmlock/slaves/sdb", "sys/class/block/sdb")
 
 
-def test_a_lock_has_the_disks_of_the_arrays_that_its_group_is_on_by_now(machines):
+@pytest.mark.parametrize("in_a_command", [False, True])
+def test_a_lock_has_the_disks_of_the_arrays_that_its_group_is_on_by_now(machines, in_a_command):
     alpha, _ = machines
     show_luns(alpha)
+    assert not in_a_command or alpha.lock("VGLK", "sh") == 0
     write_metadata(alpha.root / "dev/sda", ["hinted"])
     for uuids, disks in [(["pv1"], [1]), (["pv1", "pv2"], [1, 2]), (["pv1", "lost"], [0, 1, 2]),
                          (["unlinked", "hinted"], [0, 1])]:

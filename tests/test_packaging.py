@@ -8,7 +8,6 @@ import subprocess
 
 import pytest
 from conftest import ROOT
-from simulated import open_bug
 from small_cluster import PATIENCE, Host
 
 
@@ -81,7 +80,6 @@ def test_a_host_whose_daemon_has_just_crashed_still_runs(cluster, installed):
     assert preinst(installed, "other").returncode == 1
 
 
-@open_bug("X81: nothing starts lvmlocks.service again")
 def test_shared_groups_are_started_again_after_a_failure(bin_dir, tmp_path):
     subprocess.run(["cmake", "--install", bin_dir.parent, "--component", "tenure-libvirt",
                     "--prefix", tmp_path], check=True, capture_output=True)

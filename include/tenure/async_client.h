@@ -99,7 +99,7 @@ class AsyncClient {
   // Reports on the named leases, or on all that can be listed if there are none.
   Expected<> status(std::vector<std::string> leases, OnStatus done);
   // The same, but it may leave out the hosts that have none of them, and so costs a large cluster
-  // far less.
+  // far less. With no names, it tells only of this host and its disks.
   Expected<> who_holds(std::vector<std::string> leases, OnStatus done);
   // The same for the images at those paths, whoever has them and by whatever path.
   Expected<> status_of_images(std::vector<std::string> paths, OnStatus done);

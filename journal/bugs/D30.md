@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_programs_write_through_a_node_of_its_own_lands_before_its_release`, `test_a_programs_child_counts_though_sigchld_was_ignored_only_for_a_while` in `tests/alone/test_page_cache.py`
-- **Found by:** a developer, while fixing D4
+- **Found by:** the work on D4
 
 ## How it showed
 

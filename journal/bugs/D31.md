@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 3
 - **Test:** `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`
-- **Found by:** a developer, while fixing G6f
+- **Found by:** the work on G6f
 - **Known issue:** While a block device with dirty pages is stalled, a failed holder's lease on that host stays `ending` unless the device is known to be on another array. It does so anyway if its wait needs a `sync`, as after a reload for a holder that is no guest. Put the device in the map, use direct I/O, or fail its queued writes. A lease that names a block device with `--image` does not wait for it.
 
 ## How it showed

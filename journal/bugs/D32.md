@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_mount_keeps_its_lease_though_the_program_still_has_another`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable`, `test_a_mount_from_another_cgroup_keeps_the_lease_that_names_its_device`, `test_a_device_that_was_mounted_at_the_grant_keeps_the_lease_once_it_is_mounted_afresh`, `test_a_kind_that_sysfs_does_not_list_keeps_the_lease_after_a_lazy_unmount` in `tests/alone/test_left_mounts.py`
-- **Found by:** a developer, while fixing D6
+- **Found by:** the work on D6
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 3
 - **Test:** `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`
-- **Found by:** a developer, while fixing D14
+- **Found by:** the work on D14
 - **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, but on older kernels for sockets to block storage.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py`
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py`
-- **Found by:** a developer, while fixing T10
+- **Found by:** the work on T10
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 - **Known issue:** A grant opens every unmounted block device for a moment, so `delpart` or `dmsetup remove` can find an idle one busy. Try again.
 
 ## How it showed

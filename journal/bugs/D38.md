@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_it_keeps_the_lease_once_its_holder_has_mounted_it_afresh`, `test_it_keeps_the_lease_once_a_service_has_mounted_it_afresh` in `tests/alone/test_others_mounts.py`
-- **Found by:** a reader of the mount check
+- **Found by:** a reading of the mount check
 
 ## How it showed
 

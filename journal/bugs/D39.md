@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_it_keeps_that_of_a_holder_that_has_left_its_cgroup` in `tests/alone/test_others_mounts.py`
-- **Found by:** a developer, while fixing D34
+- **Found by:** the work on D34
 
 ## How it showed
 

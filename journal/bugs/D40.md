@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_even_in_a_container`, `test_even_while_no_daemon_runs` in `tests/alone/test_others_mounts.py`
-- **Found by:** a developer, while fixing D38
+- **Found by:** the work on D38
 
 ## How it showed
 

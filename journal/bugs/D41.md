@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_so_does_one_that_no_process_shows`, `test_nor_does_an_older_pool_of_which_the_table_names_one_device` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of T101's fix
+- **Found by:** tests of T101's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of T100's fix
+- **Found by:** tests of T100's fix
 
 ## How it showed
 

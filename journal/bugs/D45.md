@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py`
-- **Found by:** a tester of the clients
+- **Found by:** tests of the clients
 
 ## How it showed
 

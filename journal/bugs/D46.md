@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_process_may_present_its_only_lease_once_it_has_released_it` in `tests/test_libvirt_library.py`
-- **Found by:** a tester of the clients
+- **Found by:** tests of the clients
 
 ## How it showed
 

@@ -23,7 +23,7 @@ The product is unchanged, as are every test's limits, timing, workload and seed.
 whether it passed or failed. It runs once more, and that is final. So **any failure of a test that met a pause, even an earlier one, becomes a warning**. Any other failure is final.
 A fixture that tests share, as the soaks' is, does not run again, so its outcome counts.
 
-A first form discarded the whole suite's run. A second reader refused it, as one pause would pardon a failure from minutes before. Another accepted this one.
+A first form discarded the whole suite's run. A review refused it, as one pause would pardon a failure from minutes before. Another accepted this one.
 
 The check also waits for its hosts after the stall, so that such resets end in a verdict and not in a traceback. With its program stopped as above, it reports `stall` as broken.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 5
 - **Test:** `test_a_host_that_is_slow_to_take_its_leases_holds_back_every_crash` in `tests/test_blackbox_restarts.py`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

@@ -26,7 +26,7 @@ Only the array can end a write, as with SCSI's preempt-and-abort, and Tenure's h
 A longer `drain` outlasts any delay that the operator can bound: `held_write` shows that on Linux's iSCSI target. The default stays at 2 s, since every
 failover, every guest's handover and every release after a holder's death waits for it.
 
-A second reader, a language model that wrote none of this, checked the argument and tried three ways round it, on paper. Probing the image's own volume would see a throttle or a full pool only with writes to
+A language model that wrote none of this checked the argument and tried three ways round it, on paper. Probing the image's own volume would see a throttle or a full pool only with writes to
 the customer's data, and still not one stuck drive. A flush does not order writes that are unanswered. Giving each generation blocks of its own needs holders' writes to pass through Tenure. The argument holds.
 Another read it again for disk format 3, and ran the story: it still fails at the grant, and neither the queue bound nor the new pulses bear on it.
 

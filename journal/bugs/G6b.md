@@ -48,7 +48,7 @@ Nor can a blind host join, if it needs that verdict. Two stories failed, and 4 o
 
 ## Checked
 
-A second reader, a language model that wrote none of this, compared what the rival reads in each story and in its twin, and found no sector or time that differs. Each twin's grant is a promise, so the argument holds.
+A language model that wrote none of this compared what the rival reads in each story and in its twin, and found no sector or time that differs. Each twin's grant is a promise, so the argument holds.
 Outside it, the reader tried a holder that loses its last honest disk while a witness speaks for it. The verdict came up to 0.9 s early, which is [Q4](Q4.md) and is fixed.
 A lost claim is found within 1 s only on quick disks. On slow ones that takes up to 10 s, which the twin with a hung holder covers.
 

@@ -36,7 +36,7 @@ So each bound leaves one of the two. `tenure maintain` dates the floor anew.
 
 ## Checked
 
-A second reader, a language model that wrote none of this, found that the two runs read the same, and that A2 forces the grant. It added the argument for the bound.
+A language model that wrote none of this found that the two runs read the same, and that A2 forces the grant. It added the argument for the bound.
 One case needs no wrong clock, and had no argument: a majority that is restored to a moment when hosts ran. That is now part of [Q1](Q1.md).
 
 ## Cost

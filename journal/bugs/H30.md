@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `LateRecords.HoldUpNoGrantForALaterDaemon` in `tools/sim/stories/late_records_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A verdict on a blind claimant names one version of its record ([H15](H15.md)), a
 ## Fix
 
 The judge reads the record again as each disk drains. If a majority has a later version, it names that one, and keeps the drains. Hosts that knew of the first verdict follow.
-At first a judge that had seen the later version on one disk opened a dispute with itself, and the tester's run still failed. It now takes its own verdict as the claimant's end, and that run passed twice.
+At first a judge that had seen the later version on one disk opened a dispute with itself, and the original run still failed. It now takes its own verdict as the claimant's end, and that run passed twice.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `TroubledWitness.IsBelievedThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc`
-- **Found by:** a tester of H33's fix
+- **Found by:** tests of H33's fix
 
 ## How it showed
 

@@ -16,7 +16,7 @@ The last slot of that ID's ring was corrupt on one of the three disks that were 
 ## Attempts
 
 A ring with one corrupt slot was made to count once the judge had read the same bytes there for a fence time, as each pulse would have changed them. That closed this and [L31](L31.md), and was undone.
-A tester then had a live host's lease granted to a rival, on real processes, in two ways. The two hosts shared only that disk.
+A test then had a live host's lease granted to a rival, on real processes, in two ways. The two hosts shared only that disk.
 
 - The slot dropped its writes, and the holder ran 0.2.0, which keeps renewing in that one slot: 10 of 10 runs.
 - Only the judge's path gave the bad bytes: 6 of 6 runs. Nothing that the judge can read tells that from this bug.

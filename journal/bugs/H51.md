@@ -15,7 +15,7 @@ The look at the slow disk took turns with the lookout's other chores. It was als
 
 ## Fix
 
-That look is a task of its own, and urgent. The other chores no longer wait for it.
+That look is a task of its own, and urgent. The other chores no longer wait for it. [Z10](Z10.md) is what remains.
 
 ## Cost
 

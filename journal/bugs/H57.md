@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc`
-- **Found by:** a reader of H32's fix, and a tester of the core on real processes
+- **Found by:** a reading of H32's fix, and tests of the core on real processes
 
 ## How it showed
 

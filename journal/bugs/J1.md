@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py`
-- **Found by:** a tester of K1's fix
+- **Found by:** tests of K1's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_so_does_one_from_before_a_take_back`, `test_so_does_one_from_before_a_second_share` in `tests/test_scopes.py`
-- **Found by:** a tester of K1's fix
+- **Found by:** tests of K1's fix
 
 ## How it showed
 

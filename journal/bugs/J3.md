@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_so_does_one_that_a_helper_thread_started`, `test_so_does_an_orphan_that_the_main_thread_has_adopted` in `tests/test_scopes.py`
-- **Found by:** a tester of K1's fix
+- **Found by:** tests of K1's fix
 
 ## How it showed
 

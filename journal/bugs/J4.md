@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc`
-- **Found by:** a tester of K6's fix
+- **Found by:** tests of K6's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc`
-- **Found by:** a tester of H19's fix
+- **Found by:** tests of H19's fix
 
 ## How it showed
 

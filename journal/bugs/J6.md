@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `Upgrade.KeepsTheQueueBoundThatAnInterruptedRunChose` in `tools/sim/stories/upgrade_test.cc`
-- **Found by:** a tester of the upgrade to format 3
+- **Found by:** tests of the upgrade to format 3
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py`
-- **Found by:** a tester of K7's fix
+- **Found by:** tests of K7's fix
 - **Known issue:** After `wipefs` has erased a lock disk's signature, the disk looks blank to `blkid` and `mkfs` again. Zero its first MiB, and the hosts put the signature back.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc`; `Doctor.SaysWhenAPathsIdentityCannotBeChecked` in `src/cli/doctor/doctor_test.cc`
-- **Found by:** a reader of multipath's source
+- **Found by:** a reading of multipath's source
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_the_log_says_how_a_guest_ended`, `test_a_refused_start_begins_with_its_reason` in `tests/test_libvirt_own_lease.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -14,4 +14,8 @@ The test is a smaller model of that: 20 of 120 hosts die on narrow arrays, and 1
 ## Cause
 
 Too many judges, drain checks and losers filled the arrays. With [those mended](../storms.md#many-deaths-at-once), the model's last lease moves after 40.8 to 44.1 s, where 41.5 s is wanted.
-The winners' claims still lengthen the rounds of the drain check, which must span four of its slowest. `storm-40` has not been run since.
+The winners' claims still lengthen the rounds of the drain check, which must span four of its slowest. So do their writes to the wills.
+At `272d28dc`, two seeds took 43.5 and 43.2 s. From the first verdict on, each array served about 13,000 requests, which is 6.5 s of its time. A third were for wills.
+
+On the usual arrays, with 800 simulated hosts and 120,000 leases, 40 deaths with 1,200 leases and 760 racers took 39.0 s. One standby took 2,000 leases in 38.2 s.
+Each is one run. `storm-40`, which has 3,500 leases, has not been run since.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py`
-- **Found by:** a reader of swtpm's issues
+- **Found by:** a reading of swtpm's issues
 
 ## How it showed
 

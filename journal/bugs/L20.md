@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc`
-- **Found by:** a tester of T120's fix
+- **Found by:** tests of T120's fix
 
 ## How it showed
 

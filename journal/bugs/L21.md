@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `NewAddress.IsRefusedThoughItsLunHasOnlyMissedAMaintenance` in `tools/sim/stories/maintenance_test.cc`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 5
-- **Test:** `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py`
+- **Test:** `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py`
 - **Found by:** the seeds
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `ShareHandover.AnEarlyPresenterLetsItsHostsOtherReadersBy` in `tools/sim/stories/shares_test.cc`
-- **Found by:** a tester of the clients
+- **Found by:** tests of the clients
 
 ## How it showed
 

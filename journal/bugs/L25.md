@@ -3,7 +3,7 @@
 - **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `MovedDisks.PassNoDrainCheckForTheOldArray` in `tools/sim/open_bugs/moved_disks_test.cc`; `Identities.ACopyOnAnotherArrayPassesNoDrainCheckForTheOldOne`, `Identities.DisksWithNoWwidAreRefusedUntilTheClusterAllowsThem` in `tools/sim/stories/identities_test.cc`; `test_a_host_with_a_real_watchdog_refuses_disks_that_have_no_wwid` in `tests/test_set_up.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 - **Known issue:** With `--allow-no-wwid`, or an array that gives a copy its LUN's WWID, hosts can come to use a copy of a disk on another array, and a dead holder's write on the old array can then land after a takeover. Let no host reach a copy of a lock disk until it is zeroed for `tenure disk repair`. `tenure doctor` warns of each disk that has no WWID.
 
 ## How it showed
@@ -32,7 +32,7 @@ The test is the second run, and its twin with WWIDs passes.
 
 ## Checked
 
-A second reader, a language model that wrote none of this, checked the two runs, and the case of the first report, in which the copy has a new address. A host keeps nothing across a boot, and hosts may reach one disk by different addresses.
+A language model that wrote none of this checked the two runs, and the case of the first report, in which the copy has a new address. A host keeps nothing across a boot, and hosts may reach one disk by different addresses.
 So that run reads like a new host's first join, which must succeed. The argument holds. The stories of `identities_test.cc` cover the part that is fixed.
 
 ## Cost

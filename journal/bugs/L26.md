@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `UrgentRepairs.TakeNoWordThatHasCeasedToBeTrue` in `tools/sim/stories/urgent_repairs_test.cc`
-- **Found by:** a tester of T122's fix
+- **Found by:** tests of T122's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `ShareHandover.EarlyPresentersCutNoFirstBallotShort` in `tools/sim/stories/shares_test.cc`
-- **Found by:** two testers of L23's fix
+- **Found by:** tests of L23's fix
 
 ## How it showed
 

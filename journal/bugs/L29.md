@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_open_seeds.py`
+- **Test:** `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_past_seeds.py`
 - **Found by:** the seeds
 
 ## How it showed

@@ -18,7 +18,7 @@ The judge took every cut to keep requests out of the array, so it joined the two
 
 A fault's record says whether a cut only holds replies back, as one of the simulator's does. The judge treats such a cut as it does a stall ([M9](M9.md)). A grant that lies wholly in it is still a breach,
 and so is one whose writes could not have got in before the second cut, or whose replies that cut stops too.
-At first a cut that loses replies was excused too. A second reader showed a true breach that then passed, so it is not.
+At first a cut that loses replies was excused too. A review showed a true breach that then passed, so it is not.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py`
-- **Found by:** a tester of the operator's tools, as [L25](L25.md)
+- **Found by:** tests of the operator's tools, as [L25](L25.md)
 
 ## How it showed
 

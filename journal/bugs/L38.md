@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py`
-- **Found by:** a tester of [L37](L37.md)'s fix
+- **Found by:** tests of [L37](L37.md)'s fix
 - **Known issue:** If a host was reloaded onto a blank LUN that then went away, a reload back to the true disk is refused as a possible copy, unless its header names a WWID. Do not zero that disk, as the message says to. Reload onto any other blank LUN, and then onto the true disk.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `libvirt_under_apparmor` in `tools/qemu/confined.py`
-- **Found by:** a tester of the package
+- **Found by:** tests of the package
 
 ## How it showed
 

@@ -1,26 +1,34 @@
-# N6. The soak resets a few hosts needlessly
+# N6. The soak resets hosts needlessly
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_a_soak_resets_no_host_needlessly` in `tests/slow/test_full_soaks.py`
-- **Known issue:** A host can be reset if it loses a second array while a replaced or restored one catches up, or if its daemon is away for nearly 25 s while one array is stalled and another slow. So can one that meets an outage of nearly 30 s just after a slow spell. Restart daemons promptly, and mend one array at a time.
+- **Test:** `PulseCosts.ASlowSpellIsNoReasonToRideOutLessOfAStallOrAHang`, `PulseCosts.NorIsAWriteThatFailedDuringThatSpell`, `PulseCosts.FewHostsSurveyADiskThatSlowsDownJustAfterAnotherStalls` in `tools/sim/stories/pulse_costs_test.cc`
 
 ## How it showed
 
-The three full soaks at `34f2c2d`, which is between `f5355df` and `0541cdf`, had 3, 7 and 6 resets that [the timers do not call for](../../docs/dev/soak.md#which-resets-are-called-for), among 800 hosts in up to an hour.
-In one kind, a host lacks a second disk while a replaced or restored one catches up. In the other, a daemon is away for 24.75 s while one disk is stalled and another is slow.
+The three full soaks at `34f2c2d` had 3, 7 and 6 resets that [the timers do not call for](../../docs/dev/soak.md#which-resets-are-called-for). [The one at `420ca7fa`](../results/soak.md#the-first-soaks-of-format-3) had 183, on an overloaded machine:
+
+| The fault before it | Resets | When |
+| --- | --- | --- |
+| A stall, a cut, or a daemon that was frozen or dead | 146 | 28 to 30 s into it, so about 4 s early |
+| A hang of the whole host, for under 10 s | 31 | As it ended |
+| A cut from one disk, while another's repair took 96 s | 6 | About 30 s into the cut |
 
 ## Cause
 
-Those were not traced. [The soak at `420ca7fa`](../results/soak.md#the-first-soaks-of-format-3) had 183, on an overloaded machine, and the logs of two were read.
+A host that needed a slow disk renewed every 5 s at once, and for a minute after the spell. It lengthened its span only after three minutes. So a fault could begin 4 s further into the span, when the watchdog's timeout had shrunk too.
+That fits the first two rows, of which two hosts' logs were read. The slow repair did not recur in the simulator.
 
-In both, an outage of 29.3 s or so began about 4 s after one array had stopped being slow. The host's last renewal was 5 s old by then: one that needs a slow disk renews every 5 s, but `SpanChoice` lengthens its span only after three minutes of that.
-Lengthening it at once should mend those, and would put off each failover on slow disks by 4 s.
+The plan of seed 2 showed another there. One array stalled, and a second became slow within a second. Most hosts then surveyed every pulse on the slow one, and renewals waited 7 s behind that.
 
-## Attempts
+## Fix
 
-`0541cdf` stops hosts from giving way to false takeovers. Seven rounds with `fast` timers then had no such reset. No full soak has been run since.
+Pulses get only as much rarer as the span has grown: see [the options](../span-before-pulses.md). No survey is made that would need a disk which takes over 50 ms. [Z1](Z1.md) is what remains.
 
 ## Cost
 
-None so far.
+For the first three minutes on arrays of 2 IOPS a host, idle hosts use 78% of them, where they used under 70%.
+
+## What is left
+
+[Z1](Z1.md) has the soak's remaining resets, and the case in which pulses still thin before the span grows.

@@ -15,7 +15,9 @@ Not traced in full. That commit made hosts give way to false takeovers, which ke
 
 ## Attempts
 
-`0541cdf` mends the giving way. Seven rounds with `fast` timers then held every lease, and kept their waits. No full soak has been run since.
+`0541cdf` mends the giving way. Seven rounds with `fast` timers then held every lease, and kept their waits. The soak at `420ca7fa` lacked leases in every calm after the first, with the hosts that N6 had reset.
+
+With that mended, six rounds with 32 hosts passed both checks. So did the count of leases and of unanswered attempts in [the simulated rounds](../span-before-pulses.md) that had no needless reset. One round with 40 hosts before the fix, on a machine with a load of 900, left one attempt in a calm neither granted nor busy; that was not traced.
 
 ## Cost
 

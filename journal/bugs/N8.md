@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py`
-- **Known issue:** Under constant faults and load, a busy daemon's memory grows by up to 1 MiB in an hour, and it is not known whether that stops. Watch its size: `tenure restart` starts it afresh, and keeps the leases.
+- **Known issue:** Under constant faults and load, a busy daemon's memory can grow by several MiB in an hour, and it is not known whether that stops. Watch its size: `tenure restart` starts it afresh, and keeps the leases.
 
 ## How it showed
 
@@ -12,12 +12,23 @@ Seven later rounds with `fast` timers gave 722 KiB.
 
 ## Cause
 
-Not traced. [Earlier growth](../soak.md#memory-that-crept) was free space in pages that small blocks pinned, and no leak.
+It is no leak. In six rounds with 32 hosts and `fast` timers, four daemons' heaps were walked. They ended with 0.9 to 1.15 MiB in use, about as after the first round, but on 1.9 to 2.5 MiB of pages, where they began with 1.1.
+A few small blocks that outlive a burst each pin a page. Every daemon also keeps about 0.7 KiB for each host ID that has had a verdict.
 
 ## Attempts
 
-None.
+Heaptrack, with the addresses of the live blocks, showed what pinned the most. These are mended:
+
+| What stayed | Now | Test |
+| --- | --- | --- |
+| The frames and arguments of finished tasks | Freed as each ends | `SchedulerTest.ATaskIsFreedAsItEnds` |
+| The notebook's file, at its largest size | Shrinks | `NotebookFile.GivesBackTheMemoryOfABurst` |
+| Up to 0.8 MiB in a thread's own heap, which cannot shrink while it is locked | One heap | None |
+| A node for each receipt of a rescue | A vector | None |
+
+They were not timed apart. Together they are not enough: in those six rounds the daemons still grew by 741 KiB, against a limit of 256, and the busy one by 1,742.
+Turning off glibc's cache of freed blocks made little difference.
 
 ## Cost
 
-None so far.
+A background task takes one more small allocation.

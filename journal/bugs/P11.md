@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc`
-- **Found by:** the promise check, and again by a tester of the core
+- **Found by:** the promise check, and again by tests of the core
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A waiter checks at once each disk that some peer lacks: see [M1](M1.md). So now 
 its host has seen the verdict, and is a full one, so no write of the dead host's can land after it.
 
 Their posts then wiped each other out, so while any host lacks a disk, each reads its post back for 0.8 s, and mends it.
-At first only the hosts that lacked one did. A tester found that one bystander's lost path then made half of all failovers up to 2.5 s late, as the watchers wiped out the judge's post.
+At first only the hosts that lacked one did. A test found that one bystander's lost path then made half of all failovers up to 2.5 s late, as the watchers wiped out the judge's post.
 
 ## Cost
 

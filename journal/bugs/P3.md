@@ -25,7 +25,7 @@ lands when the array returns, beside the new holder's. It does not help that the
 been down only for others, or have come back for a moment. The holder's open files would not do either: it can open more just before it dies.
 So only the operator or the program can say where it writes.
 
-A second reader, a language model that wrote none of this, checked the argument and tried four ways round it, on paper. Granting now and revoking when the array
+A language model that wrote none of this checked the argument and tried four ways round it, on paper. Granting now and revoking when the array
 returns loses the race with the new holder's first write. Waiting any fixed time fails, as a disk may stall for longer. Fencing at the array needs more than reads and
 writes. Barring a holder's cgroup from that array until its claim names it misses sockets, open file systems and the services that write for it. The argument holds
 for as long as holders' writes do not pass through Tenure.

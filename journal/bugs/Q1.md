@@ -3,7 +3,7 @@
 - **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`
-- **Found by:** a second reader of [S1](S1.md) and [H19](H19.md)
+- **Found by:** a second reading of [S1](S1.md) and [H19](H19.md)
 - **Known issue:** If a majority of the disks is restored at once under running hosts, a host can be granted a held lease if the disks are back within 5 s and the copies have its own last pulse. One that starts just then can take an ID that was claimed after the copies. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
@@ -27,14 +27,17 @@ In that case it also follows the wall clock. That closes the first and third run
 
 As in [G6b](G6b.md), each case has a twin with honest disks, in which the rival R reads the same and a promise says that it must act. `tools/sim/stories/honest_twins_test.cc` has both.
 
-**A running rival.** The copies have all that R has written or read, and the holder H is cut off from the restore on. In the twin, the connections break for as long, nothing is lost, and H died as the copies were taken.
+**A running rival.** The copies have all that R has written or read, which R may do nothing to change for 10 s (R3), while a grant takes milliseconds (X7). And the holder H is cut off from the restore on. In the twin, the connections break for as long, nothing is lost, and H died as the copies were taken.
 R reads the same in both until H returns. H keeps its lease through a cut of 30 s (R2), and may write until it is reset, 36 s after its last renewal. In the twin every disk is up, so an attempt at a free lease must succeed (A1), and within 30 s (C7).
 So R is granted the lease in both runs, while H has it. After a longer outage R does wait, and that breaks A1: see [U20](U20.md).
 
-**A free ID.** H took its ID after the copies were made. In the twin, every host lost power at that moment instead. R reads the same until H returns, and must join on a free ID within 5 s (A6).
+**A free ID.** H took its ID after the copies were made. In the twin, the hosts that the copies show are cut off from that moment for 30 s. R reads the same until H returns, and must join on a free ID within 5 s (A6).
 Whichever ID it picks, there is a first run in which H has that one. Unless both are given the same `host_id`, the chance is that of a random pick among the free IDs.
 
-No second reader has checked these two arguments yet.
+## Checked
+
+A second reader, a language model that wrote neither argument, found that both hold once two gaps are mended, as they are above. The first had not ruled out a grant that waits for every peer's next pulse.
+The second's twin was a power loss, for which A6 allows 55 s, and so forces nothing. Both rest on promises of availability, which a wait of a fence time would break.
 
 ## Cost
 

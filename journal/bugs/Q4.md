@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc`
-- **Found by:** a second reader of [H59](H59.md)'s fix
+- **Found by:** a second reading of [H59](H59.md)'s fix
 
 ## How it showed
 

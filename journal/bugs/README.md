@@ -2,13 +2,13 @@
 
 Every bug that is known in release 0.2.0 or since, worst first. Ranks 1 and 2 are two writers or lost data, and rank 3 is wrong answers, security,
 crashes and hangs. Rank 4 is needless resets and late failovers, and rank 5 is faults in the tests. G6 is the limits that the manual admitted, one for
-each letter. Testers found those from T1 on. Each bug that is not fixed has a test that is expected to fail.
+each letter. Those from T1 on were found by testing as a user. Each bug that is not fixed has a test that is expected to fail.
 
 To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-501 fixed, 49 open, 14 no fix possible.
+520 fixed, 45 open, 14 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -140,7 +140,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [I1](I1.md) | 2 | open | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk` in `tools/sim/open_bugs/undone_restores_test.cc` |
+| [I1](I1.md) | 2 | fixed | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck` in `tools/sim/stories/undone_restores_test.cc` |
+| [I3](I3.md) | 2 | fixed | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner`, `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [J1](J1.md) | 2 | fixed | The expiry spares a process that has outlived its scope | `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py` |
 | [J4](J4.md) | 2 | fixed | A host covers up the loss of its last pulse, and grants a lease that the only disk has forgotten | `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
@@ -194,7 +195,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T290](T290.md) | 2 | fixed | After a restore to different moments, a joiner grants too low a generation | `WallClocks.DoSoAfterARestoreToDifferentMoments` in `tools/sim/stories/wall_clocks_test.cc` |
 | [T332](T332.md) | 2 | fixed | A watcher never hears of a leader behind a gate that it has not seen open | `Gates.HideNoLeaderFromAWatcher` in `tools/sim/stories/growth_test.cc` |
 | [T334](T334.md) | 2 | fixed | A disk that catches up gets a holder's page, but no flag | `Cells.OfADiskThatMissedAGrantShowItBeforeAnotherLosesItInSilence` in `tools/sim/stories/announcements_test.cc` |
-| [T420](T420.md) | 2 | open | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `FirstLeave.HidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots` in `tools/sim/open_bugs/first_leaves_test.cc` |
+| [T420](T420.md) | 2 | fixed | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `Laggards.AFirstLeaveHidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots`, `Laggards.ALaterLeaveHidesNoGrantOfAHostOnYoungSnapshots` in `tools/sim/stories/laggards_test.cc` |
 | [T421](T421.md) | 2 | fixed | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/stories/far_cells_test.cc` |
 | [T451](T451.md) | 2 | fixed | A write of a failed repair can land on what its host writes later | `Repair.AHostDrainsItsFailedRepairBeforeItUsesAnothers` in `tools/sim/stories/repairs_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
@@ -250,9 +251,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W30](W30.md) | 2 | fixed | A record whose filter is full does not say how long its host's queues are | `Drains.SoItDoesIfTheHolderHasInheritedAFullFilter`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [W31](W31.md) | 2 | fixed | A record that the disks have lost takes the length of its host's queues with it | `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `Drains.AMaintenanceKeepsTheBoundWithTheDutyToDrain` in `tools/sim/stories/backlogs_test.cc` |
 | [X20](X20.md) | 2 | fixed | A host on young snapshots misses the first leave to pass over a far disk | `Laggards.AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots` in `tools/sim/stories/laggards_test.cc` |
-| [X91](X91.md) | 2 | open | A silent rollback can go unseen for two renewals, and not one | `LateReadBacks.ShowASilentRollbackWithinASecondInAnyPhase` in `tools/sim/open_bugs/late_read_backs_test.cc` |
+| [X91](X91.md) | 2 | fixed | A silent rollback can go unseen for two renewals, and not one | `Pulses.ShowALostGrantWithinASecondInAnyPhase` in `tools/sim/stories/pulses_test.cc` |
 | [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
+| [Z10](Z10.md) | 2 | open | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/open_bugs/slow_witnesses_test.cc` |
+| [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoVerdictThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
@@ -292,7 +295,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.HoldUpNoGrantIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | fixed | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.HoldUpNoGrantAfterManyBlindClaims` in `tools/sim/stories/rolling_arrays_test.cc` |
 | [I2](I2.md) | 3 | open | Status cannot list the leases of a stray record | `RepeatedEpochs.LetStatusFromTheDisksShowTheLiveHostsLease` in `tools/sim/open_bugs/stray_records_test.cc` |
-| [I3](I3.md) | 3 | open | A frozen blind claimant writes over a host that has won a later epoch | `OvertakenClaims.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc` |
 | [I50](I50.md) | 3 | fixed | A lease that was granted before a restored disk's sweep is listed as lost again | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie`, `LostLeases.AHostThatBootsWithAPathDownWaitsNoFenceTimeToReadWills` in `tools/sim/stories/lost_leases_test.cc` |
 | [I51](I51.md) | 3 | fixed | Rescues of one lease that queue on a host each wait 12 s past their deadline | `Rescues.ThoseThatQueueDoNotEachWaitForTheListInTurn` in `tools/sim/stories/rescues_test.cc` |
 | [J5](J5.md) | 3 | fixed | A host that has waited for its ID leaps to the wall clock in a running cluster | `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc` |
@@ -315,7 +317,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L23](L23.md) | 3 | fixed | One early presenter of a share keeps out its host's other readers | `ShareHandover.AnEarlyPresenterLetsItsHostsOtherReadersBy` in `tools/sim/stories/shares_test.cc` |
 | [L24](L24.md) | 3 | fixed | A watch shows an offer that waits for a drain as a holder with no value | `OfferOverStrays.ShowsToAWatch`, `OfferThatAwaitsItsGiversWrites.KeepsItsValueUntilItIsMade` in `tools/sim/stories/covered_offers_test.cc` |
 | [L27](L27.md) | 3 | fixed | On slow disks, a reader beside early presenters gets no answer | `ShareHandover.EarlyPresentersCutNoFirstBallotShort` in `tools/sim/stories/shares_test.cc` |
-| [L29](L29.md) | 3 | fixed | A watch says for good that a held lease is free | `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_open_seeds.py` |
+| [L29](L29.md) | 3 | fixed | A watch says for good that a held lease is free | `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_past_seeds.py` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
@@ -381,8 +383,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T331](T331.md) | 3 | fixed | A request that loses the disks as it writes a receipt is refused, and still takes a lost guest off the list | `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed`, `LateReceipt.IsWrittenByTheNextDaemon` in `tools/sim/stories/late_receipts_test.cc` |
 | [T335](T335.md) | 3 | fixed | A stall of a few seconds refuses a call for several leases, and still takes a lost guest off the list | `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc` |
 | [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
-| [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_open_seeds.py` |
-| [T422](T422.md) | 3 | open | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/open_bugs/spare_wills_test.cc` |
+| [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_past_seeds.py` |
+| [T422](T422.md) | 3 | fixed | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/stories/spare_wills_test.cc` |
+| [T500](T500.md) | 3 | fixed | With an array down, a large fleet takes a minute to join after a power loss | `BootingCrowd.WaitsOutOnlyOneFenceTimeIfADiskStaysDown` in `tools/sim/stories/boots_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -405,12 +408,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W4](W4.md) | 3 | fixed | Any local user can keep a host from joining, and can get a `nowayout` host reset | `WatchdogProgram.IsNotLockedOutByWhoeverCanReadTheDevicesState` in `src/watchdog/program_test.cc`; `DeviceFacts.ADescriptorThatOnlyNamesTheDeviceIsNoUser`, `ParkingTest.AParkedDeviceIsTakenOverOnceItIsNoLongerBusy` in `src/watchdog/devices/device_test.cc`; `outsiders_at_the_device` in `tools/qemu/nowayout.py` |
 | [X60](X60.md) | 3 | fixed | A guest that powers off while libvirtd is down is restarted at its host's death | `test_nor_is_one_that_powered_off_while_libvirtd_was_down` in `tests/libvirt/comeback_stories.py` |
 | [X61](X61.md) | 3 | fixed | A sweep and one restore lose all of a cut-off host's guests | `LostLeases.AVersionThatOnlyARestoredDiskHadHidesNoneBeforeIt` in `tools/sim/stories/lost_leases_test.cc` |
-| [X90](X90.md) | 3 | open | A refused request can take a lost lease that has no definition off the list | `LateReceipt.OfARequestThatWasRefusedLeavesALeaseWithNoDefinitionListed` in `tools/sim/open_bugs/plain_receipts_test.cc` |
+| [X90](X90.md) | 3 | fixed | A refused request can take a lost lease that has no definition off the list | `LateReceipt.OfARequestThatWasRefusedLeavesALeaseWithNoDefinitionListed`, `LateReceipt.OfAWinnerThatDiesDuringTheDrainLeavesTheLeaseListed` in `tools/sim/stories/late_receipts_test.cc` |
 | [Y2](Y2.md) | 3 | fixed | After every disk is restored, a lone survivor gives no verdict and no lease | `RestoredDisks.LetALoneSurvivorJudgeTheRest` in `tools/sim/stories/restored_together_test.cc` |
-| [Z1](Z1.md) | 3 | fixed | A destination refuses a migration for a stall of a few seconds | `test_a_destination_gives_an_image_disk_time_to_return` in `tests/test_libvirt_guests.py` |
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
+| [Z20](Z20.md) | 3 | open | In a will that is over half full, a refused request can take a lost lease off the list | `FullWill.KeepsALeaseListedWhoseRequestWasRefused` in `tools/sim/open_bugs/full_wills_test.cc` |
+| [Z21](Z21.md) | 3 | fixed | A host that dies just after taking a lost guest's lease leaves the old definition listed | `LateReceipt.ThatIsNeverWrittenLeavesNoOldDefinition` in `tools/sim/stories/late_receipts_test.cc` |
+| [Z22](Z22.md) | 3 | open | A host that dies just before it takes a lost guest's lease leaves it with no definition | `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc` |
+| [Z23](Z23.md) | 3 | fixed | A rescued guest that dies before it hears of its grant stays down | `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
+| [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
+| [Z96](Z96.md) | 3 | open | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
@@ -453,7 +461,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M20](M20.md) | 4 | fixed | AppArmor logs a denial each time that libvirtd changes a guest's profile | `libvirt_under_apparmor` in `tools/qemu/confined.py` |
 | [N3](N3.md) | 4 | fixed | A claim that gives way to a takeover holds up a handover | `RestingClaims.HoldUpNoHandover` in `tools/sim/stories/resting_claims_test.cc`; `LameBallots.DoNotGiveWayOnceTheyHaveSeenAnOffer` in `tools/sim/stories/lame_ballots_test.cc` |
-| [N6](N6.md) | 4 | open | The soak resets a few hosts needlessly | `test_a_soak_resets_no_host_needlessly` in `tests/slow/test_full_soaks.py` |
+| [N6](N6.md) | 4 | fixed | The soak resets hosts needlessly | `PulseCosts.ASlowSpellIsNoReasonToRideOutLessOfAStallOrAHang`, `PulseCosts.NorIsAWriteThatFailedDuringThatSpell`, `PulseCosts.FewHostsSurveyADiskThatSlowsDownJustAfterAnotherStalls` in `tools/sim/stories/pulse_costs_test.cc` |
 | [N7](N7.md) | 4 | open | In the soak, some leases are not held again by the next calm | `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py` |
 | [N8](N8.md) | 4 | open | In the soak, the daemons' memory grows | `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
 | [N10](N10.md) | 4 | fixed | One damaged sector near the start of a disk stops every maintenance | `Maintenance.TellsDamageNearTheStartOfADiskFromOtherData` in `tools/sim/stories/maintenance_test.cc` |
@@ -519,14 +527,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T261](T261.md) | 4 | open | A release frees nothing while its host's writes land unanswered | `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc` |
 | [T300](T300.md) | 4 | fixed | A batch waits for seconds once guests have slowed the arrays | `Crowds.AreNotSuspectedOfADelayThatGuestsCause` in `tools/sim/stories/crowds_test.cc` |
 | [T360](T360.md) | 4 | fixed | The cgroups that a dead daemon leaves are never removed | `test_a_new_daemon_removes_the_cgroup_that_a_dead_one_left` in `tests/test_escapes.py` |
-| [T423](T423.md) | 4 | open | Old data in a spare ID's will holds up the list of lost leases while a disk is down | `SpareWill.WithOldDataOnOneDiskIsListedWhileAnotherIsDown` in `tools/sim/open_bugs/spare_wills_test.cc` |
+| [T423](T423.md) | 4 | fixed | Old data in a spare ID's will holds up the list of lost leases while a disk is down | `SpareWill.WithOldDataOnOneDiskIsListedWhileAnotherIsDown` in `tools/sim/stories/spare_wills_test.cc` |
 | [T424](T424.md) | 4 | open | A host that starts just after every other has died grants nothing for a fence time | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
+| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
-| [U21](U21.md) | 4 | open | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
+| [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
 | [V19](V19.md) | 4 | fixed | With the default settings, no writable disk can be plugged in, snapshotted or copied | `test_a_guest_with_a_lease_can_gain_a_disk_with_libvirts_default_settings` in `tests/libvirt/plug_stories.py`; `test_with_those_settings_a_lun_is_guarded_from_its_plug_to_its_unplug`, `test_and_a_guest_on_a_lun_can_be_snapshotted_committed_and_copied` in `tests/libvirt/plug_stories.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array`, `test_and_is_not_overwritten` in `tests/test_libvirt_overwrites.py` |
@@ -552,11 +561,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W28](W28.md) | 4 | fixed | An idle NFS 3 mount with Linux's default slots is not refused | `HostQueuesTest.AnIdleTransportIsWokenToShowItsSlots` in `src/platform/disks/host_queues_test.cc`; `idle_nfs_with_default_slots` in `tools/san/queues.py` |
 | [X1](X1.md) | 4 | fixed | A change of the timers loses to a host that has just joined | `Retiming.OutranksAHostThatAsksForALongerSpanAtThatMoment` in `tools/sim/stories/retiming_test.cc` |
 | [X11](X11.md) | 4 | open | With the cache, overloaded or slow arrays delay a failover for longer | `NarrowCaches.LetNoOverloadDelayAFailover`, `SlowCache.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/narrow_caches_test.cc` |
-| [X40](X40.md) | 4 | open | With the cache, a failover is later while one array is down and another is narrow | `test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow` in `tests/slow/test_busy_fleets.py` |
+| [X40](X40.md) | 4 | fixed | With the cache, a failover is later while one array is down and another is narrow | `test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow` in `tests/slow/test_busy_fleets.py` |
 | [X80](X80.md) | 4 | fixed | A shutdown waits many minutes for a mounted shared volume | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
-| [X81](X81.md) | 4 | open | Shared groups are not started at boot if the daemon's first start fails | `test_shared_groups_are_started_again_after_a_failure` in `tests/test_packaging.py` |
-| [X92](X92.md) | 4 | open | Two seeds reset a host on slow disks needlessly | `test_no_host_is_reset_needlessly` in `tests/test_open_seeds.py` |
+| [X81](X81.md) | 4 | fixed | Shared groups are not started at boot | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
+| [X92](X92.md) | 4 | fixed | Two seeds reset a host on slow disks needlessly | `LastSlots.AreKeptUntilTheHostNeedsThatDisk` in `tools/sim/stories/last_slots_test.cc`; `LinkTest.GivesTheRoomOfARoundOfProbesToNoOtherWrite` in `src/protocol/io/link_test.cc` |
 | [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [Z1](Z1.md) | 4 | open | An outage that ends on a crowded array is ridden out for less long | `CrowdedArray.ServesADaemonThatHasBeenAwayFor30SecondsInTime` in `tools/sim/open_bugs/crowded_return_test.cc` |
+| [Z90](Z90.md) | 4 | fixed | One slow read of the pulses starts an inquiry into every host | `PulseCosts.AReadThatTheDisksAnswerSecondsApartStartsNoInquiryIntoEachHost` in `tools/sim/stories/pulse_costs_test.cc` |
+| [Z91](Z91.md) | 4 | fixed | If one disk is 3 s late as a fleet boots, every host audits the disks | `BootingCrowd.JoinsWithNoAuditThoughADiskIsLate` in `tools/sim/stories/boots_test.cc` |
+| [Z92](Z92.md) | 4 | fixed | If one array pauses while the others are busy, every host surveys all pulses | `Laggards.AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy` in `tools/sim/stories/laggards_test.cc` |
+| [Z94](Z94.md) | 4 | fixed | A joiner that has a voucher before its first audit waits for minutes | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` in `tools/sim/stories/boots_test.cc` |
+| [Z95](Z95.md) | 4 | open | A failover is late while one array flaps and some host lacks another | `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
@@ -565,7 +580,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G11](G11.md) | 5 | fixed | The black-box check can crash a daemon before its client has connected | `test_a_host_that_is_slow_to_take_its_leases_holds_back_every_crash` in `tests/test_blackbox_restarts.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [K24](K24.md) | 5 | fixed | The simulator fails a run that sends the same sectors again in requests of other sizes | `SimulatedDisk.TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes`, `SimulatedDisk.OneSectorThatDiffersInAnOverlapFailsTheRun`, `SimulatedDisk.SoDoTheSameBytesAtAnotherPlace` in `tools/sim/world/connection_test.cc` |
-| [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_open_seeds.py` |
+| [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |

@@ -19,7 +19,7 @@ Likewise, a host that took an offer and died leaves no trace if every disk loses
 
 ## Checked
 
-A second reader, a language model that wrote none of this, found that the argument holds for copies that show no running host. It rests on A6: a wait of a fence time at a fleet's first join would close the gap, and break that promise.
+A language model that wrote none of this found that the argument holds for copies that show no running host. It rests on A6: a wait of a fence time at a fleet's first join would close the gap, and break that promise.
 Two cases with three or five disks were listed here, and no promise forces them. They are now [Q1](Q1.md).
 
 ## Cost

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The labels were compared once, after a second's wait. Later, only a majority of 
 ## Fix
 
 One label of a later revision shows that every other disk has forgotten. From then no disk is trusted, even if that one fails, and a join ends with
-the same message as at the start. Both tests failed without the fix, and the tester's script now finds the host refused.
+the same message as at the start. Both tests failed without the fix, and the original script now finds the host refused.
 
 A host that never reads that disk cannot know. It has a majority that forgot, which is [G6b](G6b.md).
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_bystanders_open_takes_over_no_services_mount` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_remount_in_a_container_keeps_the_lease` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 
 ## How it showed
 

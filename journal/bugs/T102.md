@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 3
 - **Test:** `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 - **Known issue:** After `umount -l` of a filesystem other than ext4, EROFS, or XFS or F2FS on a kernel with their quotas, the host's leases that name no device wait until its last user has closed it. Before Linux 6.12, so they do while a kind that Linux does not date, such as FAT, is mounted only in a container. End that user. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 3
 - **Test:** `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 - **Known issue:** A mount of a SAS, RAID or virtual disk that only this host has keeps its older leases that name no device, and so holds up their failover until it is unmounted. So does a mount of any disk if the lock disks are on this machine. Name leases for their devices, or give them no image disks. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed

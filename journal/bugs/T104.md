@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 
 ## How it showed
 

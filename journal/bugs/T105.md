@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/alone/test_mount_evidence.py`
-- **Found by:** a tester of D34's fix
+- **Found by:** tests of D34's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_migration_is_refused_early_if_another_guest_has_the_nvram` in `tests/test_libvirt_devices.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_network_disk_that_is_plugged_in_again_at_once_has_its_lease` in `tests/libvirt/plug_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The unplug's hook was still releasing the lease, and the plug's hook tried once.
 
 ## Fix
 
-Each hook follows every change for a minute, and tries again while a lease is lacking. The plug now takes the lease itself too: see [V21](V21.md). The test is the tester's story, which failed 2 of 2 times before.
+Each hook follows every change for a minute, and tries again while a lease is lacking. The plug now takes the lease itself too: see [V21](V21.md). The test is the story that found it, which failed 2 of 2 times before.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_snapshot_is_refused_if_nothing_shows_where_its_guest_runs` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `Repair.IsRefusedOnACopyOfADiskThatWasDeclaredGone` in `tools/sim/stories/repairs_test.cc`
-- **Found by:** a tester of T84's fix
+- **Found by:** tests of T84's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `Status.ThatIsPolledOnSlowDisksLeavesRoomForAcquires` in `tools/sim/stories/status_test.cc`
-- **Found by:** a tester of T89's fix
+- **Found by:** tests of T89's fix
 
 ## How it showed
 

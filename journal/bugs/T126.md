@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `ClientTest.AWaitForALossKeepsAskingHoweverMuchTimeIsLeft` in `src/client/client_test.cc`
-- **Found by:** a tester of the clients
+- **Found by:** tests of the clients
 
 ## How it showed
 

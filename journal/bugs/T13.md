@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_disk_that_fails_writes_does_not_count`, `test_a_disk_that_has_shrunk_does_not_count`, `test_a_disk_that_has_been_replaced_does_not_count` in `tests/test_reload_majority.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_source_resumes_if_the_destination_dies_as_it_drains` in `tests/libvirt/switch_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

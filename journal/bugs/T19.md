@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_guest_migrates_once_a_disk_that_its_lease_names_is_gone` in `tests/libvirt/switch_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The hook refused for any unreachable image disk.
 
 ## Fix
 
-It passes over one that is declared gone. The test is the tester's story, which failed 2 of 2 times before.
+It passes over one that is declared gone. The test is the story that found it, which failed 2 of 2 times before.
 
 ## Cost
 

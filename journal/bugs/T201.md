@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_so_does_an_adopted_orphan_that_began_after_the_block` in `tests/test_scopes.py`
-- **Found by:** a tester of [J3](J3.md)'s fix
+- **Found by:** tests of [J3](J3.md)'s fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `FrozenJoiner.GrantsNothingThroughSnapshotsThatAgedMeanwhile` in `tools/sim/stories/probation_test.cc`
-- **Found by:** a tester of [Y3](Y3.md)'s fix
+- **Found by:** tests of [Y3](Y3.md)'s fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `OneSlowDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/stories/one_slow_disk_test.cc`
-- **Found by:** a tester of [E2](E2.md)'s fix
+- **Found by:** tests of [E2](E2.md)'s fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_disk_that_is_exported_read_only`, `test_a_socket_that_cannot_be_made` in `tests/test_doctor_settings.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `HostThatCannotRead.WithdrawsItsClaimUntilItCan`, `HostThatCannotRead.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

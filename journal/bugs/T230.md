@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_rescued_command_undoes_no_change_of_its_definition` in `tests/test_lost.py`
-- **Found by:** a tester of lost leases and `tenure-ha`
+- **Found by:** tests of lost leases and `tenure-ha`
 
 ## How it showed
 

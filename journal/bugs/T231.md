@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_rescued_command_that_has_run_stays_stopped_with_no_rescuer` in `tests/test_lost.py`
-- **Found by:** a tester of lost leases and `tenure-ha`
+- **Found by:** tests of lost leases and `tenure-ha`
 
 ## How it showed
 

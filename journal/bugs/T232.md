@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_reader_takes_no_guest_off_the_list` in `tests/test_lost.py`; `LostLeases.AShareLeavesItListed`, `LostLeases.ACallForAllOrNoneLeavesThemListedUntilItHasAll`, `LostLeases.ARequestWhoseWaitEndsAsItWritesTheReceiptIsGranted` in `tools/sim/stories/lost_leases_test.cc`
-- **Found by:** a tester of lost leases and `tenure-ha`
+- **Found by:** tests of lost leases and `tenure-ha`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_rescue_into_a_full_will_loses_no_definition` in `tests/test_lost.py`; `Rescues.AHostWithNoRoomForTheDefinitionIsRefused`, `Rescues.OneThatCannotReadTheDefinitionWritesNoReceiptUntilItsGuestStops`, `Rescues.AHostWhoseWillWasFullTakesAllItsGuestsBackAndDefinesThemAgain` in `tools/sim/stories/rescues_test.cc`
-- **Found by:** a tester of lost leases and `tenure-ha`
+- **Found by:** tests of lost leases and `tenure-ha`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_no_guest_is_blamed_for_a_power_cut` in `tests/test_ha.py`
-- **Found by:** a tester of lost leases and `tenure-ha`
+- **Found by:** tests of lost leases and `tenure-ha`
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `LaterRevision.IsNotLeftByRunsThatOpenedOnlyOneDisk` in `tools/sim/stories/revisions_test.cc`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_no_writer_comes_between_a_guests_share_and_its_exclusive_lease` in `tests/test_libvirt_changes.py`; `test_two_commits_to_one_base_by_two_paths_are_both_refused` in `tests/libvirt/snapshot_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `UnansweredReleases.FreeALeaseThatIsInItsHostsWill` in `tools/sim/open_bugs/unanswered_releases_test.cc`
-- **Found by:** a second reader of changed tests
+- **Found by:** a second reading of changed tests
 - **Known issue:** If a host's writes reach the disks but no answers come back, a lease that it releases stays held until they do, or until the host's verdict. The release does not return meanwhile.
 
 ## How it showed

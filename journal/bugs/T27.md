@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_copy_of_an_older_save_is_not_taken_for_the_one_that_follows_it` in `tests/test_libvirt_images.py`; `test_a_copy_of_the_last_save_is_not_taken_for_the_next` in `tests/libvirt/save_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

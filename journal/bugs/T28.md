@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_disk_that_is_plugged_in_again_in_a_pause_needs_no_offer` in `tests/test_libvirt_changes.py`; `test_a_guest_resumes_after_a_network_disk_is_plugged_in_again_in_its_pause` in `tests/libvirt/plug_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

@@ -3,11 +3,11 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_guest_that_runs_on_an_open_offer_drains_before_its_next` in `tests/test_libvirt_changes.py`; `test_a_guest_that_qemu_resumed_by_itself_drains_at_its_next_migration` in `tests/libvirt/late_write_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
-QEMU had resumed by itself, as after a broken migration. Later the source lost its path to the array with a failed write, and the guest migrated at once. The writers were source, destination, source, destination. The quick test failed without the fix, and the story is the tester's.
+QEMU had resumed by itself, as after a broken migration. Later the source lost its path to the array with a failed write, and the guest migrated at once. The writers were source, destination, source, destination. The quick test failed without the fix, and the story is the one that found it.
 
 ## Cause
 

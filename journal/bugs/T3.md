@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Copy numbers are carried into each revision. Status, the doctor and `maintain` c
 sound majority, as it may be a restored disk that the cluster cannot do without.
 
 Numbers that 0.2.0 reset are lost. So any disk that missed the last revision also leaves a duty to drain, as one that is left out does.
-Both tests failed without the fix, and the tester's `maintain` now exits with 69. A `disk repair` that is run against the advice still takes the old LUN back.
+Both tests failed without the fix, and the original `maintain` now exits with 69. A `disk repair` that is run against the advice still takes the old LUN back.
 
 ## Cost
 

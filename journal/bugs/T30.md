@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains` in `tests/test_libvirt_changes.py`; `test_a_commit_is_refused_if_no_takeover_would_drain_its_base` in `tests/libvirt/snapshot_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

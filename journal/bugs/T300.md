@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `Crowds.AreNotSuspectedOfADelayThatGuestsCause` in `tools/sim/stories/crowds_test.cc`
-- **Found by:** a tester
+- **Found by:** testing
 
 ## How it showed
 

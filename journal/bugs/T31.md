@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_superblock_is_seen_wherever_it_lies_in_a_slot` in `tests/test_reused_luns.py`
-- **Found by:** a tester of disks and the platform
+- **Found by:** tests of disks and the platform
 
 ## How it showed
 

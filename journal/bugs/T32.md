@@ -3,7 +3,7 @@
 - **Status:** no fix possible
 - **Rank:** 4
 - **Test:** `LateDrains.AFailoverIsOnTimeOnAnArrayThatServesInBursts` in `tools/sim/open_bugs/late_drains_test.cc`
-- **Found by:** a tester of the disks
+- **Found by:** tests of the disks
 - **Known issue:** If the array of a dead host's images keeps stalling for a second or more, and works only briefly in between, its leases can take minutes to move. Mend that array.
 
 ## How it showed

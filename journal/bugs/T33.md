@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `refused_query` in `tools/san/hidden_outages.py`
-- **Found by:** a tester of the disks
+- **Found by:** tests of the disks
 - **Known issue:** A SCSI query that a lock LUN refuses on every path, as a monitor's may be, counts as a reconnection. While another array is down, that stops the host's acquires for about 50 s each time. Keep such polls off the lock LUNs.
 
 ## How it showed

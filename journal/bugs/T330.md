@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc`
-- **Found by:** a tester who read the code against its model
+- **Found by:** a reading of the code against its model
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `LateReceipt.OfARequestThatWasRefusedLeavesTheGuestListed`, `LateReceipt.IsWrittenByTheNextDaemon` in `tools/sim/stories/late_receipts_test.cc`
-- **Found by:** a tester of [T232](T232.md)'s fix
+- **Found by:** tests of [T232](T232.md)'s fix
 
 ## How it showed
 

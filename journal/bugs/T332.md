@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `Gates.HideNoLeaderFromAWatcher` in `tools/sim/stories/growth_test.cc`
-- **Found by:** a tester of gates and crowds
+- **Found by:** tests of gates and crowds
 
 ## How it showed
 

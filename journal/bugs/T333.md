@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `BootingCrowd.InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf` in `tools/sim/stories/boots_test.cc`
-- **Found by:** a tester of gates and crowds
+- **Found by:** tests of gates and crowds
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `LostLeases.ACallForAllOrNoneSitsOutAShortStallOfItsReceipts` in `tools/sim/stories/lost_leases_test.cc`
-- **Found by:** a tester of [T232](T232.md)'s fix
+- **Found by:** tests of [T232](T232.md)'s fix
 
 ## How it showed
 

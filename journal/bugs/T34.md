@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `LateDrains.AnUnmappedLeaseIsReleasedCleanlyWhileAnotherArrayIsDown` in `tools/sim/open_bugs/late_drains_test.cc`
-- **Found by:** a tester of the disks
+- **Found by:** tests of the disks
 - **Known issue:** On a SAN, a lease or an election that names no image disk, and was held when an array died, does not move even at a clean release until that array is back or declared gone. Map each lease to its disk, or give `--image-disk`. `--image` finds it.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_mount_keeps_the_lease_of_a_holder_that_asked_while_another_had_it_mounted` in `tests/alone/test_left_mounts.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_lease_that_is_named_for_a_disk_shows_what_was_written_to_its_partition` in `tests/alone/test_page_cache.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_the_seed_passes[4774]` in `tests/test_open_seeds.py`
+- **Test:** `test_the_seed_passes[4774]` in `tests/test_past_seeds.py`
 - **Found by:** the seeds
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_a_workers_mount_under_its_own_lease_keeps_no_later_lock_of_its_manager`, `test_a_later_holders_mount_keeps_no_lease_of_one_that_has_unmounted` in `tests/alone/test_left_mounts.py`; `test_a_later_readers_mount_keeps_no_lease_of_one_that_never_opened_it` in `tests/alone/test_others_mounts.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 - **Known issue:** A file system that one holder mounts also keeps other holders' older leases on that host that name no device, and its own unless one of them is named for the device. Name leases for their devices, or give them no image disks. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_mount_keeps_its_lease_though_its_device_is_opened_under_a_newer_one` in `tests/alone/test_left_mounts.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 
 ## How it showed
 

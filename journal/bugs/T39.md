@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_read_only_mount_that_was_left_behind_gives_no_later_holder_old_data`, `test_a_mount_keeps_its_lease_whether_or_not_it_is_writable` in `tests/alone/test_left_mounts.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 
 ## How it showed
 

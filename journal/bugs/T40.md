@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_holder_from_a_daemon_that_kept_no_ledger_gets_one` in `tests/alone/test_left_mounts.py`
-- **Found by:** a tester of holders
+- **Found by:** tests of holders
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_plain_block_copy_does_not_overwrite_an_image_in_use` in `tests/libvirt/overwrite_stories.py`; `test_an_image_that_a_guest_gains_is_known_by_any_path`, `test_one_that_libvirt_does_not_name_is_refused` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

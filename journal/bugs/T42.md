@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_live_snapshot_does_not_format_a_network_disk_in_use`, `test_a_live_snapshot_does_not_move_writes_to_an_array_that_nothing_drains` in `tests/libvirt/overwrite_stories.py`; `test_an_overlay_or_a_copy_is_no_network_disk_that_is_in_use`, `test_so_is_one_on_an_array_that_nothing_drains` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

@@ -1,19 +1,26 @@
 # T420. A daemon that restarts onto new snapshots misses the first leave to pass over a far disk
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `FirstLeave.HidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots` in `tools/sim/open_bugs/first_leaves_test.cc`
-- **Found by:** a second reader of [X20](X20.md)'s fix
-- **Known issue:** With `--allow-no-wwid`, a lease can be granted twice if a daemon restarts onto new snapshots of two disks within seconds of the third becoming slow. Map no snapshot of Tenure's LUNs to a host.
+- **Test:** `Laggards.AFirstLeaveHidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots`, `Laggards.ALaterLeaveHidesNoGrantOfAHostOnYoungSnapshots` in `tools/sim/stories/laggards_test.cc`
+- **Found by:** a second reading of [X20](X20.md)'s fix
 
 ## How it showed
 
 It is X20's story, with a restart of the daemon as it is shown the snapshots. Both hosts were granted the lease in 3 runs of 20.
+So they were, with or without a restart, if the third disk became slow only just after the first grant.
 
 ## Cause
 
-A daemon holds its claims beside a far disk after a reconnection. On its first connections it does so only if the marks tell of a survey.
+A host held its claims on new connections only if it had a sign that peers might pass over a disk. It may have none.
 
-## Options
+## Fix
 
-Unlike [G6b](G6b.md), the host has a true disk that answers. It could hold its claims on first connections too. But its first few answers often make a disk look far, so many restarts would take 5 s longer.
+In a cluster with `--allow-no-wwid`, a host that has restarted or reconnected claims nothing until a majority of its disks have a WWID, or a connection that is 5 s old.
+By then any leave has ended, if it is on snapshots. The option itself stays, as files and NFS need it.
+
+Without that option, only a host with a stand-in watchdog uses such disks. It still goes by the signs, and a restart now counts as a reconnection. That closes the first story there, but not the second.
+
+## Cost
+
+With the option and three or five such disks, the first new grant after a restart takes 5 s. Held leases and releases do not wait. LUNs with WWIDs pay nothing.

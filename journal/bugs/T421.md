@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/stories/far_cells_test.cc`
-- **Found by:** a second reader of [T334](T334.md)'s fix
+- **Found by:** a second reading of [T334](T334.md)'s fix
 
 ## How it showed
 

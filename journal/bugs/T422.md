@@ -1,10 +1,9 @@
 # T422. Damaged receipts in a spare ID's will list a stopped guest as lost
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/open_bugs/spare_wills_test.cc`
-- **Found by:** a second reader of [T301](T301.md)'s fix
-- **Known issue:** If a host on a spare ID dies, and one sector is later damaged on two disks, `tenure lost` can list a guest of its that has since run and been stopped. `tenure-ha` then starts it. Stop it again.
+- **Test:** `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/stories/spare_wills_test.cc`
+- **Found by:** a second reading of [T301](T301.md)'s fix
 
 ## How it showed
 
@@ -12,8 +11,12 @@ A guest's receipt was on A and B, and both copies were damaged. The guest was li
 
 ## Cause
 
-A spare ID's will need not have been filled, so damage there passes for a sector that was never written.
+A spare ID's will need not have been filled, so damage there passed for a sector that was never written.
 
-## Options
+## Fix
 
-Fill what a disk missed, and say in the will's head which disks are filled. That would close [T423](T423.md) too.
+Before a spare ID's holder writes a version of its will to a disk, it reads the new slots there, and fills any that have old data. So only a blank still passes for a sector that was never written.
+
+## Cost
+
+One more read for each version that adds slots. A receipt that an array turns to zeros still counts as never written on that disk.

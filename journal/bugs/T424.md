@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
-- **Found by:** a second reader of [Q1](Q1.md)'s fix
+- **Found by:** a second reading of [Q1](Q1.md)'s fix
 - **Known issue:** If every host has died, no lease is granted for 38 s after the first one boots, even a new name. Release 0.3.0 granted at once. Ask with a wait of over a fence time.
 
 **This is a regression,** and the price of Q1's fix, as [U20](U20.md) is of K6's.
@@ -17,3 +17,5 @@ The sweep of crossed faults met it in run 115, and now excuses it. In run 134 a 
 ## Cause
 
 The disks show a host that seems to run, and is silent. The newcomer reads the same from restored copies while that host is cut off, and may hold any lease. So it can keep those promises or close Q1's first case, but not both.
+
+If every host restarts while an array is down, the last joins after 41 to 42 s, where promise A2 allows 38.

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc`
-- **Found by:** a second reader of [I50](I50.md)'s fix
+- **Found by:** a second reading of [I50](I50.md)'s fix
 - **Known issue:** After one array is restored, a host that lacks another is granted no lease until some host that has all three has copied the lists of lost leases. Mend its path.
 
 **This is a regression,** and the price of I50's fix.
@@ -15,3 +15,12 @@ In I50's story no sweep succeeds for three more minutes. A request used to be gr
 ## Cause
 
 A grant must know that no will lists its lease, and the disks that this host has may have forgotten one. Unlike in [P5](P5.md), a fence time does not end the wait.
+
+## Options
+
+On the disks that this host reaches, a new name and the lost one look the same. So it grants both or neither, and only one of its three disks is sound.
+
+| Option | Why not yet |
+| --- | --- |
+| Grant, and hold up the release until the receipt can be written | Other hosts list the lease while it is held, and again if this host dies after its guest has stopped. That is I50. |
+| Grant, and leave the name and generation in this host's own will until a sweep makes a receipt of them | It is right, but it is a new kind of item, and every list must then read the live hosts' wills too. |

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc`
-- **Found by:** a second reader of `tools/sim/stories/table_only.txt`
+- **Found by:** a second reading of `tools/sim/stories/table_only.txt`
 - **Known issue:** In a cluster of over 960 hosts, if the arrays slow to 2 IOPS a host just after the hosts start, idle hosts use nearly all of that for minutes. Let requests wait longer.
 
 **This is a regression.**
@@ -15,4 +15,8 @@ So does a cluster of 200 hosts with the usual groups: 1.74 with its cache, and 0
 
 ## Cause
 
-Not traced. The hosts are still auditing and taking up their pages then.
+In a trace, the largest excess was drain checks. A quarter of the hosts heard no voter within their probation, so they stopped listening, and each checked the disks for itself for over a minute.
+
+## Tried
+
+On slow disks, such hosts went on listening, and spread their checks over 60 s. That removed nearly all the checks, but other reads took much of the room: 1.54 requests a second, where there were 1.71.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_backup_does_not_overwrite_an_image_in_use` in `tests/libvirt/overwrite_stories.py`; `test_a_backup_holds_its_target_until_it_ends` in `tests/libvirt/overwrite_stories.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_resize_from_an_old_size_does_not_truncate_a_volume_in_use` in `tests/libvirt/overwrite_stories.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

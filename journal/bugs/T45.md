@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_an_undefine_does_not_delete_a_volume_that_is_in_use_elsewhere`, `test_the_volume_of_a_transient_guest_is_not_wiped_on_its_own_host` in `tests/libvirt/overwrite_stories.py`; `test_a_transient_guests_lease_guards_its_volume`, `test_so_does_that_of_a_guest_that_has_been_undefined`, `test_a_volume_that_no_lease_stands_for_is_not_rewritten` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

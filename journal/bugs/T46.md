@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_network_disk_is_free_once_a_copy_to_it_is_aborted` in `tests/libvirt/overwrite_stories.py`; `test_a_copys_network_disk_is_free_once_no_copy_needs_it` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_the_old_image_is_free_after_a_quick_copy_and_pivot` in `tests/libvirt/overwrite_stories.py`; `test_the_hook_takes_no_lease_of_an_image_that_is_on_its_way_out` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_restore_that_follows_hard_on_a_refused_one_is_checked_too`, `test_the_operators_word_lapses_at_a_boot` in `tests/libvirt/save_race_stories.py`; `test_a_restore_whose_file_was_not_found_is_stopped_before_it_runs` in `tests/test_libvirt_images.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

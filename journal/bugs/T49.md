@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_libvirtd_that_died_in_a_save_does_not_note_it_again`, `test_a_late_hook_changes_nothing_for_a_save` in `tests/libvirt/save_race_stories.py`; `test_a_save_is_not_noted_once_another_host_has_had_the_lease`, `test_a_guest_that_lacks_a_lease_is_not_saved` in `tests/test_libvirt_images.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A ballot waited for any disk that took under 1.5 s, for as long as it stayed so,
 ## Fix
 
 A disk that has taken over 50 ms for a renewal interval, and takes four times as long as a quick majority, is passed over. So is one that has failed a read twice.
-The tester's case passes on real processes.
+The original case passes on real processes.
 
 Without the interval and the quick majority, the rule also acted on crowded arrays, and `OverloadedStorm.OtherAcquiresGiveWayToIt` failed.
 That story is fragile on queues that serve hosts by turns: with this fix switched off, one of three other seeds took over 70 s.

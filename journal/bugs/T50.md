@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `LyingDisks.AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover`, `DesertedDisks.OutlastARestartOfTheDaemon`, `DesertedDisks.ResetOnlyTheStrayWhenTheThirdDiesForEveryone` in `tools/sim/stories/deserted_disks_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_disk_that_replaces_the_stuck_one_drains` in `tests/alone/test_stuck_requests.py`; `WriteToken.AnOrphanConcernsEveryDiskThatMayBeTheOneItIsBoundFor` in `src/platform/disks/write_token_test.cc`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

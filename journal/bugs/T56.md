@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_reload_uses_the_routes_that_were_vetted`, `test_a_new_address_that_does_not_resolve_leaves_the_old_route` in `tests/test_restart_routes.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

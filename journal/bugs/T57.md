@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_host_id_that_another_host_has`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py`; `test_a_disk_that_missed_it_needs_only_a_repair` in `tests/test_upgrade.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The driver passes no resource for a network image, so there was no share to exch
 
 ## Fix
 
-The driver's calls are the same as for a plug, so the library asks libvirtd for the name of its thread's job (`virThreadJobGet`). In a commit it makes exclusive the share of every backing file that the driver cannot name. A share no longer counts for a writer. The test is the tester's story, which failed 2 of 2 times before.
+The driver's calls are the same as for a plug, so the library asks libvirtd for the name of its thread's job (`virThreadJobGet`). In a commit it makes exclusive the share of every backing file that the driver cannot name. A share no longer counts for a writer. The test is the story that found it, which failed 2 of 2 times before.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_an_offer_stands_while_its_own_host_takes_it` in `tests/test_watches.py`; `Watches.AnOfferStandsWhileItsOwnHostPresentsAWrongGeneration` in `tools/sim/stories/watches_test.cc`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `AsyncClientTest.ClosesAnOfferOfAShareThatAGrantOnItsWayEnds` in `src/client/async_client_test.cc`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

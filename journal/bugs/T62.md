@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_client_that_holds_nothing_outlives_a_stop_and_a_start` in `tests/test_python.py`; `AsyncClientTest.GoesOnWithTheNextDaemonAfterOneThatLeft` in `src/client/async_client_test.cc`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

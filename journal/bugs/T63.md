@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_command_gets_notice_of_a_loss_though_its_log_is_stalled` in `tests/test_command_leases.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 

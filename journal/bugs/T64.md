@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `SparseIds.SnapshotsAreNoticedThoughTheLowestLackTheThirdDisk` in `tools/sim/stories/sparse_ids_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

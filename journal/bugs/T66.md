@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_handover_outlasts_a_long_drain` in `tests/slow/test_libvirt_long_drains.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

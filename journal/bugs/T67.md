@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 5
 - **Test:** `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

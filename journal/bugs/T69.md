@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `EvenSplit.ARestartOfThePeerDoesNotClearTheStray`, `EvenSplit.ARestartedPeerGoesOnOnceTheStrayIsSwitchedOff` in `tools/sim/stories/deserted_disks_test.cc`
-- **Found by:** a tester of the fixes
+- **Found by:** tests of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_guest_that_migrates_paused_keeps_writers_off_its_base` in `tests/libvirt/switch_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The destination took its shares only after the offers, which since [V2](V2.md) w
 
 ## Fix
 
-The destination's hook takes the source's shares before the switch, and refuses the migration if it cannot. The test is the tester's story, which failed 2 of 2 times before.
+The destination's hook takes the source's shares before the switch, and refuses the migration if it cannot. The test is the story that found it, which failed 2 of 2 times before.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_partitions_mount_from_another_cgroup_keeps_the_lease_that_names_its_disk` in `tests/alone/test_left_mounts.py`
-- **Found by:** a tester of the fixes
+- **Found by:** tests of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_an_offer_from_an_earlier_daemon_keeps_no_new_lease_from_its_release` in `tests/test_python.py`
-- **Found by:** a tester of the fixes
+- **Found by:** tests of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_reused_target_of_no_stated_format_has_its_base_checked` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

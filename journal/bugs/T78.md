@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_restart_that_would_not_resume_is_refused` in `tests/test_restart.py`
-- **Found by:** a tester of the fixes
+- **Found by:** tests of the fixes
 
 ## How it showed
 

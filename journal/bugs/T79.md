@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `NbdDiskTest.AsksAgainAfterProbesFail` in `src/platform/disks/nbd_disk_test.cc`
-- **Found by:** a tester of the fixes
+- **Found by:** tests of the fixes
 
 ## How it showed
 
@@ -15,7 +15,7 @@ An attempt at [O10](O10.md) took an I/O error on the idle connection as proof th
 
 ## Fix
 
-That change was undone, and the test that it had replaced is back. The tester's script then passed.
+That change was undone, and the test that it had replaced is back. The original script then passed.
 
 The test fails with the fix undone, which is the mutation `anchor-error-proves-nothing`.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_failed_write_to_a_shareable_disk_does_not_land_after_the_migration` in `tests/libvirt/switch_stories.py`
-- **Found by:** a tester of the clients and connectors
+- **Found by:** tests of the clients and connectors
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Only offers are drained for, and a share is never offered.
 
 ## Fix
 
-For each such disk the guest has an exclusive lease that is named by its UUID and the disk's target, and names that disk's array. It is handed over like any other. The test is the tester's story, which failed 2 of 2 times before.
+For each such disk the guest has an exclusive lease that is named by its UUID and the disk's target, and names that disk's array. It is handed over like any other. The test is the story that found it, which failed 2 of 2 times before.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_shareable_whole_and_a_writer_of_a_part_keep_each_other_out` in `tests/test_libvirt_shareable_disks.py`; `test_no_part_is_gained_or_rewritten_under_a_shareable_whole` in `tests/test_libvirt_shareable_disks.py`; `test_a_shareable_lun_and_a_volume_on_it_keep_each_other_out` in `tests/libvirt/image_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

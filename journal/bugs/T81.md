@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_guest_resumes_after_its_shareable_disk_was_copied` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_resumes_and_migrates_after_a_copy_of_its_shareable_disk` in `tests/libvirt/image_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_reload_that_is_asked_for_during_another_takes_the_edit`, `test_it_is_refused_if_the_edit_is_bad` in `tests/test_reload_hazards.py`
-- **Found by:** a tester of the operator's tools
+- **Found by:** tests of the operator's tools
 
 ## How it showed
 

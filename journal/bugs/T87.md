@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceTheErrorsAreOver` in `tools/sim/stories/long_drains_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `Hiccups.NearADeathStopNoWorkOnIdleArrays` in `tools/sim/stories/idle_arrays_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 
 ## How it showed
 
@@ -17,7 +17,7 @@ One answer over 150 ms makes a disk slow, and work there gives way to a takeover
 
 An answer is also quick if it takes under twice the disk's usual delay, up to 150 ms. That delay is learnt only while the disk is not slow.
 
-The tester's cases on slower arrays have other causes: see [W22](W22.md).
+The original cases on slower arrays have other causes: see [W22](W22.md).
 
 ## Cost
 

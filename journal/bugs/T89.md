@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `SlowReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 - **Known issue:** In a cluster that is formatted for 800 hosts, `status`, `who` and `leader` fail as unavailable while the arrays take half a second or more for a request. Leases still work. Format for no more hosts than you need.
 
 ## How it showed

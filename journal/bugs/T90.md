@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc`
-- **Found by:** a tester of tools
+- **Found by:** tests of tools
 
 ## How it showed
 

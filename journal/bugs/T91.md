@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_name_may_be_an_absolute_link` in `tests/alone/test_others_mounts.py`
-- **Found by:** a tester of clients
+- **Found by:** tests of clients
 
 ## How it showed
 

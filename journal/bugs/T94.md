@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `OutrankedClaimants.LetNoGenerationFall` in `tools/sim/stories/outranked_claimants_test.cc`
-- **Found by:** a tester of H15's fix
+- **Found by:** tests of H15's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `RollingArrays.HoldUpNoGrantForAHostThatLeft`, `RollingArrays.HoldUpNoGrantAfterReloadsAndFurtherHoldersOfTheId`, `RestoredArray.HoldsUpNoGrantForAHostThatLeft` in `tools/sim/stories/rolling_arrays_test.cc`
-- **Found by:** a tester of H15's fix
+- **Found by:** tests of H15's fix
 
 ## How it showed
 

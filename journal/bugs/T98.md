@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `LongDrains.LostSlotsLeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc`
-- **Found by:** a tester of T87's fix
+- **Found by:** tests of T87's fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_destination_that_dies_in_its_drain_leaves_its_host_usable` in `tests/test_libvirt_handovers.py`
-- **Found by:** a second reader of the fix of T18
+- **Found by:** a second reading of the fix of T18
 
 ## How it showed
 

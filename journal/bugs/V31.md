@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_an_eject_leaves_the_share_of_a_lun_that_a_copy_needs` in `tests/test_libvirt_lifetimes.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_save_that_root_may_not_read_is_restored` in `tests/test_libvirt_images.py`
-- **Found by:** a lead from a tester
+- **Found by:** a hint from testing
 
 ## How it showed
 

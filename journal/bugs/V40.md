@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_an_old_file_is_not_taken_for_a_new_one_that_is_open_too`, `test_a_save_that_fails_beside_another_does_not_renew_its_old_file` in `tests/libvirt/save_race_stories.py`; `test_a_save_that_wrote_nothing_does_not_renew_an_older_one` in `tests/test_libvirt_images.py`
-- **Found by:** a lead from a tester of the clients and connectors, and a reading of the code
+- **Found by:** a hint from tests of the clients and connectors, and a reading of the code
 
 ## How it showed
 

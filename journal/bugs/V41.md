@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py`
-- **Found by:** a lead from a tester
+- **Found by:** a hint from testing
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused` in `tests/test_libvirt_overwrites.py`; `test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity` in `tests/libvirt/offline_stories.py`
-- **Found by:** a tester of the fixes for libvirt
+- **Found by:** tests of the fixes for libvirt
 
 ## How it showed
 
@@ -25,4 +25,4 @@ With only `<lease>`s, an image on FUSE or on a device with no WWID cannot be wip
 
 The fix left two stories in `offline_stories.py` to run only with automatic leases, as their other halves needed commands that it refuses. The two that replaced them were less strict. With only `<lease>`s, nothing tried `snapshot-revert` or `snapshot-delete`, and `vol-wipe` was the only command seen to be refused for a lease, or to succeed afterwards.
 
-A reader who did not write the fix restored those checks: `test_a_snapshot_command_leaves_alone_one_with_no_identity` and `test_nor_a_lun_until_its_guest_has_stopped` have all three snapshot commands, and `test_a_lun_is_rewritten_only_once_its_guest_has_stopped` has every volume command. Each checks that the host wrote nothing. They passed with no change to the product.
+A review restored those checks: `test_a_snapshot_command_leaves_alone_one_with_no_identity` and `test_nor_a_lun_until_its_guest_has_stopped` have all three snapshot commands, and `test_a_lun_is_rewritten_only_once_its_guest_has_stopped` has every volume command. Each checks that the host wrote nothing. They passed with no change to the product.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_an_unplug_leaves_the_share_of_a_base_that_a_plug_counts_on` in `tests/test_libvirt_lifetimes.py`
-- **Found by:** a lead from a tester
+- **Found by:** a hint from testing
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_migration_copies_onto_no_shareable_disk_that_other_hosts_reach` in `tests/test_libvirt_devices.py`; `test_a_migration_does_not_copy_a_shareable_disk_onto_a_lun_in_use` in `tests/libvirt/device_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_vmdks_extent_is_a_data_file` in `tests/test_libvirt_data_files.py`; `test_an_image_in_use_is_not_written_as_a_vmdks_extent` in `tests/libvirt/device_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py`; `test_the_end_of_a_block_job_waits_for_no_drain` in `tests/test_libvirt_overwrites.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_the_socket_of_a_backup_or_a_migration_replaces_no_data` in `tests/test_libvirt_devices.py`; `test_no_socket_of_a_job_replaces_an_image_in_use` in `tests/libvirt/overwrite_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

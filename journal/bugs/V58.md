@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_pool_names_its_devices_by_their_paths` in `tests/test_libvirt_overwrites.py`; `test_a_pool_does_not_mount_an_image_that_a_guest_reads` in `tests/test_libvirt_overwrites.py`; `test_no_pool_mounts_a_lun_that_a_guest_reads` in `tests/libvirt/overwrite_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_paused_guest_leaves_only_with_offers_of_its_own` in `tests/test_libvirt_devices.py`; `test_so_does_one_whose_leases_have_yet_to_follow` in `tests/libvirt/migration_stories.py`
-- **Found by:** a tester of clients
+- **Found by:** tests of clients
 
 ## How it showed
 

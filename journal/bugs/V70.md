@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_no_pool_mounts_a_part_of_a_lun_that_a_guest_reads`, `test_a_reader_of_a_whole_and_a_writer_of_a_part_keep_each_other_out` in `tests/test_libvirt_shareable_disks.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_nor_on_one_that_was_mounted_before_the_pool_started`, `test_a_pool_that_runs_without_its_lease_is_adopted` in `tests/alone/test_mounted_pools.py`; `test_a_pool_that_libvirtd_finds_mounted_is_adopted` in `tests/libvirt/overwrite_stories.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_no_guest_gets_a_local_drive_that_a_pool_has_mounted`, `test_no_pool_mounts_a_part_of_a_local_drive_that_a_guest_has`, `test_a_drive_that_may_be_shared_does_not_pass_for_local` in `tests/test_libvirt_mounted_devices.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

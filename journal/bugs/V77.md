@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_guest_that_has_just_arrived_gets_no_share_of_what_it_writes`, `test_no_guest_resumes_with_only_a_share_of_what_it_writes` in `tests/test_libvirt_changes.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

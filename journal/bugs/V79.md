@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_guest_resumes_after_its_disk_became_shareable_in_a_pause` in `tests/test_libvirt_shareable_disks.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

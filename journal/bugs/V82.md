@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_no_pool_writes_a_drive_that_a_guest_here_has_by_another_path`, `test_two_pools_on_one_file_system_keep_each_other_out_by_any_path` in `tests/test_libvirt_mounted_devices.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_no_guest_gets_the_second_device_of_a_file_system_here` in `tests/test_libvirt_mounted_devices.py`; `test_each_device_of_a_mounted_btrfs_is_adopted` in `tests/alone/test_mounted_pools.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

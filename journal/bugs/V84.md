@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_pause_just_after_a_read_only_disks_pivot_keeps_its_offers`, `test_a_save_just_after_it_waits_until_the_disk_is_shared`, `test_an_unplug_just_after_it_leaves_no_share` in `tests/test_libvirt_shareable_disks.py`
-- **Found by:** a second reader of the fixes, and a tester of libvirt
+- **Found by:** a second reading of the fixes, and tests of libvirt
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_it_gains_the_array_of_a_plug_or_a_copy_before_qemu_does` in `tests/test_libvirt_own_lease.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

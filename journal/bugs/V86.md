@@ -3,7 +3,7 @@
 - **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_a_mount_is_guarded_before_its_host_has_joined` in `tests/alone/test_shared_mounts.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 - **Known issue:** A shared device that `/etc/fstab` or an administrator mounts keeps no other host out until its lease has followed: for a moment, or until its host has joined. Mount a shared device only as a pool or under `tenure run`, and give it `noauto` in `/etc/fstab`, which `tenure doctor` checks.
 
 ## How it showed
@@ -30,7 +30,7 @@ The failing test is that first run. Marks that a mount keeps rewriting, as ext4'
 
 ## Checked
 
-A second reader, a language model that wrote none of this, checked the two runs: a host that has not joined writes no lock disk, so no peer can tell a live mount from a dead one. The argument holds.
+A language model that wrote none of this checked the two runs: a host that has not joined writes no lock disk, so no peer can tell a live mount from a dead one. The argument holds.
 On a joined host the same is true from the mount until its claim lands. The fixed part was checked by reading its tests, as they need the machine to themselves.
 
 ## Cost

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_guest_elsewhere_is_kept_off_a_pools_drive_by_any_path` in `tests/test_libvirt_mounted_devices.py`; `test_no_guest_writes_a_drive_that_has_no_identity`, `test_the_map_names_a_drive_for_every_path_and_part` in `tests/test_images.py`
-- **Found by:** a second reader of the fixes
+- **Found by:** a second reading of the fixes
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_pull_is_only_for_a_disk_that_the_guest_writes` in `tests/test_libvirt_preload.py`; `test_nothing_is_pulled_into_a_read_only_disk` in `tests/libvirt/image_stories.py`
-- **Found by:** a tester of libvirt
+- **Found by:** tests of libvirt
 
 ## How it showed
 

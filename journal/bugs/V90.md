@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_save_just_after_a_shareable_disks_pivot_lacks_no_lease` in `tests/test_libvirt_shareable_disks.py`; `test_a_guest_runs_on_one_host_at_a_time` in `tests/test_libvirt_own_lease.py`
-- **Found by:** a tester of [V85](V85.md)'s fix
+- **Found by:** tests of [V85](V85.md)'s fix
 
 ## How it showed
 

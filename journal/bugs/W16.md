@@ -42,7 +42,7 @@ Every program that has the LUN open, such as a file system, has the same gap.
 
 ## Checked
 
-A second reader, a language model that wrote none of this, checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`, which have no gate:
+A language model that wrote none of this checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`, which have no gate:
 they write without a pause, so a write is on its way at nearly every moment. A look between their batches would lessen the damage, and not prevent it.
 
 ## Cost

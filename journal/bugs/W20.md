@@ -41,7 +41,7 @@ Until the check ends, the other hosts read the same in both. They must take over
 
 ## Checked
 
-A second reader, a language model that wrote none of this, found that the argument holds for writes that the host cannot count, and for the 0.5 s until it counts a new connection.
+A language model that wrote none of this found that the argument holds for writes that the host cannot count, and for the 0.5 s until it counts a new connection.
 It does not hold after that, since the host could then tell its peers, as it did in format 2. That part is [Q2](Q2.md).
 
 ## Cost

@@ -3,7 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `JitteryArrays.ServeStartsAndStatusDuringATakeover`, `JitteryArrays.HoldNothingUpForAHostThatHasComeBack` in `tools/sim/open_bugs/idle_arrays_test.cc`
-- **Found by:** a tester of the core
+- **Found by:** tests of the core
 - **Known issue:** If the arrays' delays are often over 150 ms and vary more than twofold, a host that is silent for half a fence time holds up every host's acquires for 10 to 20 s, and `status` and `leader` fail meanwhile. Try again.
 
 ## How it showed

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `HostQueuesTest.AnNfsServerCountsOnceForAllItsMounts` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py`
-- **Found by:** the second reader of W20
+- **Found by:** the second reading of W20
 
 ## How it showed
 

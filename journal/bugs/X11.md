@@ -4,20 +4,32 @@
 - **Rank:** 4
 - **Test:** `NarrowCaches.LetNoOverloadDelayAFailover`, `SlowCache.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/narrow_caches_test.cc`
 - **Found by:** `scripts/test-cached`
-- **Known issue:** In a cluster of over 960 hosts, a failover can take over 55 s while acquires overload narrow arrays. Beside one array that takes about a second, it can be 0.2 s late.
+- **Known issue:** In a cluster that is formatted for over 960 hosts, acquires that overload narrow arrays can stop nearly all grants, and a dead host's leases may not move within a minute. Ask for fewer leases until the arrays recover. Beside one array that takes about a second, a failover can be 0.2 s late.
 
 ## How it showed
 
-Both are stories of small clusters, with the cache forced on and groups of two. Neither has been measured with groups of 64.
+Both stories are of small clusters, with the cache forced on and groups of two. In the first, 100 hosts ask for 200 leases a second, on fair arrays of 625 IOPS. A dead host's leases had not moved after 55 s.
 
-100 hosts ask for 200 leases a second, on fair arrays of 625 IOPS. A dead host's leases had not moved after 55 s. Without the cache they have.
+At full size it is no better. One simulated run at `462efb08` had 1,000 hosts with [K19](K19.md)'s load: 1,250 acquires a second, on fair arrays of 6,250 IOPS and 42 MiB/s.
+In 68 s none of 150 leases moved, and 151 acquires were granted. Nobody was reset.
 
 ## Cause
 
-Such an array gives some answers promptly, so hosts do not count it as slow for long, and keep their pages. Rounds that are under way then go on writing pages, flags and notes through the takeover.
+Without a cache, a host's waiting claims share one write and one read. With it, each has a page, a flag and a note, so a backlog makes every round longer.
+In a trace of the story, hosts withdrew their claims for the takeover and then made them again, and those pages were the commonest requests.
 
 Beside one slow array, a claim waits for it three times and not two: for the page, the flag and the read.
 
 ## Tried
 
-Hosts dropped their pages and read the table once a takeover was announced on slow disks. Pages and flags still took much of the arrays' time, and the story still failed.
+The model is that load on 200 hosts of a cluster for 975, with 40 racers. Each figure is one run.
+
+| Change | The story | Leases moved in the model's 68 s |
+| --- | --- | --- |
+| None | Fails | 4 |
+| Hosts in trouble drop their pages (`32de8407`). It acts only with up to 1,280 open IDs, and such clusters now have no cache. | Passes | Not run |
+| While most disks have been slow within 15 s, a host has ordinary claims open in only two rows | 48 s | All, in 62 s |
+| In its place, only one claim is in its first round at a time | Fails | 29 |
+| That, only once pulses are slow | Fails | 5 |
+
+The third is the one to go on with. It must spare large batches, and a claim that waits for a dead rival must not hold up the rest. It has not been timed on a healthy fleet at its limit.

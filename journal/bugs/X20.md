@@ -19,4 +19,4 @@ After a reconnection it holds them whenever a disk is far, whatever the marks sa
 
 ## Cost
 
-Beside a far disk, such a host waits up to 5 s. A daemon's first connections still go by the marks, since its first few answers often make a disk look far. So one that restarts onto new snapshots in the 2 s before a first leave is still exposed: see [T420](T420.md).
+Beside a far disk, such a host waits up to 5 s. [T420](T420.md) was what remained.

@@ -1,20 +1,19 @@
-# X81. Shared groups are not started at boot if the daemon's first start fails
+# X81. Shared groups are not started at boot
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_shared_groups_are_started_again_after_a_failure` in `tests/test_packaging.py`
-- **Found by:** `volumes_outlive_the_daemons` in `tools/qemu/lvm.py`
-- **Known issue:** If `tenured` fails once at boot, the host's shared LVM groups stay stopped, so it cannot activate their volumes. Run `vgchange --lock-start`.
+- **Test:** `volumes_outlive_the_daemons` in `tools/qemu/lvm.py`
+- **Found by:** that story
 
 ## How it showed
 
-On two starved guests, `lvmlockd` came up before a restarted `tenured`. `lvmlocks.service` said "Start a lock manager, lvmlockd did not find one running".
+After a reboot, a host could activate no volume until somebody ran `vgchange --lock-start`.
 
 ## Cause
 
-`After=tenured.service` waits only for the daemon's first start, and nothing starts `lvmlocks.service` again.
+`lvmlocks.service` runs once, and lost either of two races. `After=tenured.service` waits only for the daemon's first start, so it could find no lock manager.
+More often it ran a second before multipathd had the group's LUNs, saw no group, and succeeded.
 
 ## Fix
 
-None yet. A drop-in for that unit with `Restart=on-failure` should do. The test only looks for one, so try it in a guest too.
-The story's `start_group` should then name the group: without a name, `vgchange` seems to succeed before the LUNs have appeared.
+A drop-in has it wait for udev, and start again after a failure. A LUN that Linux finds only later still needs the command, as under sanlock.

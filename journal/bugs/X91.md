@@ -1,19 +1,27 @@
 # X91. A silent rollback can go unseen for two renewals, and not one
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `LateReadBacks.ShowASilentRollbackWithinASecondInAnyPhase` in `tools/sim/open_bugs/late_read_backs_test.cc`
+- **Test:** `Pulses.ShowALostGrantWithinASecondInAnyPhase` in `tools/sim/stories/pulses_test.cc`
 - **Found by:** a story that failed when its timing shifted
-- **Known issue:** If the only disk that two hosts share loses writes with no connection broken, a held lease can be granted again for up to 2 s. Restore a lock disk only with its target offline.
 
 ## How it showed
 
-`Pulses.ShowWithinASecondThatTheOnlySharedDiskHasLostAGrant` passes only by its seed. It failed on 12 of 201 others at `9e70fbb0`. The rollback breaks the Minority assumption, and [some window](G6b.md) must remain.
+`Pulses.ShowWithinASecondThatTheOnlySharedDiskHasLostAGrant` passed only by its seed. It failed on 12 of 201 others at `9e70fbb0`. The rollback breaks the Minority assumption, and [some window](G6b.md) must remain.
 
 ## Cause
 
-A host reads back the slot that it is about to write, which has its pulse before last. So the loss of only its last pulse shows a renewal later.
+A host reads back the slot that it is about to write, which has its pulse before last. It read a changed record back only once. So in the second renewal after a claim, it read nothing as new as that claim.
 
-## Options
+## Fix
 
-Read back the last pulse as well. That is one more request a second from each host to each disk.
+It reads the record's sector back in that renewal too, in place of the pulse unless the record is changing again.
+
+| Not chosen | Why |
+| --- | --- |
+| Read the last pulse in place of the one before | The next pulse would cover up a loss that came just after the read. |
+| Read back after each pulse, and not before | On a LUN the read also opens the write gate, which would need a request of its own. |
+
+## Cost
+
+One more read from each disk, only if a write of the record is in flight at that moment.

@@ -1,14 +1,24 @@
 # X92. Two seeds reset a host on slow disks needlessly
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_no_host_is_reset_needlessly` in `tests/test_open_seeds.py`
+- **Test:** `LastSlots.AreKeptUntilTheHostNeedsThatDisk` in `tools/sim/stories/last_slots_test.cc`; `LinkTest.GivesTheRoomOfARoundOfProbesToNoOtherWrite` in `src/protocol/io/link_test.cc`
 - **Found by:** the seeds
-- **Known issue:** A host can be reset while some arrays are slow and another is away, if it has short timers or its daemon has just restarted several times. Mend slow arrays promptly.
 
-**Both seeds are in CI's sample, which passed at `9e70fbb0`.** Put them back in `tools/sim/CMakeLists.txt` with the fix.
+## How it showed
+
+Seeds 4316 and 6412 of `462efb08`. Both are in CI's sample, which passed at `9e70fbb0`.
 
 ## Cause
 
-Neither is fully traced. In seed 4316, with the cache and an expiry of 5.5 s, the host sent 58 requests to a slow disk between two pulses, and the second got no answer in 3.7 s.
-In seed 6412 the daemon had restarted three times in 2 s, as in [H60](H60.md).
+In 4316 a round of probes was given the room in a slow disk's window, but other coroutines ran before it was sent. A write of pages took the same room. The next pulse waited behind 33 probes and 16 pages, for longer than an expiry of 5.5 s allows.
+
+In 6412 a daemon kept crashing while pulses were on their way to two slow disks, until neither had a slot left. It spent the last ones while the other three disks were a majority. Then one of those went away.
+
+## Fix
+
+A round holds its room until it goes. And a ring's last two slots get a pulse only if the other disks are no majority, or have used a quarter of the time that is left.
+
+## Cost
+
+A renewal can come that much later, if one disk is short of slots and another falls silent. A host that needs the slow disk throughout can still spend its ring: see [H60](H60.md).

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `FarArray.IsReadOnceAPeerHasLostAnotherWhileFrozen` in `tools/sim/stories/laggards_test.cc`
-- **Found by:** a tester of [K20](K20.md)'s fix
+- **Found by:** tests of [K20](K20.md)'s fix
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py`
-- **Found by:** a tester of libvirt and images
+- **Found by:** tests of libvirt and images
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_so_it_has_through_a_bind_mount` in `tests/test_images.py`
-- **Found by:** a tester of libvirt and images
+- **Found by:** tests of libvirt and images
 
 ## How it showed
 

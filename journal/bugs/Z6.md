@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py`
-- **Found by:** a tester of libvirt and images
+- **Found by:** tests of libvirt and images
 
 ## How it showed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py`
-- **Found by:** a tester of libvirt and images
+- **Found by:** tests of libvirt and images
 
 ## How it showed
 

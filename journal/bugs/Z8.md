@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py`
-- **Found by:** a tester of libvirt and images
+- **Found by:** tests of libvirt and images
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 800 hosts with 120,000 leases
 
-0.3.0 (`8d02686`) and `b9e2352e` ran alternately, three times each, on one virtual machine with 32 cores (AMD EPYC) that ran nothing else.
+Each commit ran three times, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else.
 Its hypervisor was shared, so the last row says how long its cores waited for real ones. No host was reset, and every promise held.
 
 ## Method
@@ -31,7 +31,34 @@ sys.exit(bench.main())
 END
 ```
 
-## Every run
+## With flags and notes, and without
+
+0.3.0 (`8d02686`) and `c2d1f233`, in which 800 hosts use the cache, ran alternately on one machine.
+`11e6ae1a` [keeps them to the table](../where-the-cache-begins.md), and gives the README's figures. It ran afterwards, by itself, on another machine of that kind.
+
+| Work | Target | 0.3.0 | `c2d1f233`, the cache | `11e6ae1a`, the table |
+| --- | --- | --- | --- | --- |
+| Death to the last of 150 leases, s | 38.5 | 46.23; 46.34; none | 38.18; 38.21; 38.19 | 38.18; 38.27; 38.21 |
+| Most leases won by one racer | 10 | 3; 3; 3 | 3; 3; 3 | 3; 3; 3 |
+| Read from the busiest array from the death on, MiB | 1,024 | 1,015; 897; none | 2,392; 826; 1,633, **missed** twice | 958; 918; 898 |
+| The same until 1 s after the last lease, MiB | | 307; 274; none | 1,868; 324; 1,116 | 296; 267; 264 |
+| Racers' requests with no answer at the end, of 119,850 | | 56,335; 53,917; 67,232 | 0; 0; 0 | 0; 0; 0 |
+| Cold start, s | 3 for 60,000 leases | 1.00; 27.81; 35.01 | 3.44; 3.43; 3.17, **missed** here | 3.16; 2.93; 2.94, **missed** here once |
+| Lone acquire, p50, ms | 2.5 | 6.89; 4,396; 11,307 | 5.50; 5.02; 4.85, **missed** | 9.76; 9.88; 9.82, **missed** |
+| Lone acquire, p99, ms | | 10.27; 16,468; 23,496 | 13.49; 10.32; 6.94 | 12.98; 15.36; 12.69 |
+| Handover, p50, ms | | 13.79; 13.95; 13.78 | 10.91; 11.55; 12.03 | 15.30; 15.77; 15.03 |
+| Handover, p99, ms | 10 | 27.54; 27.14; 25.42 | 32.28; 34.35; 30.49, **missed** | 30.18; 32.47; 29.86, **missed** |
+| CPU of the whole run, s | | 767; 1,141; 1,196 | 1,001; 997; 996 | 1,034; 1,029; 995 |
+| Cores waited for the hypervisor, s | | 25; 19; 28 | 65; 73; 13 | 24; 28; 17 |
+
+- **The cache halves a lone acquire, but two of its failovers read four and seven times as much** until the last lease. The cause was not traced.
+- **With the table, lone acquires and cold starts are still slower than in 0.3.0's one smooth run,** and handovers than in any of its runs.
+- 0.3.0's cold start again stalled in two runs of three, with the lone acquires inside it. Its third run left no failover to time.
+  Its victim died 3 to 10 s later than the others', so its reads from the death on cover that much less.
+
+## Before flags and notes
+
+0.3.0 and `b9e2352e` ran alternately on one machine.
 
 | Work | Target | 0.3.0 | `b9e2352e` |
 | --- | --- | --- | --- |

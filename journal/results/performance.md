@@ -118,7 +118,7 @@ the slowest requests queued for seconds. Below that, the p99 varied more between
 
 ![Wait against cluster size](wait-by-size.svg)
 
-The rows are `lone/100` to `lone/1600`. `scripts/plot` draws both plots, from the medians.
+The rows are `lone/100` to `lone/1600`. Both plots show medians.
 
 ## Limits
 

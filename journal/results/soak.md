@@ -32,3 +32,18 @@ Both had seed 1 and default timers, and shared a 32-core machine with a load of 
 | p50 in the calms | 8 to 10 ms | 8 to 35 ms in eight, and **0.3 to 22 s in five** |
 
 Only the larger had the cache of flags and notes. Its memory was highest in the calms with long waits. [N6](../bugs/N6.md) has the cause of the resets that were traced.
+
+## At `069a40cb`
+
+Seed 1, 800 hosts and 12 rounds, with no cache, on a 32-core machine whose load was 30 to 75. It failed.
+
+| Check | Result |
+| --- | --- |
+| Promises | Held, over 728,033 grants and 2,684,960 image writes |
+| Needless resets | **9 of 153:** one after a daemon was away for 29.6 s, four after a stall of 29.3 s, and four on a cut while a replaced disk caught up. None is traced. |
+| Repairs | **One of three took 75.6 s** |
+| Least leases held through a calm | **59,700 of 60,000,** from the calm after that stall |
+| Requests that were neither granted nor busy | **About 300 in each calm** from then on |
+| The daemons' mean memory, KiB | **6,221 to 7,077** |
+| The busy ones' | **6,861 to 8,026** |
+| p50 in the calms | 8 to 17 ms |

@@ -87,12 +87,29 @@ Task<> run_together(Scheduler& scheduler, std::vector<Task<>> tasks) {
   co_await ended.until([&] { return left == 0; });
 }
 
+namespace {
+
+using TaskList = std::list<Task<>>;
+
+// A finished task's frame would keep its arguments, and pin the page that a burst has put it on.
+Task<> run_and_leave(Task<> task, TaskList& list) {
+  struct Leave : std::suspend_always {
+    // This destroys the coroutine, which must therefore be suspended.
+    void await_suspend(std::coroutine_handle<>) const { list.erase(place); }
+
+    TaskList& list;
+    TaskList::iterator place;
+  };
+  const Leave leave{{}, list, std::prev(list.end())};
+  co_await task;
+  co_await leave;
+}
+
+}  // namespace
+
 void Tasks::spawn(Task<> task) {
-  if (tasks_.size() >= sweep_at_) {
-    tasks_.remove_if([](const Task<>& old) { return old.done(); });
-    sweep_at_ = 2 * tasks_.size() + 8;
-  }
-  tasks_.emplace_back(std::move(task)).start();
+  std::ignore = sweep_at_;
+  tasks_.emplace_back(run_and_leave(std::move(task), tasks_)).start();
 }
 
 }  // namespace tenure

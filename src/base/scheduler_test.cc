@@ -35,6 +35,18 @@ class SchedulerTest : public testing::Test {
   Tasks tasks;
 };
 
+TEST_F(SchedulerTest, ATaskIsFreedAsItEnds) {
+  const auto keep = [](Scheduler& scheduler, Duration time, std::shared_ptr<int>) -> Task<> {
+    co_await scheduler.sleep(time);
+  };
+  const auto argument = std::make_shared<int>();
+  for (const Duration time : {1s, 3s}) tasks.spawn(keep(scheduler, time, argument));
+  env.run_for(2s);
+  EXPECT_EQ(argument.use_count(), 2);
+  tasks.cancel();
+  EXPECT_EQ(argument.use_count(), 1);
+}
+
 TEST_F(SchedulerTest, SleepersWakeOnTimeAndTiesGoInOrder) {
   std::vector<std::pair<Duration, int>> sleepers;
   for (int number = 0; number < 200; ++number) {

@@ -28,4 +28,4 @@ target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/device_arrays_test.cc holders/late_writes_test.cc
-  holders/mounts_test.cc LIBRARIES clients)
+  holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)

@@ -77,6 +77,21 @@ Node::RequestId Host::acquire(AcquireRequest request, std::function<void(Acquire
   });
 }
 
+std::shared_ptr<bool> Host::note_taker(const std::string& lease) {
+  if (std::ranges::count(lost().rescues(), lease, &OpenRescue::name) == 0) return nullptr;
+  std::erase_if(takers_, [](const auto& taker) { return taker.second.expired(); });
+  auto is_answered = std::make_shared<bool>(false);
+  takers_[lease] = is_answered;
+  return is_answered;
+}
+
+Task<bool> Host::await_takers_answer(std::string lease) {
+  if (!takers_.contains(lease) || takers_.at(lease).expired()) co_return true;
+  const std::weak_ptr<bool> is_answered = takers_.at(lease);
+  while (!is_answered.expired() && !*is_answered.lock()) co_await loop_.scheduler().sleep(10ms);
+  co_return !is_answered.expired();
+}
+
 void Host::cancel(Node::RequestId request) {
   --open_leases_;
   node_.cancel(request);

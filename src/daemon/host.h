@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -120,6 +122,11 @@ class Host {
   }
   void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
   LostCalls& lost() { return node_.lost(); }
+  // For a grant to a client, which sets it once that client is answered. Null unless it is a
+  // rescue.
+  std::shared_ptr<bool> note_taker(const std::string& lease);
+  // False if the rescue's grant ends before the client that took it is answered.
+  Task<bool> await_takers_answer(std::string lease);
   WatchedNames& watched_names() { return watched_names_; }
 
   Vitals vitals() const { return node_.vitals(); }
@@ -163,6 +170,7 @@ class Host {
   bool leaving_ = false;
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
+  std::map<std::string, std::weak_ptr<bool>> takers_;
   Notebook& notebook_;
   Node node_;
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};

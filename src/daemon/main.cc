@@ -234,6 +234,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
 
 int main(int argc, char** argv) {
   using namespace tenure;
+  share_one_heap();
   Options options;
   CLI::App app("Holds this host's ID and leases, and serves its clients.", "tenured");
   describe(app, options, BadKeys::kRefuse);

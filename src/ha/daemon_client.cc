@@ -15,6 +15,10 @@ Task<Expected<Status>> DaemonClient::status() {
   return client_.ask<Status>(&AsyncClient::status, std::vector<std::string>{"tenure: ha"});
 }
 
+Task<Expected<Status>> DaemonClient::own_status() {
+  return client_.ask<Status>(&AsyncClient::who_holds, std::vector<std::string>());
+}
+
 Task<Expected<std::vector<LostLease>>> DaemonClient::guests_here() {
   return client_.ask<std::vector<LostLease>>(&AsyncClient::guests_here);
 }

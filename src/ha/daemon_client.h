@@ -13,6 +13,7 @@ class DaemonClient final : public LocalDaemon {
   Task<Expected<Estates>> watch_estates(uint64_t seen) override;
   Task<Expected<LostList>> lost(LostQuery query) override;
   Task<Expected<Status>> status() override;
+  Task<Expected<Status>> own_status() override;
   Task<Expected<std::vector<LostLease>>> guests_here() override;
   Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) override;
   Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override;

@@ -30,6 +30,17 @@ TEST(Fleet, FortyHostsDie) {
   for (HostId id = 1; id <= 40; ++id) fleet.kill(id);
   EXPECT_LT(seconds_after_the_drain(fleet), 6);
   EXPECT_LT(fleet.ballots, 6600);
+  for (const TestFleet::Host& host : fleet.hosts) EXPECT_LE(host.guests.size(), 8);
+}
+
+TEST(Fleet, CrewsTakeWhatIsDealtToFullHosts) {
+  TestFleet fleet(800);
+  for (HostId id = 1; id <= 40; ++id) fleet.add_guests(id, 150);
+  for (HostId id = 41; id <= 800; id += 10) fleet.host(id).memory = 0;
+  for (HostId id = 1; id <= 40; ++id) fleet.kill(id);
+  // A full host costs a turn, which is 1.5 s with so many guests.
+  EXPECT_LT(seconds_after_the_drain(fleet), 9);
+  EXPECT_LT(fleet.ballots, 6600);
 }
 
 TEST(Fleet, AfterAPowerLossEachHostStartsItsOwnGuests) {
@@ -43,9 +54,24 @@ TEST(Fleet, AfterAPowerLossEachHostStartsItsOwnGuests) {
   EXPECT_LT(seconds_after_the_drain(fleet), 15);
   EXPECT_LT(fleet.ballots, fleet.guests.size() * 102 / 100);
   EXPECT_LT(fleet.names_checked, 2 * fleet.guests.size());
+  EXPECT_LT(fleet.statuses, fleet.hosts.size() / 2);
   // Those that booted first help the last.
   const auto has_moved = [](const Guest& guest) { return guest.host != guest.lease.estate; };
   EXPECT_LT(std::ranges::count_if(fleet.guests, has_moved), fleet.guests.size() / 20);
+}
+
+TEST(Fleet, AfterAPowerLossTheGuestsOfHostsThatStayDownAreSpread) {
+  TestFleet fleet(80);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 75);
+  for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);
+  for (HostId id = 5; id <= 80; ++id) fleet.boot(id);
+  EXPECT_LT(seconds_after_the_drain(fleet), 30);
+  for (const TestFleet::Host& host : fleet.hosts) EXPECT_LE(host.guests.size(), 110);
+
+  // By now no host takes a death for a part of the outage.
+  fleet.env.run_for(3min);
+  fleet.kill(11);
+  EXPECT_LT(seconds_after_the_drain(fleet), 3);
 }
 
 TEST(Fleet, TheOnlyHostWithRoomIsFoundHoweverFarDownTheLine) {

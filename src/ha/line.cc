@@ -8,9 +8,9 @@ namespace tenure::ha {
 namespace {
 
 // It depends on how many hosts there are, and not on which, so an old view gives much the same.
-size_t place_in_fleet(const View& view, const Estate& estate, HostId host) {
+size_t place_in_fleet(size_t hosts, const Estate& estate, HostId host) {
   const uint64_t draw = scramble(scramble(estate.host_id) + host) >> 32;
-  return draw * (view.others.size() + 1) >> 32;
+  return draw * hosts >> 32;
 }
 
 }  // namespace
@@ -18,22 +18,47 @@ size_t place_in_fleet(const View& view, const Estate& estate, HostId host) {
 Line::Line(const View& view, const Estate& estate, bool awaits_home)
     : self_(view.self.id),
       home_(view.find(estate.host_name)),
-      place_in_fleet_(place_in_fleet(view, estate, self_)),
-      kept_for_home_(awaits_home ? 2 : 0) {
-  if (home_ != 0 && !awaits_home) kept_for_home_ = 1;
-  if (home_ == self_ || place_in_fleet_ >= kCrew) return;
+      place_in_fleet_(place_in_fleet(view.others.size() + 1, estate, self_)),
+      kept_(awaits_home ? 2 : 0) {
+  if (home_ != 0 && !awaits_home) kept_ = 1;
+  if (kept_ == 0 && crews_overlap(view, view.failed.size())) deal(view, estate.host_id);
+  if (home_ == self_ || !is_in_crew_) return;
   for (const View::Peer& peer : view.others) {
-    if (place_in_fleet(view, estate, peer.id) < kCrew) crew_.emplace_back(peer.id, peer.lacks);
+    if (place_in_fleet(view.others.size() + 1, estate, peer.id) < kCrew)
+      crew_.emplace_back(peer.id, peer.lacks);
   }
 }
 
-size_t Line::least_place() const {
-  if (home_ == self_) return 0;
-  return place_in_fleet_ >= kCrew ? place_in_fleet_ : kept_for_home_;
+Line Line::behind_home(const View& view, const Estate& estate, size_t hosts) {
+  Line line({.self = view.self}, estate, true);
+  line.is_in_crew_ = false;
+  line.place_in_fleet_ = line.kept_ + place_in_fleet(hosts, estate, line.self_);
+  return line;
 }
 
-size_t Line::place_for(const LostLease& guest) const {
-  if (home_ == self_ || place_in_fleet_ >= kCrew) return least_place();
+bool Line::crews_overlap(const View& view, size_t estates) {
+  return view.others.size() >= kCrew && estates * kCrew > view.others.size() + 1;
+}
+
+void Line::deal(const View& view, HostId estate) {
+  const size_t estates = view.failed.size();
+  const size_t index = std::ranges::find(view.failed, estate) - view.failed.begin();
+  if (index == estates || index > view.others.size()) return;
+  const size_t rank = std::ranges::lower_bound(view.others, view.self.name, {}, &View::Peer::name) -
+                      view.others.begin();
+  kept_ = 1;
+  seats_ = (view.others.size() - index) / estates + 1;
+  if (rank % estates == index && !view.cordoned) seat_ = rank / estates;
+}
+
+size_t Line::place_of_crew() const {
+  if (home_ == self_) return 0;
+  return is_in_crew_ ? kept_ : place_in_fleet_;
+}
+
+size_t Line::place_for(const LostLease& guest, std::optional<double> depth) const {
+  if (depth && static_cast<size_t>(*depth * static_cast<double>(seats_)) == seat_) return 0;
+  if (home_ == self_ || !is_in_crew_) return place_of_crew();
   // Guests that died together twice are scattered anew.
   const uint64_t key = scramble(LeaseKey::of(guest.name).low + guest.hosts_lost);
   const DiskSet arrays = arrays_of(guest);
@@ -41,7 +66,7 @@ size_t Line::place_for(const LostLease& guest) const {
     const auto& [id, lacks] = peer;
     return id != home_ && (lacks & arrays).none() && scramble(key + id) < scramble(key + self_);
   };
-  return least_place() + std::ranges::count_if(crew_, is_ahead);
+  return place_of_crew() + std::ranges::count_if(crew_, is_ahead);
 }
 
 DiskSet arrays_of(const LostLease& guest) {

@@ -11,6 +11,10 @@ namespace tenure::ha {
 // First comes the guests' own host, if it has booted again. Then comes a crew of about kCrew hosts,
 // in another order for each guest. The rest of the fleet follows, in one order for all the guests,
 // and so need not list them unless the crew has left some.
+//
+// If many hosts fail together, their crews overlap, and hashes would give some hosts three times
+// their share. So the survivors are first dealt out to the estates, and each estate's guests are
+// cut into a run for each of its hosts. The crew follows those.
 class Line {
  public:
   static constexpr size_t kCrew = 64;
@@ -18,16 +22,28 @@ class Line {
   // With `awaits_home`, two places are kept for the guests' own host, which may be booting.
   Line(const View& view, const Estate& estate, bool awaits_home);
 
-  // This host's place, from 0.
-  size_t place_for(const LostLease& guest) const;
+  // For a fleet of that many that is booting. Each host is likely to start its own guests, so there
+  // is no crew, which would have every host list kCrew estates.
+  static Line behind_home(const View& view, const Estate& estate, size_t hosts);
+  static bool crews_overlap(const View& view, size_t estates);
+
+  // This host's place, from 0. `depth` is how far down its estate the guest lies, from 0 to 1.
+  size_t place_for(const LostLease& guest, std::optional<double> depth) const;
   // At most its place for any guest.
-  size_t least_place() const;
+  size_t least_place() const { return seat_ ? 0 : place_of_crew(); }
+  bool is_dealt_to_others() const { return seats_ > 0 && !seat_; }
 
  private:
+  void deal(const View& view, HostId estate);
+  size_t place_of_crew() const;
+
   HostId self_;
   HostId home_;
   size_t place_in_fleet_;
-  size_t kept_for_home_;
+  bool is_in_crew_ = place_in_fleet_ < kCrew;
+  size_t kept_;                                   // Places before the crew.
+  size_t seats_ = 0;                              // The hosts to which the guests are dealt.
+  std::optional<size_t> seat_;                    // This one among them.
   std::vector<std::pair<HostId, DiskSet>> crew_;  // Its other hosts, and the disks that they lack.
 };
 

@@ -19,6 +19,8 @@ class LocalDaemon {
   virtual Task<Expected<LostList>> lost(LostQuery query) = 0;
   // Of the hosts and the disks.
   virtual Task<Expected<Status>> status() = 0;
+  // The same, but it may leave the hosts out.
+  virtual Task<Expected<Status>> own_status() = 0;
   virtual Task<Expected<std::vector<LostLease>>> guests_here() = 0;
 
   virtual Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) = 0;

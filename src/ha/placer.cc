@@ -48,9 +48,10 @@ Duration Placer::turn() const {
 }
 
 // Each failure puts this host behind the crew once more, so that all the others try first.
-size_t Placer::place_for(const LostLease& guest) const {
-  const auto failed = failed_starts_.find({guest.estate, guest.name});
-  return estates_.at(guest.estate).line.place_for(guest) +
+size_t Placer::place_for(const Guest& guest) const {
+  const LostLease& lost = guest.lost;
+  const auto failed = failed_starts_.find({lost.estate, lost.name});
+  return estates_.at(lost.estate).line.place_for(lost, guest.depth) +
          (failed == failed_starts_.end() ? 0
                                          : std::min(failed->second, kMostSetbacks) * Line::kCrew);
 }
@@ -59,24 +60,36 @@ bool Placer::is_an_outage() const {
   return 2 * std::max(estates_.size(), view_.silent) > view_.renewing + 1;
 }
 
-// After an outage, turns do not count while the guests' own host may still be joining.
-Time Placer::opens_at(const Watched& watched) {
+// After an outage, turns do not count while the guests' own host may still be joining. Nor do
+// they before the hosts of a deal can win.
+Time Placer::opens_at(const Watched& watched) const {
+  if (watched.line.is_dealt_to_others()) return watched.found + view_.drain;
   return watched.found + (watched.is_of_an_outage ? kTimeToJoin : 0s);
 }
 
 void Placer::draw_lines() {
+  const size_t hosts = std::max(view_.renewing, view_.silent);
   for (auto& [id, watched] : estates_) {
     watched.is_of_an_outage |= is_an_outage();
-    watched.line = Line(view_, watched.estate, watched.is_of_an_outage);
+    const bool is_back = is_guessing_ || view_.find(watched.estate.host_name) != 0;
+    watched.line = watched.is_of_an_outage && is_back && hosts > Line::kCrew
+                       ? Line::behind_home(view_, watched.estate, hosts)
+                       : Line(view_, watched.estate, watched.is_of_an_outage);
   }
-  for (Guest& guest : guests_) guest.place = place_for(guest.lost);
+  for (Guest& guest : guests_) guest.place = place_for(guest);
   sort_guests();
 }
 
 void Placer::set_view(View view, Time now) {
   view_ = std::move(view);
   viewed_ = now;
+  is_guessing_ = false;
   draw_lines();
+}
+
+void Placer::guess_view(View own, size_t hosts) {
+  view_ = {.self = std::move(own.self), .renewing = hosts, .drain = own.drain};
+  is_guessing_ = true;
 }
 
 bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
@@ -104,9 +117,12 @@ bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
     return now > viewed_ + kTimeToJoin && news.contains(peer.id) &&
            estates_.at(peer.id).estate.host_name == peer.name;
   });
+  is_guessing_ |= now < booted_ + kOutageSeenWithin && view_.silent > Line::kCrew && is_an_outage();
   draw_lines();
-  return std::ranges::any_of(
-      news, [this](HostId id) { return estates_.at(id).line.least_place() < Line::kCrew; });
+  if (is_guessing_ && is_an_outage()) return false;
+  return Line::crews_overlap(view_, news.size()) || std::ranges::any_of(news, [this](HostId id) {
+           return estates_.at(id).line.least_place() < Line::kCrew;
+         });
 }
 
 std::vector<HostId> Placer::to_list(Time now) const {
@@ -120,12 +136,21 @@ std::vector<HostId> Placer::to_list(Time now) const {
   return due;
 }
 
+bool Placer::must_place(Time now) const {
+  return std::ranges::any_of(to_list(now), [this](HostId id) {
+    return !is_guessing_ || estates_.at(id).estate.host_name != view_.self.name;
+  });
+}
+
 void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now) {
   // An unchecked list can have a guest once for each host that has died with it.
   std::ranges::sort(lost, {}, &LostLease::generation);
   std::unordered_map<std::string, LostLease> news;
+  std::unordered_map<std::string, double> numbers;
+  std::map<HostId, double> counts;
   for (LostLease& lease : lost) {
     if (estates_.contains(lease.estate)) news[lease.name] = lease;
+    if (query.unchecked) numbers[lease.name] = counts[lease.estate]++;
   }
 
   const std::unordered_set<std::string_view> names(query.names.begin(), query.names.end());
@@ -150,11 +175,14 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
     const bool is_first_list = query.unchecked && watched.listed == kLongAgo;
     guests_.push_back({.lost = lease,
                        .arrays = arrays_of(lease),
-                       .place = place_for(lease),
+                       .depth = query.unchecked
+                                    ? std::optional(numbers.at(name) / counts.at(lease.estate))
+                                    : std::nullopt,
                        .patience = {is_first_list ? watched.patience.turns : 0},
                        .found = now,
                        .paused_until = now + pause_after(lease.tries),
                        .checked = query.unchecked ? kLongAgo : now});
+    guests_.back().place = place_for(guests_.back());
   }
   if (!news.empty()) sort_guests();
   count_power_cuts(now);
@@ -189,10 +217,11 @@ void Placer::count_power_cuts(Time now) {
   power_cuts_ = std::clamp(deaths[(deaths.size() - 1) / 2], power_cuts_, kMostPowerCuts);
 }
 
+// Guests that were started together are neighbours on the disks.
 void Placer::sort_guests() {
   std::ranges::sort(guests_, [](const Guest& a, const Guest& b) {
-    return std::tie(b.lost.guest.priority, a.place, a.lost.name) <
-           std::tie(a.lost.guest.priority, b.place, b.lost.name);
+    return std::tie(b.lost.guest.priority, a.place, a.lost.generation, a.lost.name) <
+           std::tie(a.lost.guest.priority, b.place, b.lost.generation, b.lost.name);
   });
 }
 
@@ -209,7 +238,7 @@ void Placer::note_end(const LostLease& claim, End end, Time now) {
     guests_.erase(guest);
     return;
   }
-  guest->place = place_for(guest->lost);
+  guest->place = place_for(*guest);
   guest->patience = {};
   guest->checked = kLongAgo;
   // A lease that nobody can win, as for want of a drain, is left more and more to the first in

@@ -53,10 +53,16 @@ class Placer {
   const View& view() const { return view_; }
   // Returns whether this host is near the head of some new line, and so needs a fresh view.
   bool set_estates(const std::vector<Estate>& estates, Time now);
+  // Whether this host has booted into an outage, and has had no view since the verdicts.
+  bool is_guessing() const { return is_guessing_; }
+  // Makes do with a view of this host alone, and takes it that so many are booting.
+  void guess_view(View own, size_t hosts);
   bool has_estates() const { return !estates_.empty(); }
 
   // The estates in which this host's turn may have come, and whose guests it has yet to list.
   std::vector<HostId> to_list(Time now) const;
+  // Whether any of those calls for a fresh view.
+  bool must_place(Time now) const;
   // Takes the answer to a list of such estates, or to a plan's check.
   void learn(const LostQuery& query, std::vector<LostLease> lost, Time now);
 
@@ -94,6 +100,7 @@ class Placer {
   struct Guest {
     LostLease lost;
     DiskSet arrays;
+    std::optional<double> depth;  // As in Line.
     size_t place = 0;
     Patience patience;
     Time found;
@@ -103,12 +110,12 @@ class Placer {
   };
   enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kArray, kRoom };
 
-  size_t place_for(const LostLease& guest) const;
+  size_t place_for(const Guest& guest) const;
   void sort_guests();
   bool is_an_outage() const;
   bool died_together() const;
   void draw_lines();
-  static Time opens_at(const Watched& watched);
+  Time opens_at(const Watched& watched) const;
   void count_power_cuts(Time now);
   uint32_t deaths_allowed() const { return rules_.give_up_after + power_cuts_; }
   bool is_given_up(const LostLease& guest) const;
@@ -119,6 +126,7 @@ class Placer {
   Rules rules_;
   View view_;
   Time viewed_ = kLongAgo;
+  bool is_guessing_ = false;
   Duration delay_{};
   std::map<HostId, Watched> estates_;
   size_t lost_guests_ = 0;     // At most so many, in all the estates.

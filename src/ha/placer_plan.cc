@@ -93,7 +93,7 @@ Plan Placer::plan(Means means, Time now) {
     const bool can_begin = has_a_start_for(means, guest.arrays, backlog);
     if (guest.patience.turns < static_cast<double>(guest.place)) {
       // Nobody can win the lease before its arrays have drained.
-      const Time from = std::max(now, guest.found + view_.drain);
+      const Time from = std::max(now, estates_.at(guest.lost.estate).found + view_.drain);
       if (can_begin) wake_by(guest.patience.run(from, guest.place, turn()));
       if (turn() * guest.place <= kKeepRoomFor) awaited.push_back(&guest);
     } else if (guest.checked == kLongAgo) {

@@ -34,16 +34,19 @@ Result<pid_t> spawn(Program& program) {
   const std::vector<char*> variables = pointers_to(environment);
 
   const pid_t parent = getpid();
-  const pid_t child = fork();
+  // A fork would copy this process's page tables for each guest.
+  // NOLINTBEGIN(clang-analyzer-*fork,bugprone-unsafe-functions): posix_spawn sets no death signal.
+  const pid_t child = vfork();
   if (child < 0) return failure("cannot fork: {}", std::strerror(errno));
   if (child > 0) return child;
-  setsid();
+  setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(input.get(), STDIN_FILENO);
   // A guest that kept the connection to the daemon would keep this process's rescues open.
   close_range(STDERR_FILENO + 1, ~0U, 0);
   if (getppid() == parent) execve(words[0], words.data(), variables.data());
   _exit(127);
+  // NOLINTEND(clang-analyzer-*fork,bugprone-unsafe-functions)
 }
 
 }  // namespace

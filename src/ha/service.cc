@@ -9,6 +9,7 @@ namespace {
 // and rarely by a host that is far down their lines.
 constexpr Duration kViewForPlacing = 5s;
 constexpr Duration kLongestRest = 30s;
+constexpr Duration kGuessLasts = 1min;
 constexpr Duration kRestAfterError = 1s;
 
 }  // namespace
@@ -40,25 +41,43 @@ Task<> Service::serve() {
   // The watch answers once this host has joined. Until then, a view would only slow the joins.
   tasks_.spawn(watch_estates());
   co_await changed_.until([this] { return woken_; });
-  co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
   // A host that has guests already has not just booted.
-  if ((co_await guests_here()).empty()) placer_.note_boot();
+  const bool has_booted = (co_await guests_here()).empty();
+  if (has_booted) placer_.note_boot();
+  if (!has_booted || !co_await guess_at_an_outage())
+    co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
   scheduler_.log(LogLevel::kInfo, "watching for lost guests");
-  for (;;) {
+  for (Time guess_ends = kNever;;) {
     woken_ = false;
     const bool is_needed =
         news_ && placer_.set_estates(std::exchange(news_, {})->estates, scheduler_.now());
     Time next = kNever;
     if (placer_.has_estates()) next = co_await take_a_step(is_needed);
-    co_await changed_.until([this] { return woken_; }, next);
+    if (scheduler_.now() >= guess_ends) std::ignore = co_await look_around();
+    if (!placer_.is_guessing()) {
+      guess_ends = kNever;
+    } else if (guess_ends == kNever || scheduler_.now() >= guess_ends) {
+      guess_ends = scheduler_.now() + kGuessLasts + scheduler_.random_up_to(kGuessLasts);
+    }
+    co_await changed_.until([this] { return woken_; }, std::min(next, guess_ends));
   }
+}
+
+// After a power cut, the views of a large fleet would cost the disks more than its guests do.
+Task<bool> Service::guess_at_an_outage() {
+  const size_t estates = news_->estates.size();
+  if (estates <= Line::kCrew) co_return false;
+  const Expected<Status> status = co_await daemon_.own_status();
+  if (!status || !status->host_id || 3 * estates <= status->host_ids) co_return false;
+  placer_.guess_view(View::of(*status), estates);
+  co_return true;
 }
 
 // Returns when to take the next.
 Task<Time> Service::take_a_step(bool is_needed) {
   const Duration age = scheduler_.now() - viewed_;
   const bool is_placing =
-      rescues_.was_refused() || is_needed || !placer_.to_list(scheduler_.now()).empty();
+      rescues_.was_refused() || is_needed || placer_.must_place(scheduler_.now());
   // If it fails, the old view will do.
   if (age >= view_lasts_ || (is_placing && age >= std::max(kViewForPlacing, 5 * placer_.turn())))
     std::ignore = co_await look_around();

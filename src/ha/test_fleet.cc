@@ -155,19 +155,26 @@ Task<Expected<LostList>> TestFleet::Host::lost(LostQuery query) {
   co_return list;
 }
 
-Task<Expected<Status>> TestFleet::Host::status() {
+Task<Expected<Status>> TestFleet::Host::own_status() {
   co_await fleet_.round_trip();
-  ++fleet_.statuses;
   Status status{.host_name = name, .host_id = id};
   status.timers = {1, 34, 36, to_seconds(kDrainTime)};
   for (size_t disk = 0; disk < 3; ++disk)
     status.disks.push_back({.state = lacks[disk] ? "unreachable" : "ok"});
+  status.host_ids = fleet_.hosts.size();
+  co_return status;
+}
+
+Task<Expected<Status>> TestFleet::Host::status() {
+  Status status = (co_await own_status()).value();
+  ++fleet_.statuses;
   for (const Host& host : fleet_.hosts) {
     status.hosts.push_back({.id = host.id,
                             .name = host.name,
                             .state = host.is_up ? "live" : "dead",
                             .lacks = places_in(host.lacks),
-                            .cordoned = host.cordoned});
+                            .cordoned = host.cordoned,
+                            .leases = 1});
   }
   co_return status;
 }

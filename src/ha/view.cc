@@ -20,8 +20,11 @@ View View::of(const Status& status) {
       view.others.push_back({host.id, host.name, set_of(host.lacks)});
     }
     if (host.state == "live") ++(renews ? view.renewing : view.silent);
+    if (!renews && host.leases > 0 && host.renewed_ago_s < 2 * status.timers->fence_s)
+      view.failed.push_back(host.id);
   }
   std::ranges::sort(view.others, {}, &Peer::name);
+  std::ranges::sort(view.failed);
   return view;
 }
 

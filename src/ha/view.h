@@ -20,9 +20,10 @@ struct View {
 
   Peer self;
   bool cordoned = false;
-  std::vector<Peer> others;  // Those that renew, and are not cordoned, by name.
-  size_t renewing = 0;       // With this one, and those that are cordoned.
-  size_t silent = 0;         // Those that have no verdict yet.
+  std::vector<Peer> others;    // Those that renew, and are not cordoned, by name.
+  size_t renewing = 0;         // With this one, and those that are cordoned.
+  size_t silent = 0;           // Those that have no verdict yet.
+  std::vector<HostId> failed;  // Those that have just gone silent or died, in order.
   Duration drain{};
 
   // The host must have joined.

@@ -44,7 +44,7 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard] = notice;
+  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard, date] = notice;
   return {{"retired", retired},
           {"drained", places_in(drained)},
           {"claimed", claimed},
@@ -52,7 +52,8 @@ Json notice(const Notice& notice) {
           {"named", named},
           {"round", round},
           {"stranded", stranded.salt},
-          {"laggard", laggard}};
+          {"laggard", laggard},
+          {"date", date}};
 }
 
 Json setting(const TimerSetting& setting) {
@@ -73,7 +74,7 @@ Json marks(const Marks& marks) {
   Json comparisons = Json::array();
   for (size_t set = 0; set < compared.size(); ++set) {
     if (compared[set] > 0)
-      comparisons.push_back({{"disks", places_in(set)}, {"times", compared[set]}});
+      comparisons.push_back({{"disks", places_in(set)}, {"counter", compared[set]}});
   }
   return {{"stale", places_in(stale)},
           {"lost", lost},
@@ -232,7 +233,7 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
     case Part::Kind::kNonce:
       return {{"epoch", stamp.epoch}, {"nonce", fmt::format("{:016x}", stamp.version)}};
     case Part::Kind::kDoor:
-      return {{"epoch", stamp.epoch}};
+      return {{"epoch", stamp.epoch}, {"date", FieldReader(sector).get<Generation>()}};
     case Part::Kind::kNotices: {
       const Notice one = decode_notices(sector)[Layout::place_in_notice_page(part.id)];
       return one == Notice() ? Json() : notice(one);

@@ -42,13 +42,13 @@ std::vector<Record> strays_of(const Group& group, HostId id) {
   std::vector<Record> strays;
   std::ranges::copy_if(records, std::back_inserter(strays), [&](const Record& record) {
     const Incarnation host = record.stamp.incarnation();
-    if (!host.is_blind() || group.notice(id).has_verdict_on(host)) return false;
+    if (group.notice(id).has_verdict_on(record)) return false;
     size_t heirs = 0;
     for (const Record& other : records) {
       if (other.left && other.stamp.incarnation() == host) return false;
       heirs += succeeds(other, record) ? 1 : 0;
     }
-    return heirs < majority_of(group.cluster.disks) &&
+    return heirs < (host.is_blind() ? majority_of(group.cluster.disks) : 1) &&
            (is_retired(group, id, host.epoch) || group.record(id)->stamp.incarnation() != host);
   });
   return strays;

@@ -84,16 +84,20 @@ Libvirtd::Libvirtd() {
   run_ = root_ / "run/libvirt";
 }
 
+Result<Config> Libvirtd::tenure_settings() const {
+  const fs::path file = root_ / fs::path(TENURE_CONFIG_FILE).relative_path();
+  std::error_code missing;
+  return exists(file, missing) ? load_config(file) : Config();
+}
+
 Settings Libvirtd::settings() const {
   auto driver = read_settings(etc_ / "qemu-sanlock.conf");
   driver.emplace("disk_lease_dir", "/var/lib/libvirt/sanlock");
-  const fs::path tenure = root_ / fs::path(TENURE_CONFIG_FILE).relative_path();
-  std::error_code missing;
   return {.locking = read_settings(etc_ / "qemu.conf")["lock_manager"] == "sanlock",
           .automatic = driver["auto_disk_leases"] == "1",
           .requires_leases = driver["require_lease_for_disks"] != "0",
           .lease_folder = driver["disk_lease_dir"],
-          .tenure = exists(tenure, missing) ? load_config(tenure) : Config(),
+          .tenure = tenure_settings(),
           .root = root_};
 }
 

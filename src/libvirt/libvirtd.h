@@ -56,6 +56,7 @@ class Libvirtd {
   Libvirtd();
 
   Settings settings() const;
+  Result<Config> tenure_settings() const;
   bool is_installed() const;
   bool has_hook() const;
   // Those that run, and may write to images.

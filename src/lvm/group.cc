@@ -100,7 +100,11 @@ Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
     const ImageDisks disks = mode == Mode::kShared ? ImageDisks::none() : ImageDisks();
     return lock.become(mode, account_, held, {.image_disks = disks}, {});
   }
-  storage_ = PhysicalVolumes::of(name_, lock_volume_);
+  // A command takes the metadata's lock before any volume's, and has looked for that.
+  const auto metadata = wanted_.find(Lock::kMetadataName);
+  const bool is_recent =
+      lock.kind == Kind::kVolume && metadata != wanted_.end() && !metadata->second.as_leftover;
+  storage_ = PhysicalVolumes::of(name_, lock_volume_, is_recent ? &storage_ : nullptr);
   std::vector<std::string> wholes;
   for (const std::string& whole : storage_.leases) {
     if (lock.kind == Kind::kVolume && !held.contains(whole)) wholes.push_back(whole);
@@ -117,10 +121,11 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
   const std::scoped_lock alone(mutex_);
   const Lock lock(name_, name);
   if (Lock::name_in(lock.lease) != name) return refusal("no lock can have that name");
-  const Expected<Held> held = list();
+  const bool converts = wanted_.contains(name);
+  // A settled account has no leftover, and only a volume's lock depends on the other leases.
+  const Expected<Held> held = settled_ && !converts && lock.kind != Kind::kVolume ? Held() : list();
   if (!held) return tl::make_unexpected(held.error());
   const std::optional<Mode> before = lock.mode_in(*held);
-  const bool converts = wanted_.contains(name);
 
   if (!converts && before == Mode::kExclusive && mode == Mode::kShared && earlier_commands_run()) {
     settled_ = false;
@@ -133,7 +138,7 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
     wanted_[name] = {mode};
   } else {
     wanted_[name] = {mode, before,
-                     before || lock.kind == Kind::kGlobal ? std::nullopt : storage_.failures()};
+                     !before && lock.writes(mode) ? storage_.failures() : std::nullopt};
   }
   return {};
 }
@@ -171,7 +176,7 @@ Expected<> Group::unlock(const std::string& name) {
   if (wanted.as_leftover && earlier_commands_run()) return {};
   if (lock.kind == Kind::kVolume && may_be_active(name))
     return wanted.as_leftover == Mode::kShared ? become(lock, Mode::kShared) : Expected<>();
-  return list()
+  return (was_settled && lock.kind != Kind::kVolume ? Held() : list())
       .and_then([&](Held held) {
         const auto leases = with_unneeded({lock.lease, lock.gate}, std::move(held));
         return has_written_cleanly(lock, wanted) ? account_.give_back(leases)

@@ -59,7 +59,7 @@ Expected<> check_can_convert(const std::string& lease, const Account& account) {
 
 Lock::Kind kind_of(const std::string& name) {
   if (name == "GLLK") return Lock::Kind::kGlobal;
-  return name == "VGLK" ? Lock::Kind::kMetadata : Lock::Kind::kVolume;
+  return name == Lock::kMetadataName ? Lock::Kind::kMetadata : Lock::Kind::kVolume;
 }
 
 }  // namespace
@@ -85,8 +85,8 @@ std::optional<Mode> Lock::mode_in(const Held& held) const {
 }
 
 bool Lock::is_settled(const Held& held, Mode mode) const {
-  return mode_of(lease, held) == mode &&
-         (mode == Mode::kShared ? !held.contains(gate) : mode_of(gate, held) == mode);
+  if (mode_of(lease, held) != mode) return false;
+  return held.contains(gate) ? keeps_gate(mode) && held.at(gate) == mode : mode == Mode::kShared;
 }
 
 Expected<> Lock::become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
@@ -102,7 +102,8 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
   if (!mode_in(held)) {
     std::vector leases{request(lease, mode), request(gate, mode)};
     for (const std::string& whole : wholes) leases.push_back(request(whole, Mode::kShared));
-    return take_afresh(*this, account, leases).and_then(finish);
+    const Expected<> taken = take_afresh(*this, account, leases);
+    return keeps_gate(mode) ? taken : taken.and_then(open_gate);
   }
   const std::optional<Mode> before = mode_of(lease, held);
   if (before == mode && mode == Mode::kShared) return open_gate();
@@ -113,9 +114,7 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
   if (!step || before == mode) return step;
   if (before) {
     step = check_can_convert(lease, account).and_then([&] {
-      const bool has_written =
-          kind == Kind::kVolume || (kind == Kind::kMetadata && before == Mode::kExclusive);
-      return has_written ? account.release({lease}) : account.give_back({lease});
+      return writes(*before) ? account.release({lease}) : account.give_back({lease});
     });
   }
   return step.and_then([&] { return account.hold({request(lease, mode)}, kLongWait); })

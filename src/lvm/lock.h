@@ -3,7 +3,7 @@
 // One of lvmlockd's locks, as two leases: its own, and a *gate*.
 //
 //     exclusive   holds both alone
-//     shared      takes a share of both, and gives the gate back
+//     shared      takes a share of both. A volume's lasts, so it gives the gate back for its place.
 //
 // A lease changes its mode only by a release. A conversion holds the gate alone meanwhile, so
 // nobody else gets the lock in either mode, and a conversion that fails can go back.
@@ -23,6 +23,7 @@ using Held = std::map<std::string, Mode>;  // An account's leases.
 
 struct Lock {
   enum class Kind : uint8_t { kGlobal, kMetadata, kVolume };
+  static constexpr const char* kMetadataName = "VGLK";
 
   // `name` is lvmlockd's: a volume's UUID, or a fixed word.
   Lock(const std::string& group, const std::string& name);
@@ -31,6 +32,11 @@ struct Lock {
 
   // A conversion that was cut short counts as exclusive once it has given up its share.
   std::optional<Mode> mode_in(const Held& held) const;
+  // Whether the group's physical volumes may be written under it.
+  bool writes(Mode mode) const {
+    return kind == Kind::kVolume || (kind == Kind::kMetadata && mode == Mode::kExclusive);
+  }
+  bool keeps_gate(Mode mode) const { return mode == Mode::kExclusive || kind != Kind::kVolume; }
   bool is_settled(const Held& held, Mode mode) const;
   // From any state, even one that an earlier call left half-way. `like` has the image and its
   // disks. A fresh lock also takes a share of each of `wholes`.

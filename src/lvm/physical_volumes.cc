@@ -125,14 +125,16 @@ std::vector<fs::path> folders_of(const std::string& group, const std::string& lo
 
 }  // namespace
 
-PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string& lock_volume) {
-  const libvirt::Settings settings = libvirt::Libvirtd().settings();
-  const Config config = settings.tenure.value_or(Config());
-  const NamedDrives named = named_drives(config.image_disks.names, settings.root);
-  PhysicalVolumes found;
+PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string& lock_volume,
+                                    const PhysicalVolumes* recent) {
+  const fs::path root = system_root();
+  PhysicalVolumes found{.devices = folders_of(group, lock_volume, root)};
+  if (recent != nullptr && recent->devices == found.devices) return *recent;
+
+  const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
+  const NamedDrives named = named_drives(config.image_disks.names, root);
   std::vector<Storage::Array> arrays;
   bool shows_each_array = true;
-  found.devices = folders_of(group, lock_volume, settings.root);
   for (const fs::path& device : found.devices) {
     if (device.empty()) continue;
     Storage storage = storage_of_device(device, named);
@@ -143,7 +145,7 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
   }
   if (std::ranges::any_of(found.devices, &fs::path::empty)) found.devices.clear();
   if (found.devices.empty() || !shows_each_array) return found;
-  if (const auto seen = LockArrays(config.disks, settings.root).disks_on_each(arrays)) {
+  if (const auto seen = LockArrays(config.disks, root).disks_on_each(arrays)) {
     const auto mapped = config.image_disks.find("", "/dev/" + group + "/");
     found.image_disks = places_in(*seen | mapped.value_or(DiskSet()));
   }

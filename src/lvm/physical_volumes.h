@@ -15,7 +15,9 @@ namespace tenure::lvm {
 
 struct PhysicalVolumes {
   // From the metadata beside the group's `lvmlock` volume, since another host may have added one.
-  static PhysicalVolumes of(const std::string& group, const std::string& lock_volume);
+  // If none has, a `recent` result saves the search of sysfs for their arrays. It may be null.
+  static PhysicalVolumes of(const std::string& group, const std::string& lock_volume,
+                            const PhysicalVolumes* recent);
 
   // It changes with each write to them that fails. Unset if Linux does not count those.
   std::optional<std::string> failures() const;

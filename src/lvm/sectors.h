@@ -3,6 +3,7 @@
 // A group's hidden `lvmlock` volume. sanlock keeps its leases there, one in each slot. Tenure keeps
 // only the slots' names, by which lvmlockd finds a free one. No lock depends on them.
 
+#include <cstdint>
 #include <string>
 #include <tl/expected.hpp>
 

@@ -13,7 +13,7 @@ constexpr size_t kMostPoolBytes = 18 << 20;
 constexpr Duration kKeep = 1s;
 // A busy process never pauses, and would keep the memory of its worst overload for good.
 constexpr Duration kLongestKeep = 5s;
-constexpr size_t kBuffersOfABallot = 2;  // It reads the table from two disks.
+constexpr size_t kBuffersOfABallot = 3;  // It reads a part of the table from each disk at a time.
 
 // Larger than the table of 2,000 hosts, as when a host joins.
 bool is_outsize(size_t bytes) { return bytes > 3 << 19; }

@@ -24,15 +24,16 @@ TEST_F(BufferPoolTest, ReusesOnlyWhatWasGivenBack) {
   EXPECT_NE(pool_.take(kTable), again);
 }
 
-TEST_F(BufferPoolTest, KeepsTheLastTwoTablesThroughAPause) {
-  std::vector in_use{pool_.take(kTable), pool_.take(kTable), pool_.take(kTable),
+TEST_F(BufferPoolTest, KeepsTheLastThreeTablesThroughAPause) {
+  std::vector in_use{pool_.take(kTable), pool_.take(kTable), pool_.take(kTable), pool_.take(kTable),
                      pool_.take(kOutsize)};
   const std::vector<Given> given(in_use.begin(), in_use.end());
   in_use.clear();
   ASSERT_TRUE(eventually([&] { return given[0].expired(); }));
   EXPECT_FALSE(given[1].expired());
   EXPECT_FALSE(given[2].expired());
-  EXPECT_TRUE(given[3].expired());
+  EXPECT_FALSE(given[3].expired());
+  EXPECT_TRUE(given[4].expired());
 }
 
 TEST_F(BufferPoolTest, KeepsTheTablesThoughSmallerReadsCameLater) {

@@ -83,7 +83,7 @@ TEST_F(Platform, ListeningReplacesOnlyAnAbandonedSocket) {
   EXPECT_THAT(listen_unix(loop_.io(), path(std::string(200, 'x'))).error(), HasSubstr("107 bytes"));
 }
 
-TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle) {
+TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsThreeWhenIdle) {
   BufferPool pool(loop_.io());
   auto first = pool.take(1 << 20);
   const std::weak_ptr<void> kept = first;
@@ -93,12 +93,15 @@ TEST_F(Platform, ThePoolReusesOnlyFreeBuffersAndKeepsTwoWhenIdle) {
   EXPECT_EQ(pool.take(700 << 10), kept.lock());
   EXPECT_EQ(pool.take(700 << 10)->size(), 700 << 10);
   const std::weak_ptr<void> older = std::exchange(held, nullptr);
+  auto other = pool.take(300 << 10);
   const std::weak_ptr<void> small = pool.take(300 << 10);
+  const std::weak_ptr<void> third = std::exchange(other, nullptr);
 
   EXPECT_TRUE(eventually([&] { return older.expired(); }));
 
   EXPECT_FALSE(kept.expired());
   EXPECT_FALSE(small.expired());
+  EXPECT_FALSE(third.expired());
 
   const std::weak_ptr<void> huge = pool.take(2 << 20);
   EXPECT_TRUE(kept.expired());

@@ -115,6 +115,8 @@ std::vector<std::string> stay_resident() {
   return refused;
 }
 
+void share_one_heap() { mallopt(M_ARENA_MAX, 1); }
+
 // glibc frees with MADV_DONTNEED, which locked pages ignore.
 void release_free_memory() {
   renew_cached_blocks();

@@ -186,7 +186,7 @@ class Node::Impl {
     roster_->board().note_joined();
     roster_->changed().notify();
     recovery_->set_own_id(member_->id());
-    laggards_.emplace(disks_, *roster_);
+    laggards_.emplace(disks_, *roster_, member_->resumed());
     retimer_.emplace(disks_, *roster_, *member_);
     Tasks listening;
     listening.spawn(start_looking_out());

@@ -28,7 +28,7 @@ def test_a_soak_keeps_every_promise_and_leaks_no_descriptor(passed):
     assert passed["promises"] and passed["descriptors"]
 
 
-@open_bug("N6: a few hosts are reset though the timers do not call for it", strict=False)
+@open_bug("Z1: a few hosts are reset though the timers do not call for it", strict=False)
 def test_a_soak_resets_no_host_needlessly(passed):
     assert passed["resets"]
 

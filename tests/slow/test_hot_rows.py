@@ -3,7 +3,7 @@
 import functools
 
 import pytest
-from simulated import bench_row, open_bug
+from simulated import bench_row
 
 pytestmark = pytest.mark.parametrize("options", [(), ("--luns",)], ids=["nbd", "luns"])
 figures = functools.cache(bench_row)
@@ -13,6 +13,5 @@ def test_hot_leases_reset_nobody(bin_dir, options):
     assert "; 0 resets;" in figures(bin_dir, "hot", "two-lane", *options)
 
 
-@open_bug("U21: pulses take the last room of full arrays")
 def test_no_wait_for_a_hot_lease_times_out(bin_dir, options):
     assert figures(bin_dir, "hot", "two-lane", *options).endswith("; 0 resets; met\n")

@@ -17,9 +17,6 @@ Json = dict[str, Any]
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[2] / "build")) / "bin"
 START_SECONDS = 1
-START = f"""read -r version
-echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
-exec sleep {START_SECONDS}"""
 # A guest that ends after its start command has succeeded was stopped, and is rightly left alone.
 # So where starts can fail, the command outlasts the guest's attempt, for up to 4 s.
 FALLIBLE_START = f"""read -r version
@@ -42,8 +39,9 @@ class Boot:
         orders = self._folder / "orders"
         os.mkfifo(orders)
         self._orders = os.fdopen(os.open(orders, os.O_RDWR), "wb", buffering=0)
-        start = FALLIBLE_START if fail_one_in else START
-        settings = {**settings, "start": ["/bin/sh", "-c", start, str(orders)]}
+        start = (["/bin/sh", "-c", FALLIBLE_START, str(orders)] if fail_one_in else
+                 [str(BIN / "tenure-lab-start"), str(orders), str(START_SECONDS)])
+        settings = {**settings, "start": start}
         (self._folder / "tenure.toml").write_text(
             "[ha]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
         self._read = 0
@@ -56,7 +54,7 @@ class Boot:
               open(self._folder / f"{program}.log", "a") as log):
             self.processes.append(subprocess.Popen(
                 [BIN / "tenure-lab", "exec", self._out, str(self.host), "--", BIN / program,
-                 *words], stdout=out, stderr=log, start_new_session=True))
+                 *words], stdout=out, stderr=log, process_group=0))
 
     def start_service(self) -> None:
         self._run("tenure-ha", "--config", str(self._folder / "tenure.toml"))
@@ -145,6 +143,9 @@ class Fleet:
             last = self.boots.get(host["host"])
             if host["up"] and host["pids"]["daemon"] and (not last or last.boot != host["boot"]):
                 self._past += [last] if last else []
+                # A large fleet needs nearly all of the machine's process IDs.
+                for process in last.processes if last else []:
+                    process.poll()
                 self.boots[host["host"]] = Boot(self.out, host["host"], host["boot"],
                                                 self._settings, self._fail_one_in)
         news = [record for boot in [*self._past, *self.boots.values()]

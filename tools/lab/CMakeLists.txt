@@ -19,6 +19,12 @@ target_link_libraries(tenure-lab-client PRIVATE CLI11::CLI11 lab_common libtenur
 add_executable(tenure-lab-guests guests/guests.cc guests/main.cc)
 target_link_libraries(tenure-lab-guests PRIVATE CLI11::CLI11 lab_common libtenure platform)
 
+# Static, or the starts of 800 hosts would queue for one kernel's locks on the shared libraries.
+add_executable(tenure-lab-start guests/start.cc)
+target_compile_options(tenure-lab-start PRIVATE -fno-sanitize=all)
+target_link_options(tenure-lab-start PRIVATE -fno-sanitize=all -static)
+add_dependencies(tenure-lab-guests tenure-lab-start)
+
 # Not instrumented: it is preloaded into programs that have no sanitizer, such as a guest's shell.
 add_library(tenure-lab-clock MODULE skewed_clock.cc)
 target_compile_options(tenure-lab-clock PRIVATE -fno-sanitize=all)

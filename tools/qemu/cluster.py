@@ -15,7 +15,10 @@ from typing import Any
 from qemu.guest import Failure, Guest, wait_for
 from qemu.image import Image, build_image
 
+# The default fence times, as docs/reference/timers.md gives them.
 FENCE = 36.0
+FENCE_ON_ISCSI = 44.0
+FENCE_ON_ITCO = 48.0
 REFRESH = 10.0  # Even on slow disks, a host renews twice in this time, and does its chores once.
 I6300ESB = ["-device", "i6300esb"]
 ITCO = ["-machine", "q35", "-global", "ICH9-LPC.noreboot=false"]

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable
 
-from qemu.cluster import DRIVES, FENCE, ITCO, Cluster, Host, expect, expect_text
+from qemu.cluster import DRIVES, FENCE, FENCE_ON_ITCO, ITCO, Cluster, Host, expect, expect_text
 from qemu.guest import wait_for
 
 # A grant comes a little before its holder's first write, which is what can be seen from outside.
@@ -23,7 +23,7 @@ def expect_reason(host: Host, reason: str) -> None:
 
 
 def expect_fencing(cluster: Cluster, fault: Callable[[Host], object], reason: str,
-                   mend: Callable[[Host], object] | None = None) -> str:
+                   mend: Callable[[Host], object] | None = None, fence: float = FENCE) -> str:
     """`mend` is for a fault of the disks. After any other, only the reset stops the writer."""
     holder, rival = cluster.hosts
     began = time.time()
@@ -34,7 +34,7 @@ def expect_fencing(cluster: Cluster, fault: Callable[[Host], object], reason: st
         mend(holder)
     taken = cluster.first_write(rival)
     expect(reset + GRANT_TO_WRITE < taken.after, f"reset at {reset}, and taken over by {taken}")
-    expect(reset < struck + FENCE, f"the reset took {reset - struck:.1f} s")
+    expect(reset < struck + fence, f"the reset took {reset - struck:.1f} s")
     if not mend:
         expect(cluster.writes_of(holder)[-1].before > reset - 3, "the writer ended early")
     expect_reason(holder, reason)
@@ -100,9 +100,10 @@ def kill_frozen_feeder(cluster: Cluster) -> str:
 def freeze_daemon_on_itco(cluster: Cluster) -> str:
     holder, _ = cluster.contest(ITCO)
     expect_text("counts each timeout twice", holder.findings("watchdog"))
-    time.sleep(FENCE)
+    time.sleep(FENCE_ON_ITCO)
     holder.expect_no_reset()
-    return expect_fencing(cluster, lambda host: signal(host, "STOP", "tenured"), "frozen")
+    return expect_fencing(cluster, lambda host: signal(host, "STOP", "tenured"), "frozen",
+                          fence=FENCE_ON_ITCO)
 
 
 STORIES = [cut_disks, fail_disks, freeze_daemon, kill_feeder, lose_daemon, kill_frozen_feeder,

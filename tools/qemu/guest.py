@@ -3,6 +3,7 @@
 import base64
 import json
 import queue
+import re
 import socket
 import subprocess
 import threading
@@ -29,6 +30,16 @@ def wait_for(what: str, probe: Callable[[], T | None], patience: float = PATIENC
             raise Failure(f"waited {patience:.0f} s in vain for {what}")
         time.sleep(0.1)
     return found
+
+
+def clock_options() -> str:
+    """Has a guest read the CPU's counter, as real hosts do. Otherwise it would use an emulated
+    HPET, and each look at the clock would be a slow system call.
+
+    QEMU passes on this machine's counter, which ticks at half of its BogoMIPS.
+    """
+    bogomips = re.findall(r"bogomips\s*: (\S+)", Path("/proc/cpuinfo").read_text())
+    return f"tsc=reliable tsc_early_khz={float(bogomips[0]) * 500:.0f}"
 
 
 @dataclass(frozen=True)
@@ -88,7 +99,7 @@ class Guest:
             "-qmp", f"unix:{monitor},server=on,wait=off",
             "-kernel", image.kernel, "-initrd", image.initrd,
             "-append", f"root=LABEL=root rw console=ttyS0 quiet mitigations=off no_timer_check "
-                       f"systemd.hostname={name}",
+                       f"{clock_options()} systemd.hostname={name}",
             "-drive", f"file={root},if=none,id=root,cache=unsafe",
             "-device", "virtio-blk-pci,drive=root,id=root-disk", "-device", "virtio-rng-pci",
             "-virtfs", f"local,path={share},mount_tag=share,security_model=none,readonly=on",

@@ -38,12 +38,22 @@ def life_of_a_group(cluster: Cluster) -> str:
     beta.run("vgchange --lock-stop")
     alpha.run("vgchange -an shared")
     succeeds(alpha, "vgrename shared renamed")
-    start_group(alpha)
+    start_group(alpha, "renamed")
     alpha.run("lvchange -ay renamed/three; vgremove -y renamed")
     for host in alpha, beta:
         succeeds(host, "tenure leave")
         host.expect_no_reset()
     return "a group was created, converted, renamed and removed, and both hosts left"
+
+
+# In each boot, tenured cannot start until lvmlocks.service has failed for want of it.
+LATE_DAEMON = """
+mkdir /etc/systemd/system/tenured.service.d
+cat > /etc/systemd/system/tenured.service.d/late.conf <<END
+[Service]
+ExecStartPre=sh -c 'journalctl -b -u lvmlocks | grep -q "Start a lock manager"'
+END
+"""
 
 
 def volumes_outlive_the_daemons(cluster: Cluster) -> str:
@@ -69,6 +79,7 @@ def volumes_outlive_the_daemons(cluster: Cluster) -> str:
     alpha.run("systemctl stop lvmlockd")
     time.sleep(5)
     expect_refusal(beta, "lvchange -ay shared/three")
+    alpha.run(LATE_DAEMON)
     reboots = []
     for host, other, volume in (alpha, beta, "three"), (beta, alpha, "one"):
         began = time.time()
@@ -77,7 +88,7 @@ def volumes_outlive_the_daemons(cluster: Cluster) -> str:
                                 400)[0] - began)
         succeeds(other, f"lvchange -ay shared/{volume}")
         host.wait_until_up()
-        start_group(host)
+        succeeds(host, f"lvcreate -y -n of-{host.name} -L 4M shared")  # The boot starts the group.
         expect_text("left the cluster", host.run("journalctl -b -1 -u tenured"))
         host.expect_no_reset()
     return f"a shutdown took {reboots[0]:.0f} s with a mounted volume, {reboots[1]:.0f} s without"
@@ -238,13 +249,16 @@ def guest_on_a_volume(cluster: Cluster) -> str:
 
 
 TIMED = {"lvcreate": "lvcreate -y -n v$n -L 4M shared", "lvchange -an": "lvchange -an shared/v$n",
-         "lvchange -ay": "lvchange -ay shared/v$n"}
+         "lvchange -ay": "lvchange -ay shared/v$n",
+         "-an with no locks": "lvchange --lockopt skiplv,skipvg -an shared/v$n",
+         "-ay with no locks": "lvchange --lockopt skiplv,skipvg -ay shared/v$n"}
 
 
 def time_commands(host: Host) -> dict[str, list[float]]:
     """In milliseconds."""
     times = {name: [int(us) / 1000 for us in host.run(
-        f"for n in $(seq 10); do began=${{EPOCHREALTIME/.}}; {command} -qq\n"
+        "for n in $(seq 10); do began=${EPOCHREALTIME/.}\n"
+        f"{command} -qq 2>/run/said || {{ cat /run/said; exit 1; }}\n"
         "echo $((${EPOCHREALTIME/.} - began)); done", 600).split()]
         for name, command in TIMED.items()}
     host.run("lvremove -y shared")

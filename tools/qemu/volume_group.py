@@ -60,9 +60,9 @@ def boot(cluster: Cluster, *hosts_options: Sequence[str]) -> list[Host]:
     return cluster.boot(*([*I6300ESB, *luns, *options] for options in hosts_options))
 
 
-def start_group(host: Host) -> None:
-    """lvmlockd gives udev only a second to make the link to the group's lock volume."""
-    succeeds(host, "vgchange --lock-start")
+def start_group(host: Host, group: str = "shared") -> None:
+    """Its LUNs may have yet to appear, and lvmlockd gives udev only a second to make a link."""
+    succeeds(host, f"vgchange --lock-start {group}")
 
 
 def create_group(hosts: Sequence[Host], luns: Sequence[str]) -> None:

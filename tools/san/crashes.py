@@ -2,7 +2,7 @@
 
 import time
 
-from qemu.cluster import FENCE, REFRESH, Host, expect, expect_text
+from qemu.cluster import REFRESH, Host, expect, expect_text
 from qemu.guest import wait_for
 from san.outliving_writes import drop, stop_dropping
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
@@ -45,7 +45,7 @@ def crash_while_multipath_queues(san: San) -> str:
     start_holder(san)
     san.array.run(LOSE_ARRAY_2)
     down = crash_in_a_write(san, host, 2)
-    time.sleep(FENCE)
+    time.sleep(san.transport.fence)
     host.run("systemctl reload tenured")
     expect_undisturbed(san, host)
     san.array.run("nft delete table ip cut")
@@ -67,7 +67,7 @@ def crash_while_a_path_hangs(san: San) -> str:
              lambda: "packets 0 " not in san.array.run("nft list table ip cut"))
     san.cut(host, [0])
     down = crash_in_a_write(san, host, 1)
-    time.sleep(2 * FENCE)
+    time.sleep(2 * san.transport.fence)
     expect_undisturbed(san, host)
     return f"resumed after {down:.1f} s"
 
@@ -81,7 +81,7 @@ def crash_while_nfs_has_a_write(san: San) -> str:
     host.run("kill -KILL $(systemctl show --value -p MainPID tenured)")
     wait_for("the next daemon", lambda: "resuming as host ID" in host.log())
     stop_dropping(host)
-    time.sleep(FENCE)
+    time.sleep(san.transport.fence)
     expect_undisturbed(san, host)
     wait_for("the disks to recover", lambda: is_healthy(host))
     return "it resumed"

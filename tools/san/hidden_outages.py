@@ -3,7 +3,7 @@
 import time
 from collections.abc import Sequence
 
-from qemu.cluster import FENCE, REFRESH, Host, expect
+from qemu.cluster import REFRESH, Host, expect
 from qemu.guest import wait_for
 from qemu.open_bugs import open_bug
 from san.paths import expect_undisturbed, is_healthy, start_holder
@@ -59,7 +59,7 @@ def restore_while_offline(san: San) -> str:
     while time.time() < back and not san.writes_of(beta):
         time.sleep(0.1)
     san.array.run(set_online(0, [alpha], True))
-    time.sleep(FENCE + REFRESH)
+    time.sleep(san.transport.fence + REFRESH)
     san.expect_no_interleaving()
     for host in san.hosts:
         host.expect_no_reset()
@@ -116,7 +116,7 @@ def rename_on_nfs(san: San) -> str:
     """A copy is renamed into place, once the hosts' caches of the folder have grown old."""
     san.boot_all_on_nfs(NVME)
     san.join_all()
-    time.sleep(2 * FENCE)
+    time.sleep(2 * san.transport.fence)
     old = int(san.array.run(RENAME_A_COPY))
     expect(old <= REFRESH + 2, f"the old file took writes until {old} s after the rename")
     return f"the old file took its last write after {old} s"
@@ -129,12 +129,12 @@ def leave_while_one_array_is_down(san: San) -> str:
     san.array.run(set_online(2, [host], False))
     time.sleep(2 * REFRESH)
     host.run("systemctl stop --no-block tenured")
-    time.sleep(2 * FENCE)
+    time.sleep(2 * san.transport.fence)
     host.expect_no_reset()
     san.array.run(set_online(2, [host], True))
     wait_for("the leave",
              lambda: host.attempt("systemctl is-active tenured").output == "inactive\n")
-    time.sleep(FENCE)
+    time.sleep(san.transport.fence)
     host.expect_no_reset()
     return "no reset, and it left once the array was back"
 

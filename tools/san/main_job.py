@@ -19,7 +19,7 @@ def hand_over(san: San, giver: Host, taker: Host) -> float:
     return san.first_write(taker).before - san.writes_of(giver)[-1].after
 
 
-def fail_over(san: San, holder: Host, rival: Host) -> str:
+def fail_over(san: San, holder: Host, rival: Host, fence: float) -> str:
     """Cuts the holder off until its reset, and then lets it join again."""
     rival.want_image()
     wait_for("the rival's wait", lambda: holder.name in rival.run("journalctl -u writer"))
@@ -29,18 +29,18 @@ def fail_over(san: San, holder: Host, rival: Host) -> str:
     san.restore(holder)
     taken = wait_for("the takeover", lambda: [w for w in san.writes if w.generation > held])[0]
     expect(taken.host == rival.name and reset < taken.after, f"reset at {reset}, but {taken}")
-    expect(reset < cut + FENCE, f"the reset took {reset - cut:.1f} s")
+    expect(reset < cut + fence, f"the reset took {reset - cut:.1f} s")
     holder.wait_until_up()
     holder.wait_until_joined()
     rival.expect_no_reset()
     return f"reset {reset - cut:.1f} s after the cut, the rival wrote at {taken.after - cut:.1f} s"
 
 
-def main_job(san: San) -> str:
+def main_job(san: San, fence: float) -> str:
     alpha, beta = san.hosts
     san.join_all()
     gap = hand_over(san, alpha, beta)
-    failover = fail_over(san, beta, alpha)
+    failover = fail_over(san, beta, alpha, fence)
     time.sleep(5)
     san.expect_no_interleaving()
     expect(len({write.generation for write in san.writes}) == 3, "not three generations")
@@ -49,22 +49,22 @@ def main_job(san: San) -> str:
 
 def main_job_on_iscsi(san: San) -> str:
     san.boot(ISCSI)
-    return main_job(san)
+    return main_job(san, ISCSI.fence)
 
 
 def main_job_on_nvme(san: San) -> str:
     san.boot(NVME)
-    return main_job(san)
+    return main_job(san, NVME.fence)
 
 
 def main_job_on_nfs(san: San) -> str:
     san.boot(ISCSI, nfs=True)
-    return main_job(san)
+    return main_job(san, ISCSI.fence)
 
 
 def main_job_all_on_nfs(san: San) -> str:
     san.boot_all_on_nfs()
-    return main_job(san)
+    return main_job(san, FENCE)
 
 
 STORIES = [main_job_on_iscsi, main_job_on_nvme, main_job_on_nfs, main_job_all_on_nfs]

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from qemu.cluster import FENCE, Host, expect
+from qemu.cluster import Host, expect
 from qemu.guest import wait_for
 from qemu.open_bugs import open_bug
 from san.rig import ISCSI, San
@@ -243,7 +243,8 @@ def forced_reboot_that_hangs(san: San) -> str:
     expect(holder.monitor.times_of("WATCHDOG", cut), "the rival wrote, and there was no reset")
     reset = holder.wait_for_reset(cut)
     expect(holder.monitor.times_of("RESET", cut)[0] == reset, "the reboot did not hang")
-    expect(reset < min(taken.after, cut + FENCE), f"reset at {reset}, and taken over by {taken}")
+    expect(reset < min(taken.after, cut + san.transport.fence),
+           f"reset at {reset}, and taken over by {taken}")
     san.restore(holder)
     holder.wait_until_up()
     holder.wait_until_joined()

@@ -2,7 +2,7 @@
 
 import time
 
-from qemu.cluster import FENCE, Host, expect
+from qemu.cluster import Host, expect
 from qemu.guest import wait_for
 from san.rig import ISCSI, LOCKS, NVME, San, Transport
 
@@ -171,7 +171,7 @@ def hang_either_path(san: San) -> str:
     start_holder(san)
     for link in 0, 1:
         san.cut(host, [link])
-        time.sleep(FENCE)
+        time.sleep(san.transport.fence)
         san.restore(host)
         expect_undisturbed(san, host)
         wait_for("the hung requests to end", lambda: not any(

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from qemu.cluster import I6300ESB, Host, Rig, needed_by, writer
+from qemu.cluster import FENCE, FENCE_ON_ISCSI, I6300ESB, Host, Rig, needed_by, writer
 from qemu.guest import Guest, wait_for
 from qemu.image import Image, build_image
 
@@ -66,15 +66,16 @@ class Transport:
     name: str
     stem: str  # With a LUN's number after it, that LUN's device on a host.
     paths: str  # A script that prints a line for each working path.
+    fence: float  # Of a host that reaches the lock LUNs this way.
 
     def device(self, lun: str) -> str:
         return f"{self.stem}{LUNS.index(lun)}"
 
 
 ISCSI = Transport("iscsi", "/dev/mapper/36001405aaaaaaaaaaaaaaaaaaaaaaaa",
-                  "multipathd show paths raw format '%t %T' | grep 'active ready'")
+                  "multipathd show paths raw format '%t %T' | grep 'active ready'", FENCE_ON_ISCSI)
 NVME = Transport("nvme", "/dev/disk/by-id/nvme-uuid.aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaa",
-                 "grep live /sys/block/nvme*c*/device/state")
+                 "grep live /sys/block/nvme*c*/device/state", FENCE)
 
 
 def image_for(deb: Path, cache: Path) -> Image:

@@ -42,27 +42,16 @@ else()
 endif()
 foreach(index RANGE 7)
   math(EXPR from "${index} * ${slice}")
-  set(count ${slice})
-  # These show the open bug X92, so tests/test_open_seeds.py runs them and expects them to fail.
-  foreach(open 4316 6412)
-    math(EXPR before "${open} - ${from}")
-    if(before GREATER 0 AND before LESS count)
-      add_test(NAME Seeds.From${from}
-        COMMAND tenure-sim seeds --from ${from} --count ${before} --jobs 1)
-      math(EXPR count "${count} - ${before} - 1")
-      math(EXPR from "${open} + 1")
-    endif()
-  endforeach()
-  add_test(NAME Seeds.From${from} COMMAND tenure-sim seeds --from ${from} --count ${count} --jobs 1)
+  add_test(NAME Seeds.From${from} COMMAND tenure-sim seeds --from ${from} --count ${slice} --jobs 2)
 endforeach()
 # Seeds from here on also draw the rare faults.
-add_test(NAME Seeds.From12000 COMMAND tenure-sim seeds --from 12000 --count ${slice} --jobs 1)
+add_test(NAME Seeds.From12000 COMMAND tenure-sim seeds --from 12000 --count ${slice} --jobs 2)
 # And from here on, hosts hold hundreds of leases each.
 math(EXPR dense "${slice} / 5")
-add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dense} --jobs 1)
+add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dense} --jobs 2)
 foreach(from 0 1500 12000)
   add_test(NAME Seeds.OnLunsFrom${from}
-    COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 1)
+    COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 2)
 endforeach()
 
 # These keep no real time, so scripts/test runs them when the CPU is idle, and the longest first.

@@ -8,7 +8,7 @@
 namespace tenure {
 
 void Census::search(Search search) {
-  if (waiting_.empty() && running_.empty()) pause_.set(host_now() + 5ms);
+  if (waiting_.empty() && running_.empty()) pause_.set(rested_);
   waiting_.push_back(std::move(search));
 }
 
@@ -27,18 +27,20 @@ void Census::start_pass() {
 }
 
 void Census::step() {
-  if (next_ == std::filesystem::directory_iterator()) return end_pass();
-
-  const std::string name = next_->path().filename();
-  pid_t pid = 0;
-  std::from_chars(name.data(), name.data() + name.size(), pid);
-  if (pid > 0 && !inspected_.contains(pid)) {
-    if (const Result<> inspected = inspect(pid); !inspected) return retry(inspected.error());
-    inspected_.insert(pid);
+  constexpr int kEntriesInAStep = 32;
+  for (int count = 0; count < kEntriesInAStep; ++count) {
+    if (next_ == std::filesystem::directory_iterator()) return end_pass();
+    const std::string name = next_->path().filename();
+    pid_t pid = 0;
+    std::from_chars(name.data(), name.data() + name.size(), pid);
+    if (pid > 0 && !inspected_.contains(pid)) {
+      if (const Result<> inspected = inspect(pid); !inspected) return retry(inspected.error());
+      inspected_.insert(pid);
+    }
+    std::error_code error;
+    next_.increment(error);
+    if (error) return retry("cannot list /proc: " + error.message());
   }
-  std::error_code error;
-  next_.increment(error);
-  if (error) return retry("cannot list /proc: " + error.message());
   turns_.add([this] { step(); });
 }
 
@@ -67,7 +69,8 @@ void Census::end_pass() {
   if (pass_again_) return pause_.set(kLongAgo);
   const std::vector<Search> finished = std::exchange(running_, {});
   inspected_ = decltype(inspected_)();
-  // The pause bounds the cost of a tree whose processes come and go.
+  // The pauses bound the cost of a tree whose processes come and go.
+  rested_ = host_now() + 5ms;
   if (!waiting_.empty()) pause_.set(host_now() + 20ms);
   for (const Search& search : finished) search.done();
 }

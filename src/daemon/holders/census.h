@@ -42,6 +42,7 @@ class Census {
   std::filesystem::directory_iterator next_;
   std::unordered_set<pid_t> inspected_;
   bool pass_again_ = false;
+  Time rested_ = kLongAgo;
   Alarm pause_{loop_.io(), [this] { start_pass(); }};
 };
 

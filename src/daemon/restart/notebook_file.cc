@@ -16,6 +16,8 @@ namespace tenure {
 namespace {
 
 constexpr size_t kLeastBytes = 64 << 10;
+// A log grows fourfold before the next begins after it, and so does that one.
+constexpr size_t kRoomForALog = 8;
 constexpr uint32_t kNoLog = 2;
 
 }  // namespace
@@ -68,7 +70,7 @@ Result<std::unique_ptr<NotebookFile>> NotebookFile::open(FileDescriptor file) {
     return failure("its notebook is missing");
   }
   std::unique_ptr<NotebookFile> opened(new NotebookFile(std::move(file)));
-  if (Result<> mapped = opened->map(status.st_size); !mapped) return failure("{}", mapped.error());
+  if (Result<> mapped = opened->grow(status.st_size); !mapped) return failure("{}", mapped.error());
   const Head& head = opened->head();
   if (head.format != Notebook::kFormat) {
     return failure("its notebook has format {}, and this version reads only {}", head.format,
@@ -110,6 +112,16 @@ void NotebookFile::keep(std::string_view log, size_t same) {
   const uint32_t spare = head().current == 0 ? 1 : 0;
   head().logs[spare] = next;
   head().current = spare;
+  if (same == 0 && next.begin == sizeof(Head)) shrink(kRoomForALog * log.size());
+}
+
+// Gives back what a burst of leases took. The seal keeps the file's size, so the rest is a hole.
+void NotebookFile::shrink(size_t bytes) {
+  bytes = std::bit_ceil(std::max(bytes, kLeastBytes));
+  const size_t before = memory_.size();
+  if (bytes >= before || !map(bytes)) return;
+  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(bytes),
+            static_cast<off_t>(before - bytes));
 }
 
 // Allocating now spares a later store a SIGBUS.

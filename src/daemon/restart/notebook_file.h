@@ -36,6 +36,7 @@ class NotebookFile final : public Notebook::Keeper {
   explicit NotebookFile(FileDescriptor file);
   Head& head() const;
   Result<> grow(size_t bytes);
+  void shrink(size_t bytes);
   Result<> map(size_t bytes);
 
   FileDescriptor file_;

@@ -75,7 +75,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
     case Action::kRescue:
       return rescue(request, peer.pid());
     case Action::kSettle:
-      calls.settle(lease, generation, confirm(id));
+      settling_.spawn(settle(id, lease, generation));
       return {};
     case Action::kGiveBack:
       calls.give_back(lease, generation, confirm(id));
@@ -91,6 +91,13 @@ Task<> LostRequests::watch(wire::Id id, uint64_t seen) {
   Answered<Estates> estates = co_await host_.lost().await_change(seen);
   if (!estates) co_return send_(wire::Done{id, to_error(std::move(estates.error()))});
   send_(wire::LostReply{.id = id, .estates = std::move(*estates)});
+}
+
+// A guest that dies before it hears of its grant must not pass for one that was stopped.
+Task<> LostRequests::settle(wire::Id id, std::string lease, Generation generation) {
+  if (co_await host_.await_takers_answer(lease))
+    co_return host_.lost().settle(lease, generation, confirm(id));
+  send_(wire::Done{id, Error{ErrorCode::kOutdated, "the process that took that rescue has ended"}});
 }
 
 Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {

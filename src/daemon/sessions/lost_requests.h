@@ -33,6 +33,7 @@ class LostRequests {
 
   Result<> start(wire::AboutLost& request, Peer& peer);
   Task<> watch(wire::Id id, uint64_t seen);
+  Task<> settle(wire::Id id, std::string lease, Generation generation);
   Result<> rescue(const wire::AboutLost& request, int pid);
   void forget_ended_rescues();
   LostCalls::Done<> confirm(wire::Id id);
@@ -43,6 +44,7 @@ class LostRequests {
   std::function<void(const wire::Reply&)> send_;
   std::map<wire::Id, Task<>> watches_;
   std::map<wire::Id, Rescue> rescues_;
+  Tasks settling_;
   Lifetime lifetime_;
 };
 

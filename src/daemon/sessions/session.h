@@ -62,7 +62,8 @@ class Session {
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
     bool reads_any_device = false;
-    Birth granted;  // No later than any grant in `unsent`.
+    std::map<uint32_t, std::weak_ptr<bool>> rescues;  // Grant::is_answered, by index.
+    Birth granted;                                    // No later than any grant in `unsent`.
   };
   struct Grant {
     Generation generation = 0;
@@ -81,6 +82,7 @@ class Session {
     bool offering = false;                        // It is then to be offered, and not released.
     Offspring offspring;                          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
+    std::shared_ptr<bool> is_answered;            // See Host::note_taker.
   };
   using Grants = std::multimap<std::string, Grant>;
   using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.

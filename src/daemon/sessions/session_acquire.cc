@@ -208,6 +208,8 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
   made.offspring.granted = held_since(asked).value_or(acquires_[id].granted);
   made.has_value = !asked.value.empty();
+  made.is_answered = host_.note_taker(lease);
+  if (made.is_answered) acquires_[id].rescues[index] = made.is_answered;
   note_grant(lease, held_.emplace(lease, made)->second);
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (const auto open = offered_.find(lease);
@@ -287,6 +289,8 @@ void Session::send_decisions(wire::Id id, size_t most) {
   unsent.erase(unsent.begin(), end);
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
+    const auto rescue = open->second.rescues.extract(decision.index);
+    if (rescue && !decision.error && !rescue.mapped().expired()) *rescue.mapped().lock() = true;
   }
   if (!unsent.empty()) {
     turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));

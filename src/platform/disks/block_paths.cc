@@ -1,13 +1,13 @@
 #include "platform/disks/block_paths.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
-
-#include <set>
 
 #include <algorithm>
 #include <array>
 #include <set>
 
+#include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -23,9 +23,17 @@ bool has(const fs::path& path) {
   return exists(path, ignored);
 }
 
-fs::path whole_device(const fs::path& folder) {
+// Empty if it leads nowhere. canonical() would make a system call for each part of each link, and
+// every request to a disk waits for a look at its paths.
+fs::path target_of(const fs::path& link) {
+  const FileDescriptor target(open(link.c_str(), O_PATH | O_CLOEXEC));
   std::error_code ignored;
-  const fs::path device = canonical(folder, ignored);
+  return target ? fs::read_symlink(fmt::format("/proc/thread-self/fd/{}", target.get()), ignored)
+                : "";
+}
+
+fs::path whole_device(const fs::path& folder) {
+  const fs::path device = target_of(folder);
   return has(device / "partition") ? device.parent_path() : device;
 }
 
@@ -109,11 +117,10 @@ std::vector<fs::path> paths_of(const fs::path& device) {
 }
 
 fs::path transport_of(const fs::path& path) {
-  std::error_code ignored;
-  return canonical(path / "device", ignored).parent_path().parent_path();
+  return target_of(path / "device").parent_path().parent_path();
 }
 
-bool is_iscsi(const fs::path& path) { return has(transport_of(path) / "iscsi_session"); }
+bool is_iscsi(const fs::path& path) { return has(path / "device/../../iscsi_session"); }
 
 bool is_up(const fs::path& path) {
   const std::string state = first_line(path / "device/state");

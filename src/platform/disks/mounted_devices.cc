@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 #include <set>
 #include <sstream>
@@ -83,12 +84,14 @@ std::optional<bool> is_writable(const fs::path& entry, const FileSystems& table,
 }  // namespace
 
 std::optional<dev_t> device_number_in(const std::string& text) {
-  std::istringstream words(text);
+  const char* const end = text.data() + text.size();
   uint32_t high = 0;
   uint32_t low = 0;
-  char colon = 0;
-  if (words >> high >> colon >> low && colon == ':') return makedev(high, low);
-  return std::nullopt;
+  const auto [colon, error] = std::from_chars(text.data(), end, high);
+  if (error != std::errc() || *colon != ':' ||
+      std::from_chars(colon + 1, end, low).ec != std::errc())
+    return std::nullopt;
+  return makedev(high, low);
 }
 
 std::string device_path_of(dev_t device) {
@@ -111,8 +114,10 @@ bool is_built_on(dev_t device, dev_t base, std::optional<dev_t> (*device_at)(con
 std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
   std::vector<MountLine> mounts;
   std::istringstream lines(mountinfo);
+  std::istringstream words;  // Making one costs more than reading a line, and grants wait for this.
   for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
+    words.clear();
+    words.str(line);
     std::string word;
     words >> word >> word >> word;
     MountLine& mount = mounts.emplace_back(device_number_in(word).value_or(0));

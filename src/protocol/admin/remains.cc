@@ -58,7 +58,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     const auto sector = disk.intact(layout.record(id));
     const Record record = sector ? decode_record(*sector) : Record();
     host.has_record = sector.has_value();
-    host.may_live = !record.left && !notice.has_verdict_on(record.stamp.incarnation());
+    host.may_live = !record.left && !notice.has_verdict_on(record);
     host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
     remains.marks.setting = std::max(remains.marks.setting, record.setting);

@@ -34,6 +34,8 @@ class BallotPolicy {
   virtual bool reads_table_again(const Bid& bid) const = 0;
   // Whether the bid keeps its claim open, and waits for this rival to withdraw.
   virtual bool outlasts(const Bid& bid, const Outcome& rival) const = 0;
+  // Whether a bid that must yield to the rival first reads it again, with its claim still standing.
+  virtual bool looks_again_at(const Bid& bid, const Outcome& rival) const = 0;
   // Whether a bid that has won keeps its claim open while it waits for that drain.
   virtual bool keeps_claim_for(Bid& bid, const Outcome& undrained) const = 0;
 };

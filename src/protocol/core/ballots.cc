@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/core/record_proof.h"
 #include "protocol/core/silent_readers.h"
 
 namespace tenure {
@@ -9,6 +10,8 @@ namespace {
 
 using Kind = Outcome::Kind;
 using Stage = Bid::Stage;
+
+constexpr Duration kRestBetweenLooks = 100us;
 
 }  // namespace
 
@@ -208,9 +211,15 @@ Task<std::optional<Outcome>> Ballots::clear_suspects(Bid& bid) {
     rivals_.read_ahead(bid, std::span(bid.suspects).subspan(next), seen);
     const Epoch epoch = roster_.record(id).stamp.epoch;
     if (std::optional<Outcome> rival = co_await clear(bid, id)) {
-      if (!policy_.outlasts(bid, *rival)) co_return rival;
-      if (!junior) junior = std::move(rival);
-      ++next;
+      if (policy_.outlasts(bid, *rival)) {
+        if (!junior) junior = std::move(rival);
+        ++next;
+      } else if (policy_.looks_again_at(bid, *rival)) {
+        co_await scheduler_.sleep(kRestBetweenLooks);
+        co_await prove_records(disks_, roster_, {disks_.layout().record(id)});
+      } else {
+        co_return rival;
+      }
       continue;
     }
     // If the ID changed hands meanwhile, its area no longer speaks for the old holder.

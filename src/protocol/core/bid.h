@@ -39,6 +39,7 @@ struct Outcome {
   bool unconfirmed = false;     // It names a holder by a record that may be older than the bid.
   bool blind = false;           // For kUndrained: no holder is known, but one cannot be ruled out.
   bool partly_drained = false;  // For kUndrained: a bid with fewer disks may wait no more.
+  bool by_cohort = false;       // For kQueued: `ticket` is only in the same Cohort as its own.
   HostId stray = 0;             // For kUndrained: a stray of this ID may even be running.
 
   bool awaits_drain() const { return kind == Kind::kUndrained || kind == Kind::kAbandoned; }

@@ -7,6 +7,8 @@ constexpr int kRoundTripsToGather = 16;
 constexpr Duration kSlowestPoll = 400ms;
 // Of the slowest. Hosts that give up sweep at once, and their notes may then land out of order.
 constexpr int kMostPolls = 6;
+// Each new call, and each busy moment, may put the sweep off by a beat.
+constexpr int kMostPollsInACrowd = 20;
 // Their calls and replies are one small request.
 constexpr uint32_t kGroupsInAPoll = 8;
 constexpr size_t kCallsOfACrowd = 3;
@@ -30,7 +32,7 @@ class Call {
 
     std::set<Nonce> later_calls;
     rest_ = kRoundTripsToGather * disks_[place_].latency();
-    for (int polls = 0; polls < kMostPolls || !scheduler_.defends("call-times-out");) {
+    for (int polls = 0; polls < most_polls() || !scheduler_.defends("call-times-out");) {
       if (!co_await poll()) co_return false;
       const Nonce call = nonce_at(call_);
       if (call == own && !is_crowded() && (is_on_the_beat_ || !is_rush()))
@@ -52,7 +54,8 @@ class Call {
 
   Task<> await_room_to_search() {
     const Time next_beat = scheduler_.now() + kBeat;
-    const auto others_sweep = [&] { return unanswered_ >= kCallsOfACrowd && !is_rush(); };
+    // A sweep that searches overtake is slow, and they must all wait for it.
+    const auto others_sweep = [&] { return was_crowded_ && unanswered_ > 0; };
     while (is_crowded() || (others_sweep() && scheduler_.now() < next_beat)) {
       scheduler_.reached("calls: let a crowd's sweeps go first");
       if (!co_await poll()) break;
@@ -84,7 +87,14 @@ class Call {
       const Flag reply = decode_flag(poll_->copy(place_, layout_.reply(group)));
       if (reply.date + 2 * kBeat.count() > cells_.date()) ++just_swept_;
     }
+    was_crowded_ |= is_crowded() || unanswered_ >= kCallsOfACrowd;
     co_return true;
+  }
+
+  int most_polls() const {
+    const bool is_patient =
+        (was_crowded_ || is_rush()) && scheduler_.defends("crowd-awaits-its-sweep");
+    return is_patient ? kMostPollsInACrowd : kMostPolls;
   }
 
   bool is_crowded() const {
@@ -133,6 +143,7 @@ class Call {
   bool may_be_last_ = true;
   bool is_on_the_beat_ = false;
   bool is_busy_ = false;
+  bool was_crowded_ = false;  // Or any earlier poll.
   size_t recent_ = 0;
   size_t unanswered_ = 0;
   size_t just_swept_ = 0;

@@ -80,7 +80,7 @@ class Claim {
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {
       scheduler_.reached("claim: closed a half-closed door");
-      co_await write(disks_[place], disks_.layout().door(id_, door_.epoch), door_);
+      co_await close_door(disks_[place], false);
     }
     const bool won = drained && !half_closed_ && co_await split(disks_[place]);
     (won && disks_[place].admitted() ? won_ : lost_).set(place);
@@ -90,22 +90,56 @@ class Claim {
 
   Task<bool> split(Link& link) {
     const SectorNo nonce = disks_.layout().nonce(id_);
-    const SectorNo door = disks_.layout().door(id_, door_.epoch);
     const uint64_t session = link.session();
-    if (!co_await write(link, nonce, nonce_)) co_return false;
-    const std::optional<Stamp> found = co_await read(link, door);
-    if (found && found->epoch >= door_.epoch) co_return false;
-    // A bad door may have been closed, so that disk is lost. Closing it mends it for later claims.
-    if (link.session() != session || !co_await write(link, door, door_) || !found) co_return false;
+    const Extent own = ExtentBuilder(disks_.cluster().id, nonce).begin_sector(nonce_).finish();
+    if (!co_await write(link, own)) co_return false;
+    const Doors doors = co_await read_doors(link);
+    if (doors == Doors::kClosed || link.session() != session) co_return false;
+    const bool may_win = doors == Doors::kOpen;
+    if (!co_await close_door(link, may_win) || !may_win) co_return false;
     co_return co_await read(link, nonce) == nonce_&& link.session() == session;
+  }
+
+  // A doubtful disk is lost, but its door is closed all the same, which mends it for later claims.
+  enum class Doors : uint8_t { kOpen, kDoubtful, kClosed };
+
+  // After a restore, an epoch that has had its verdict can be claimed again, by a host that does
+  // not see that. It may write for a fence time, so its door is no more use than a bad one.
+  Task<Doors> read_doors(Link& link) {
+    const Range doors = disks_.layout().doors(id_);
+    const SectorNo own = disks_.layout().door(id_, door_.epoch);
+    Range range = doors;
+    Buffer data = co_await link.read(range, Lane::kUrgent);
+    if (!data) data = co_await link.read(range = {own}, Lane::kUrgent);
+    Doors found = data ? Doors::kOpen : Doors::kDoubtful;
+    for (SectorNo door = range.first; data && door < range.end(); ++door) {
+      const SectorView sector = sector_at(*data, door - range.first);
+      if (!is_intact(sector, disks_.cluster().id, door)) {
+        if (door == own) found = Doors::kDoubtful;
+      } else if (stamp_of(sector).epoch >= door_.epoch) {
+        co_return Doors::kClosed;
+      } else if (FieldReader(sector).get<Generation>() > roster_.board()[id_].date &&
+                 scheduler_.defends("a-door-has-a-date")) {
+        scheduler_.reached("claim: found a door that is later than its verdict");
+        found = Doors::kDoubtful;
+      }
+    }
+    co_return found;
+  }
+
+  // Only a claimant that may win dates the door.
+  Task<bool> close_door(Link& link, bool may_win) {
+    ExtentBuilder door(disks_.cluster().id, disks_.layout().door(id_, door_.epoch));
+    door.begin_sector(door_).put<Generation>(may_win ? roster_.clock().at(scheduler_.now()) : 0);
+    return write(link, door.finish());
   }
 
   // A claimant that loses is reset if a write is stuck on another disk, so one error must not cost
   // it this one. A late copy of a nonce could make two winners, so the first must have ended.
-  Task<bool> write(Link& link, SectorNo sector, Stamp stamp) {
+  Task<bool> write(Link& link, Extent extent) {
     const uint64_t session = link.session();
-    const std::vector extents{
-        ExtentBuilder(disks_.cluster().id, sector).begin_sector(stamp).finish()};
+    const SectorNo sector = extent.first;
+    const std::vector extents{std::move(extent)};
     if (co_await link.write(extents, Lane::kUrgent)) co_return true;
     const auto is_over = [&] { return link.session() != session || link.has_ended({sector}); };
     co_await disks_.changed().until(is_over, armed_ + disks_.claim_span().expiry / 4);

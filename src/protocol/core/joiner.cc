@@ -22,6 +22,9 @@ constexpr Duration kLabelPoll = 1s;
 constexpr Duration kRingPoll = 1s;
 // Hosts that boot together, or wait for the same verdicts, start their claims this far apart.
 constexpr Duration kSpreadPerId = 250us;
+// Hosts that have waited get their chance together. With a disk down, two claims that overlap are
+// likely both to lose, and a small cluster has few IDs to waste.
+constexpr Duration kSpreadWithADiskDown = 500ms;
 constexpr Duration kLongestBackOff = 2s;
 constexpr size_t kMostWatched = 64;
 // An urgent read gets at least this many sectors in each round trip.
@@ -84,7 +87,9 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     co_await wait_for_an_id();
     if (!crowd_.group().empty()) co_await await_first_survey();
     co_await recovery_.await_leave_to_claim();
-    const Duration spread = kSpreadPerId * roster_.size() + back_off;
+    Duration spread = kSpreadPerId * roster_.size() + back_off;
+    if (has_waited_ && !wanted_id_ && !disks_.is_everything(disks_.answering()))
+      spread = std::max(spread, kSpreadWithADiskDown);
     co_await scheduler_.sleep(scheduler_.random_up_to(spread));
     const std::optional<HostId> id = co_await choose(back_off == 0us);
     if (!id) continue;
@@ -107,8 +112,17 @@ Task<> Joiner::await_first_survey() {
     return disks_.is_majority(disks_.trusted()) && recovery_.first_audit() != kNever;
   };
   bool were_unshared = false;
+  Time look_at = scheduler_.now() + kRingPoll;
   while (!co_await disks_.changed().until(audited, scheduler_.now() + kBoardPoll)) {
     co_await pass_on_losses();
+    // A late disk puts off the audit, which would have started the clock on each dead host.
+    if (scheduler_.now() >= look_at && disks_.puts_off_audit() && !disks_.counts_without_audit() &&
+        scheduler_.defends("a-late-disk-delays-no-verdict")) {
+      look_at = kNever;
+      Ranges pulses;
+      add_rings(pulses, disks_.layout(), watched_, 1);
+      co_await roster_.read(pulses, {From::kOne, Lane::kHint});
+    }
     // Disks that were restored to different moments are unshared until the old hosts' verdicts.
     const bool unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); }).any();
     if (unshared) co_await judge_due(disks_, roster_, roster_.ids());

@@ -4,6 +4,8 @@
 
 #include "protocol/layout/layout.h"
 
+#include "protocol/layout/cohorts.h"
+
 namespace tenure {
 
 bool Ledger::put(const Entry& entry, size_t sector) {
@@ -202,6 +204,8 @@ void Ledger::add_sector_to(Filter& filter, size_t index) const {
   for (const Item* item : sectors_[index].items) {
     add_to_filter(item->entry, item->key, filter);
     if (item->offers) filter.add(Filter::positions(item->key, EntryState::kOffered));
+    if (item->entry.state == EntryState::kWaiting && in_line_ <= kMostWaitsWithCohorts)
+      filter.add(waiting_since(item->key, cohort_of(item->entry.ticket)));
   }
 }
 

@@ -266,13 +266,18 @@ void Membership::begin_renewal() {
                     scheduler_.defends("spans-shrink-slowly") ? renewed_ - date_ : 24h);
 }
 
-// A loss that takes an older record takes a pulse too. So a record is read back soon after it has
-// changed, and otherwise only to find bad sectors.
+// The pulse that is read back is the one before last, and a loss that takes an older record takes
+// that too. So a record is read back twice after a change, and otherwise only to find bad sectors.
 void Membership::read_back() {
-  pulses_.read_back();
   const Timers& timers = disks_.timers();
   const auto& versions = mirror_.progress().acknowledged;
   const bool is_new = versions != versions_read_back_ && pulses_.slow().none();
+  const bool was_new =
+      std::exchange(record_was_new_, is_new) && scheduler_.defends("a-claim-is-read-back-twice");
+  if (was_new) mirror_.read_back_record();
+  // That record is newer than the pulse, so it shows any loss that no later one covers up.
+  if (!was_new || versions != versions_read_back_ || mirror_.progress().unended.any())
+    pulses_.read_back();
   if (!is_new && scheduler_.now() + timers.renew < record_read_back_ + timers.refresh()) return;
   record_read_back_ = scheduler_.now();
   versions_read_back_ = versions;
@@ -289,8 +294,9 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     chores.spawn(
         keep_mending_doors(disks_, place, id_, epoch(), [=, this] { return may_write(place); }));
   // The first interval is cut short at random, to spread out hosts that booted together.
-  Time due =
-      resumed() ? resumed_ : date_ + scheduler_.random_up_to(span_choice_.renewal_interval());
+  Time due = resumed()
+                 ? resumed_
+                 : date_ + scheduler_.random_up_to(span_choice_.renewal_interval(span_.counted));
   while (co_await live_until(due - read_back_lead(disks_))) {
     read_back();
     if (!co_await live_until(due)) break;
@@ -319,7 +325,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     commit_progress();
     scheduler_.log(LogLevel::kDebug, "renewal {} acknowledged", record_.renewal);
     on_renewal({record_.renewal, due, sent, scheduler_.now(), pulses_.holders()});
-    due = hastened_ ? expiry() : date_ + span_choice_.renewal_interval();
+    due = hastened_ ? expiry() : date_ + span_choice_.renewal_interval(span_.counted);
   }
 }
 

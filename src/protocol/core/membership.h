@@ -149,6 +149,7 @@ class Membership {
   uint64_t renewals_since_hastened_ = 0;
   // When the chores that need not follow every pulse were last done.
   Time record_read_back_ = kLongAgo;
+  bool record_was_new_ = false;  // At the last read-back.
   std::array<Mirror::Version, kMaxDisks> versions_read_back_{};
   Time offers_renewed_ = kLongAgo;
   Time peers_noted_ = kLongAgo;

@@ -237,12 +237,28 @@ bool Pulses::may_soon_ration() const {
   return !disks_.is_majority(disks_.taking_writes() & whole);
 }
 
+// Each crash or error during a pulse costs a slot, which a slow disk takes long to give back. So a
+// ring's last two are kept for a time when the host cannot do without that disk.
+bool Pulses::is_in_reserve(size_t place) const {
+  const auto is_short = [this](size_t d) {
+    return disks_[d].has_stray_writes() && (~lost(d)).count() <= 2;
+  };
+  if (!is_short(place) || !scheduler_.defends("last-slots-are-kept")) return false;
+  // A new daemon has yet to hear from its slower disks.
+  const DiskSet unheard = disks_.where([this](size_t d) {
+    return disks_[d].label().kind == Label::Kind::kUnread && !disks_[d].trouble();
+  });
+  return disks_.is_majority((disks_.taking_writes() | unheard) & ~disks_.where(is_short));
+}
+
 // A slow disk gets few pulses, for as long as the others do without it.
 Time Pulses::held_back_until(size_t place) const {
   const Timers& timers = disks_.timers();
   const Ring& ring = rings_[place];
   if (rations_slots(place))
     return std::min(ring.lost_a_slot + rationed_pause(), source_.expiry() - kTimeToRecover);
+  if (is_in_reserve(place))
+    return is_saved() ? source_.expiry() : newest_sent_ + (source_.expiry() - newest_sent_) / 4;
   if (!slow()[place] || !timers.alternates() || needs_a_slow_disk()) return kLongAgo;
   const Time rested = ring.last_sent + timers.slow_renew();
   return is_saved() ? rested : std::min(rested, newest_sent_ + kSlowAnswer);

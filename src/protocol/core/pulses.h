@@ -117,6 +117,7 @@ class Pulses {
   std::optional<size_t> next_slot(size_t place, Slots excluded) const;
   std::optional<Write> next_write(size_t place) const;
   bool rations_slots(size_t place) const;
+  bool is_in_reserve(size_t place) const;
   Time held_back_until(size_t place) const;
   Task<Write> await_a_write(size_t place);
   Task<> keep_up(size_t place);

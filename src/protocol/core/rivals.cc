@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/layout/cohorts.h"
+
 namespace tenure {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr std::array kSuspectStates{EntryState::kHeld, EntryState::kClaiming, En
 constexpr size_t kReadersStates = 2;  // The last so many.
 constexpr size_t kMostWaitersRead = 48;
 constexpr size_t kWaitersReadAtOnce = 12;
+constexpr size_t kCohortsSought = 256;  // On each side of a bid's own.
+// A fuller filter would match some cohort by chance.
+constexpr double kMostFalseCohorts = 0.25 / kCohortsSought;
 
 // A writer may have followed a dead reader and skipped its disk, so a reader drains for it too.
 std::span<const EntryState> suspect_states(const Bid& bid, bool may_be_dead) {
@@ -23,6 +28,39 @@ std::span<const EntryState> suspect_states(const Bid& bid, bool may_be_dead) {
 // of something that only its record tells.
 bool matches_its_record(const Area& area) {
   return area.complete && area.up_to_date && area.newest == area.as_of;
+}
+
+// Takes out of `ids` the waiters whose filters show that they are of another cohort than the bid.
+// Returns those that were earlier, the nearest first.
+std::vector<Outcome> take_dated(const Roster& roster, const Bid& bid, std::vector<HostId>& ids) {
+  std::vector<HostId> sought = ids;
+  const Filter::Positions own = waiting_since(bid.key, cohort_of(bid.ticket));
+  std::erase_if(sought, [&](HostId id) {
+    const Filter& filter = roster.record(id).filter;
+    return filter.matches(own) || filter.false_match_rate() > kMostFalseCohorts;
+  });
+  std::vector<Outcome> earlier;
+  for (size_t away = 1; away <= kCohortsSought && !sought.empty(); ++away) {
+    const Generation gap = away * kTicketsInACohort;
+    for (const Generation ticket : {bid.ticket - gap, bid.ticket + gap}) {
+      const Filter::Positions then = waiting_since(bid.key, cohort_of(ticket));
+      std::erase_if(sought, [&](HostId id) {
+        const Record& record = roster.record(id);
+        if (!record.filter.matches(then)) return false;
+        std::erase(ids, id);
+        if (ticket > bid.ticket) return true;
+        earlier.push_back({.kind = Kind::kQueued,
+                           .host = {id, record.stamp.epoch, record.host_name},
+                           .seen = record.stamp,
+                           .ticket = ticket,
+                           .changes = record.changes,
+                           .state = EntryState::kWaiting,
+                           .by_cohort = true});
+        return true;
+      });
+    }
+  }
+  return earlier;
 }
 
 }  // namespace
@@ -165,12 +203,37 @@ std::vector<HostId> Rivals::contenders(const Bid& bid) const {
   return ids;
 }
 
+// If a place cost a read for every waiter, a line that had grown long would never shrink. So in a
+// long one, only those that may be just ahead are read.
 Task<std::vector<Outcome>> Rivals::line_ahead(Bid& bid) {
   co_await areas_.sift(bid.key, contenders(bid));
   std::vector<HostId> ids = contenders(bid);
   std::erase_if(ids, [&](HostId id) { return bid.behind.contains(id); });
-  bid.unread = ids.size() - std::min(ids.size(), kMostWaitersRead);
-  ids.resize(ids.size() - bid.unread);
+  std::vector<Outcome> earlier;
+  if (!bid.shared && ids.size() > kWaitersReadAtOnce && scheduler_.defends("line-goes-by-cohorts"))
+    earlier = take_dated(roster_, bid, ids);
+  bid.unread = 0;
+  std::vector<Outcome> line = co_await read_waiters(bid, std::move(ids));
+  auto next = earlier.begin();
+  while (next != earlier.end() &&
+         (line.empty() || cohort_of(line.front().ticket) <= cohort_of(next->ticket))) {
+    std::vector<HostId> together;
+    for (const Generation ticket = next->ticket; next != earlier.end() && next->ticket == ticket;)
+      together.push_back((next++)->host.id);
+    std::ranges::move(co_await read_waiters(bid, std::move(together)), std::back_inserter(line));
+    std::ranges::sort(line, std::greater(), &Outcome::seniority);
+  }
+  if (next != earlier.end()) scheduler_.reached("contention: placed waiters by their cohorts");
+  line.insert(line.end(), next, earlier.end());
+  std::ranges::sort(line, std::greater(), &Outcome::seniority);
+  co_return line;
+}
+
+// Those of them that are ahead of the bid, the nearest first.
+Task<std::vector<Outcome>> Rivals::read_waiters(Bid& bid, std::vector<HostId> ids) {
+  const size_t most = std::min(ids.size(), kMostWaitersRead);
+  bid.unread += ids.size() - most;
+  ids.resize(most);
   std::vector<Outcome> line;
   for (size_t next = 0; next < ids.size(); ++next) {
     const HostId id = ids[next];

@@ -42,6 +42,7 @@ class Rivals {
   Outcome describe(HostId id, const Area& area, const Entry* entry = nullptr) const;
 
  private:
+  Task<std::vector<Outcome>> read_waiters(Bid& bid, std::vector<HostId> ids);
   Scheduler& scheduler_;
   Roster& roster_;
   Areas& areas_;

@@ -289,7 +289,7 @@ void Roster::note_news(HostId id) {
   if (id >= hosts_.size()) return;  // The last page has notices to spare.
   Epoch& outlived = hosts_[id].outlived;
   if (std::max(board_[id].retired, incarnation(id).epoch) > outlived ||
-      board_[id].has_verdict_on(incarnation(id)))
+      board_[id].has_verdict_on(record(id)))
     outlived = 0;
   strays_.review(id);
   hidden_.review(id);
@@ -367,7 +367,11 @@ void Roster::retire(HostId id, Generation highest) {
   verdict.highest = std::max(highest, pulse(id).saved);
   const bool was_watched = renewals(id).stamp().incarnation() == incarnation(id) ||
                            !scheduler_.defends("a-verdict-names-only-the-host-watched");
-  if (was_watched && incarnation(id).is_blind()) verdict.named = incarnation(id).salt;
+  // A date would make this a verdict on the stray too.
+  const bool is_disputed = strays_.may_run(id) && scheduler_.defends("no-date-beside-a-stray");
+  if (!is_disputed) verdict.set_date(clock_.at(scheduler_.now()));
+  if (was_watched && (incarnation(id).is_blind() || is_disputed))
+    verdict.named = incarnation(id).salt;
   board_.post(id, verdict);
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.

@@ -23,6 +23,11 @@ bool Screen::Group::matches() const {
   return std::ranges::any_of(cells, [](const Cell& one) { return one.note && one.note->matches; });
 }
 
+bool Screen::Group::awaits_note(size_t place, Generation since) const {
+  const std::optional<Flag>& flag = cells[place].flag;
+  return is_open && !passed_on[place] && flag && flag->date > since && !matches();
+}
+
 Screen::Screen(const Disks& disks, size_t row, uint32_t groups, std::vector<Quarry> quarries)
     : scheduler_(disks.scheduler()),
       layout_(disks.layout()),
@@ -140,14 +145,15 @@ Screen::Groups Screen::matching() const {
 size_t Screen::awaiting_notes(Generation since) const {
   size_t least = size();
   for (const size_t place : places_in(answered_)) {
-    const auto awaits = [&](const Group& group) {
-      const std::optional<Flag>& flag = group.cells[place].flag;
-      return group.is_open && !group.passed_on[place] && flag && flag->date > since &&
-             !group.matches();
-    };
+    const auto awaits = [&](const Group& group) { return group.awaits_note(place, since); };
     least = std::min<size_t>(least, std::ranges::count_if(groups_, awaits));
   }
   return least;
+}
+
+bool Screen::awaits_a_note(uint32_t group, Generation since) const {
+  return std::ranges::any_of(places_in(answered_),
+                             [&](size_t d) { return groups_[group].awaits_note(d, since); });
 }
 
 DiskSet Screen::worth_refreshing(uint32_t group, Generation since) const {

@@ -41,6 +41,8 @@ class Screen {
   Groups matching() const;
   // How many others lack a note on every disk, and have a flag that is dated after `since`.
   size_t awaiting_notes(Generation since) const;
+  // Whether that is so of the group on any disk.
+  bool awaits_a_note(uint32_t group, Generation since) const;
   // The disks on which the group's pages were read for nothing: its flag has had no note since that
   // date, or its note has a name that they have dropped.
   DiskSet worth_refreshing(uint32_t group, Generation since) const;
@@ -68,6 +70,7 @@ class Screen {
     bool may_match = true;  // A new note would.
 
     bool matches() const;
+    bool awaits_note(size_t place, Generation since) const;
   };
 
   uint32_t size() const { return groups_.size(); }

@@ -10,6 +10,13 @@ namespace {
 
 constexpr int kMostLooks = 6;
 constexpr Duration kLongestRest = 500ms;
+// If every host of a fleet has so many rows in flight, the arrays' queues stay short enough for
+// sweeps, and a search that meets one has read little in vain.
+constexpr size_t kRowsInASlice = 2;
+constexpr Duration kQueued = 10ms;
+constexpr int kRoundTripsToASweep = 16;
+// After this, a search takes each further slice as it finds it.
+constexpr Duration kPatienceWithSweeps = 15s;
 // A large fleet's roster knows few of the hosts whose areas would be read after the table.
 constexpr size_t kMarginInALargeFleet = 8;
 // An older head is likely to have changed, which would cost a second look.
@@ -47,11 +54,14 @@ Task<Sights> Search::run(Announcement* claim) {
   claim_ = claim;
   if (early_) co_await read_early_.until([this] { return has_read_early_; });
   const Time began = scheduler_.now();
+  const Generation orphaned = finder_.orphaned_before();
   const bool by_cache = co_await read_cache();
   if (claim != nullptr && claim->has_fallen()) co_return Sights();
   if (!by_cache) co_return std::vector(sought_.size(), Sight{.read_at = co_await read_table()});
   scheduler_.reached("search: by the cache");
-  mend();
+  const Generation orphaned_now = finder_.orphaned_before();
+  mend(scheduler_.defends("slow-search-mends-no-young-flag") ? std::min(orphaned, orphaned_now)
+                                                             : orphaned_now);
   if (!is_hint() && scheduler_.now() > began + kHeirsWaitAtLeast)
     co_await roster_.read(layout_.board(), From::kWhole);
   co_await read_suspects();
@@ -87,7 +97,7 @@ Task<bool> Search::read_cache() {
   if (screens_.empty() || !finder_.uses_cache(screens_.size())) co_return false;
   for (const size_t place : places_in(disks_.cached()))
     eras_[place] = disks_[place].standing().era();
-  if (!co_await look() || !co_await await_notes() || !co_await read_open_groups()) {
+  if (!co_await read_rows() || !co_await read_open_groups()) {
     scheduler_.reached("search: gave the cache up");
     co_return false;
   }
@@ -100,6 +110,7 @@ Task<bool> Search::read_cache() {
 Task<std::optional<Reading>> Search::read(Ranges ranges) {
   Reading reading = co_await roster_.read(std::move(ranges), options_);
   options_.preferred = reading.answered();
+  last_read_took_ = scheduler_.now() - reading.started();
   const DiskSet unbroken =
       disks_.where([this](size_t d) { return eras_[d] == disks_[d].standing().era(); });
   const bool counts = disks_.is_majority(reading.answered() & disks_.cached() & unbroken);
@@ -107,8 +118,46 @@ Task<std::optional<Reading>> Search::read(Ranges ranges) {
   co_return reading;
 }
 
-// Reads the head, the flags, and the pages that are known to be needed, in one round trip.
-Task<bool> Search::look() {
+// A large batch goes a slice at a time. The slices grow while the disks have no queue.
+Task<bool> Search::read_rows() {
+  const auto owes_note = [this](const Screen& screen) {
+    return claim_ != nullptr && claim_->awaits_note(screen.row());
+  };
+  is_sliced_ =
+      screens_.size() >= Publisher::kRowsOfALargeBatch && std::ranges::none_of(screens_, owes_note);
+  const Time began = scheduler_.now();
+  std::span slice = std::span(screens_).first(is_sliced_ ? kRowsInASlice : screens_.size());
+  if (!co_await look(slice) || !co_await await_notes(slice)) co_return false;
+  for (size_t done = slice.size(); done < screens_.size(); done += slice.size()) {
+    const size_t rows = last_read_took_ > kQueued ? kRowsInASlice : 3 * slice.size();
+    slice = std::span(screens_).subspan(done, std::min(rows, screens_.size() - done));
+    scheduler_.reached("search: read a further slice");
+    std::vector<Screen*> unread;
+    for (Screen& screen : slice) {
+      if (const auto own = group_to_read_whole()) screen.leave_out(*own);
+      unread.push_back(&screen);
+    }
+    if (!co_await read_cells(std::move(unread))) co_return false;
+    if (scheduler_.now() < began + kPatienceWithSweeps && !co_await await_notes(slice))
+      co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Search::read_cells(std::vector<Screen*> screens) {
+  Ranges ranges;
+  for (const Screen* screen : screens) ranges.add(screen->cells());
+  const std::optional<Reading> reading = co_await read(std::move(ranges));
+  if (!reading) co_return false;
+  for (Screen* screen : screens) {
+    screen->take_notes(*reading);
+    screen->take_flags(*reading);
+  }
+  co_return true;
+}
+
+// Reads the head, those rows' flags, and the pages that are known to be needed, in one round trip.
+Task<bool> Search::look(std::span<Screen> screens) {
   for (int looks = 0; looks < kMostLooks; ++looks) {
     // A later note may leave out a host whose pages came only after the rows were read.
     const Head assumed = finder_.head_;
@@ -117,7 +166,7 @@ Task<bool> Search::look() {
                              scheduler_.defends("new-table-flag-reads-board");
     Ranges ranges = reads_board ? layout_.board() : Ranges();
     ranges.add(layout_.marks_and_head());
-    for (Screen& screen : screens_) {
+    for (Screen& screen : screens) {
       if (looks > 0) screen.begin_again();
       if (const auto own = group_to_read_whole()) screen.leave_out(*own);
       Screen::Groups groups = screen.matching();
@@ -126,14 +175,14 @@ Task<bool> Search::look() {
       std::ranges::sort(groups);
       for (const uint32_t group : groups) ranges.add(layout_.pages(screen.row(), group));
     }
-    for (const Screen& screen : screens_) ranges.add(has_notes ? screen.flags() : screen.cells());
+    for (const Screen& screen : screens) ranges.add(has_notes ? screen.flags() : screen.cells());
     const std::optional<Reading> reading = co_await read(std::move(ranges));
     if (!reading) co_return false;
     if (reads_board) finder_.board_read_ = reading->started();
     if (claim_ != nullptr) claim_->show(*reading);
     finder_.learn_head(*reading);
     if ((claim_ != nullptr && claim_->has_fallen()) || roster_.size() != open_ids_) break;
-    for (Screen& screen : screens_) {
+    for (Screen& screen : screens) {
       if (!has_notes) screen.take_notes(*reading);
       screen.take_flags(*reading);
     }
@@ -168,34 +217,42 @@ std::optional<uint32_t> Search::group_to_read_whole() const {
 }
 
 // In a crowd, the stale groups' notes are on their way, and cost less to read than their pages.
-Task<bool> Search::await_notes() {
-  for (const Screen& screen : screens_)
+Task<bool> Search::await_notes(std::span<Screen> screens) {
+  for (const Screen& screen : screens)
     crowd_ +=
         static_cast<double>(screen.awaiting_notes(finder_.orphaned_before())) / screens_.size();
   for (int looks = 0; looks < kMostLooks; ++looks) {
-    Ranges ranges;
+    const bool is_swept = meets_a_sweep(screens);
     std::vector<Screen*> crowded;
-    for (Screen& screen : screens_) {
+    for (Screen& screen : screens) {
       const size_t cheaper_to_read = std::max(screen.cells().count / Grouping().group_size, 1U);
-      if (screen.awaiting_notes(finder_.orphaned_before()) <= cheaper_to_read) continue;
-      ranges.add(screen.cells());
-      crowded.push_back(&screen);
+      if (is_swept || screen.awaiting_notes(finder_.orphaned_before()) > cheaper_to_read)
+        crowded.push_back(&screen);
     }
     if (crowded.empty()) break;
     scheduler_.reached("search: looked again for notes");
     co_await rest(looks);
-    const std::optional<Reading> reading = co_await read(std::move(ranges));
-    if (!reading) co_return false;
-    for (Screen* screen : crowded) {
-      screen->take_notes(*reading);
-      screen->take_flags(*reading);
-    }
+    if (!co_await read_cells(std::move(crowded))) co_return false;
   }
   co_return true;
 }
 
+// A sweep takes many round trips, and reaches each disk at another time. Batches that went on
+// meanwhile would keep it waiting for seconds, and all read that group's pages in every row.
+bool Search::meets_a_sweep(std::span<const Screen> screens) const {
+  if (!is_sliced_ || !scheduler_.defends("batch-lets-a-sweep-finish")) return false;
+  Generation since = finder_.orphaned_before();
+  since -= std::min<Generation>(since, (kRoundTripsToASweep * last_read_took_).count());
+  for (uint32_t group = 0; group <= layout_.group_of(open_ids_); ++group) {
+    const auto awaits = [&](const Screen& screen) { return screen.awaits_a_note(group, since); };
+    if (std::ranges::all_of(screens, awaits)) return true;
+  }
+  return false;
+}
+
 Task<> Search::rest(int looks) {
-  co_await scheduler_.sleep(std::min((2 << looks) * disks_.latency(), kLongestRest));
+  const Duration round_trip = std::max(disks_.latency(), is_sliced_ ? last_read_took_ : 0us);
+  co_await scheduler_.sleep(std::min((2 << looks) * round_trip, kLongestRest));
 }
 
 Task<bool> Search::read_open_groups() {
@@ -222,12 +279,12 @@ void Search::take_pages(Reading reading) {
   if (std::ranges::any_of(sights_, has_suspects)) pages_.push_back(std::move(reading));
 }
 
-void Search::mend() {
+// A flag that has only grown old since this search read it is likely to have its note by now.
+void Search::mend(Generation orphaned_before) {
   if (!finder_.mends()) return;
   for (const Screen& screen : screens_) {
     for (const uint32_t group : screen.groups_read()) {
-      for (const size_t place :
-           places_in(screen.worth_refreshing(group, finder_.orphaned_before())))
+      for (const size_t place : places_in(screen.worth_refreshing(group, orphaned_before)))
         finder_.member_->cells().mend(place, screen.row(), group);
     }
   }

@@ -30,14 +30,17 @@ class Search {
   bool is_hint() const { return options_.from == From::kOne; }
   Task<> read_ahead(bool head, bool notes);
   Task<bool> read_cache();
-  Task<bool> look();
+  Task<bool> read_rows();
+  Task<bool> read_cells(std::vector<Screen*> screens);
+  Task<bool> look(std::span<Screen> screens);
   std::optional<uint32_t> group_to_read_whole() const;
-  Task<bool> await_notes();
+  Task<bool> await_notes(std::span<Screen> screens);
+  bool meets_a_sweep(std::span<const Screen> screens) const;
   Task<bool> read_open_groups();
   Task<std::optional<Reading>> read(Ranges ranges);
   void take_pages(Reading reading);
   Task<> rest(int looks);
-  void mend();
+  void mend(Generation orphaned_before);
   Task<> read_suspects();
   Task<> read_records(std::span<const HostId> ids);
   Task<Time> read_table();
@@ -56,6 +59,8 @@ class Search {
   // Of the disks whose caches counted when the search began.
   std::array<std::optional<uint64_t>, kMaxDisks> eras_;
   bool has_notes_ = false;
+  bool is_sliced_ = false;
+  Duration last_read_took_{};
   std::vector<HostId> unpaged_;
   std::vector<Reading> pages_;
   double crowd_ = 0;

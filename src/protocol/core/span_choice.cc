@@ -5,6 +5,9 @@ namespace {
 
 // A longer span puts off every wait for unseen hosts, which a passing spell is not worth.
 constexpr Duration kSlowForGood = 3min;
+// A narrow array looks well from time to time, until the hosts stop sparing it.
+constexpr Duration kLongestRespite = 30s;
+constexpr Duration kQuickAnswer = 25ms;
 
 }  // namespace
 
@@ -17,15 +20,19 @@ Equipment SpanChoice::equipment() const {
 
 void SpanChoice::look_at_the_disks() {
   const Time now = disks_.scheduler().now();
-  slow_since_ = pulses_.needs_a_slow_disk() ? std::min(slow_since_, now) : kNever;
+  if (pulses_.needs_a_slow_disk()) last_slow_ = now;
+  slow_since_ = now < last_slow_ + kLongestRespite ? std::min(slow_since_, now) : kNever;
+}
+
+bool SpanChoice::is_slow_for_good() const {
+  return slow_since_ <= disks_.scheduler().now() - kSlowForGood;
 }
 
 // By as much as its pulses may be further apart than usual.
 Span SpanChoice::lengthened(Duration pause) const {
   const Timers& timers = disks_.timers();
   if (!timers.by_intent) return timers.span();
-  if (slow_since_ <= disks_.scheduler().now() - kSlowForGood)
-    pause = std::max(pause, timers.slow_renew() - timers.renew);
+  if (is_slow_for_good()) pause = std::max(pause, timers.slow_renew() - timers.renew);
   const Span usual = timers.span_for(equipment());
   return {usual.expiry + pause, usual.fence + pause};
 }
@@ -38,10 +45,32 @@ Span SpanChoice::wanted() const {
 
 Duration SpanChoice::needed() const { return lengthened(pulses_.rationed_pause()).fence; }
 
-// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
-Duration SpanChoice::renewal_interval() const {
+// The fleet agrees on a longer span only with every disk. And a slow disk that fails writes needs
+// its room for drain checks at once, while each pulse there risks a slot.
+bool SpanChoice::can_wait_for_a_span() const {
+  const DiskSet draining = disks_.where([this](size_t d) {
+    return disks_[d].has_stray_writes() && disks_[d].latency() > kQuickAnswer;
+  });
+  if ((draining & pulses_.slow() & disks_.usable()).any()) return false;
+  // If all the rest are slow, a takeover has no other room than what the pulses leave.
+  const bool needs_room = is_slow_for_good() || (disks_.taking_writes() & ~pulses_.slow()).none();
+  if (needs_room && !disks_.is_everything(disks_.taking_writes())) return false;
+  return disks_.timers().by_intent && disks_.scheduler().defends("span-grows-before-pulses-thin");
+}
+
+// Rarer pulses spare a slow disk, but an outage may begin just before the next. So they are only as
+// much further apart as the span has grown.
+Duration SpanChoice::rest_for_slow_disks(Span earned) const {
+  if (!pulses_.needs_a_slow_disk()) return 0s;
   const Timers& timers = disks_.timers();
-  const Duration interval = pulses_.needs_a_slow_disk() ? timers.slow_renew() : timers.renew;
+  const Duration most = timers.slow_renew() - timers.renew;
+  if (!can_wait_for_a_span()) return most;
+  return std::clamp<Duration>(earned.fence - timers.span_for(equipment()).fence, 0s, most);
+}
+
+// A host whose disks are slow to come back renews that much sooner, to ride out as long a cut.
+Duration SpanChoice::renewal_interval(Span earned) const {
+  const Duration interval = disks_.timers().renew + rest_for_slow_disks(earned);
   const Duration lag = equipment().reconnection_lag;
   return std::max({interval - lag, interval / 2, std::min<Duration>(interval, 1s)});
 }

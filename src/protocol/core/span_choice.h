@@ -19,15 +19,20 @@ class SpanChoice {
   Span wanted() const;
   // The longest fence time that it may want at short notice.
   Duration needed() const;
-  Duration renewal_interval() const;
+  // After a renewal that earned that span.
+  Duration renewal_interval(Span earned) const;
 
  private:
   Span lengthened(Duration pause) const;
+  bool is_slow_for_good() const;
+  bool can_wait_for_a_span() const;
+  Duration rest_for_slow_disks(Span earned) const;
 
   const Disks& disks_;
   const Pulses& pulses_;
   Duration shortest_reset_;
   Time slow_since_ = kNever;
+  Time last_slow_ = kLongAgo;
 };
 
 }  // namespace tenure

@@ -27,6 +27,7 @@ constexpr Duration kLeastGiveUp = 30s;
 constexpr Duration kHungWrite = 5s;
 constexpr Duration kTestWritesEvery = 20s;
 constexpr Duration kOverslept = 1s;
+constexpr Duration kTimePulsesAfter = 4500ms;
 constexpr int kFlappingBouts = 3;
 
 bool is_probe(Range range) { return Layout::scratch().contains(range.first); }
@@ -163,13 +164,26 @@ uint64_t Channel::begin(Range range, Lane lane, bool write) {
   return requests_;
 }
 
+// An array that serves hosts by turns answers a resting host's pulse at once, however busy it is.
+// Each such answer lets through more of the work that gives way, so only a few count.
+bool Channel::shows_the_delay(const Request& request) {
+  if (!request.write || request.lane != Lane::kPulse || is_probe(request.range)) return true;
+  const Time now = scheduler_.now();
+  if (now < pulse_timed_ + kTimePulsesAfter && now - request.sent < queue_.delay() &&
+      queue_.is_takeover_on() && queue_.is_slow() && scheduler_.defends("quick-pulse-ends-no-rest"))
+    return false;
+  pulse_timed_ = now;
+  return true;
+}
+
 void Channel::end(uint64_t number, const std::string* error) {
   const Request request = in_flight_.extract(number).mapped();
   const Time now = scheduler_.now();
   const Duration took = now - request.sent;
   (request.write ? traffic_.writes : traffic_.reads)
       .add(request.range.count, took, error != nullptr);
-  if (error == nullptr || now > request.overdue) queue_.note_delay(request.range.count, took);
+  if ((error == nullptr || now > request.overdue) && shows_the_delay(request))
+    queue_.note_delay(request.range.count, took);
   queue_.ended(request.lane, IoQueue::cost_of(request.range.count));
   if (request.write && queue_.last_prompt() == now) last_prompt_write_ = now;
 

@@ -85,6 +85,7 @@ class Channel {
   void send_read(Range range, Lane lane, std::function<void(Result<Buffer>)> done);
   uint64_t begin(Range range, Lane lane, bool write);
   void end(uint64_t number, const std::string* error);
+  bool shows_the_delay(const Request& request);
   void note_success(uint64_t number, const Request& request);
   void note_failure(const Request& request, const std::string& error);
   std::optional<Fault> present_fault() const;
@@ -118,6 +119,7 @@ class Channel {
   Time write_given_up_ = kNever;  // The same for writes.
   Time last_answer_ = kLongAgo;
   Time last_write_answer_ = kLongAgo;
+  Time pulse_timed_ = kLongAgo;
   Time last_prompt_write_ = scheduler_.now();
   Traffic traffic_;
 

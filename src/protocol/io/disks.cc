@@ -105,10 +105,25 @@ void Disks::put_off_audit(bool puts_off) {
 }
 
 // A second connection may follow a restore, which only an audit looks into.
+bool Disks::may_do_without_audit() const {
+  const DiskSet unsound = where(
+      [this](size_t d) { return links_[d].session() > 1 || links_[d].standing().in_doubt(); });
+  return puts_off_audit_ && unsound.none() && later().none();
+}
+
 bool Disks::counts_without_audit() const {
-  const DiskSet sound = where(
-      [this](size_t d) { return links_[d].session() == 1 && !links_[d].standing().in_doubt(); });
-  return puts_off_audit_ && is_everything(sound & answering()) && later().none();
+  const DiskSet connected = where([this](size_t d) { return links_[d].session() != 0; });
+  return may_do_without_audit() && is_everything(connected & answering());
+}
+
+// An audit would have to wait for that disk too, and a whole crowd's audits keep the others silent.
+Task<bool> Disks::outwait_a_late_disk() {
+  const auto is_over = [this] {
+    return counts_without_audit() || !may_do_without_audit() || is_majority(trusted());
+  };
+  if (scheduler().defends("a-crowd-outwaits-a-late-disk"))
+    co_await changed().until(is_over, scheduler().now() + timers().fence / 2);
+  co_return counts_without_audit();
 }
 
 DiskSet Disks::later() const {

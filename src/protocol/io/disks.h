@@ -69,6 +69,10 @@ class Disks {
   bool puts_off_audit() const { return puts_off_audit_; }
   void put_off_audit(bool puts_off);
   bool counts_without_audit() const;
+  // Whether that would hold if every disk answered.
+  bool may_do_without_audit() const;
+  // Waits a while for them to, and returns whether it holds.
+  Task<bool> outwait_a_late_disk();
   // Those of a later revision. One is enough to show that all the rest have forgotten.
   DiskSet later() const;
   // The latest Standing::blind_since.

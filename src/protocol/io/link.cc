@@ -1,7 +1,7 @@
 #include "protocol/io/link.h"
 
 #include <algorithm>
-#include <map>
+#include <array>
 
 #include "base/backoff.h"
 #include "base/on_exit.h"
@@ -20,15 +20,19 @@ constexpr Duration kLongestLabelPatience = 8s;
 constexpr Duration kWorthResuming = 2s;
 constexpr Duration kResumeWithin = 10s;
 constexpr Duration kRereadWrongLabelEvery = 1s;
+// The heap has smaller blocks at hand. A larger table has a cache, and is seldom read.
+constexpr size_t kLeastKeptBytes = 128 << 10;
+constexpr size_t kMostKeptBytes = 768 << 10;
 
-Buffer joined(const std::map<SectorNo, Buffer>& parts) {
-  if (parts.size() == 1) return parts.begin()->second;
-  size_t size = 0;
-  for (const auto& [first, part] : parts) size += part->size();
-  Bytes whole(size);
-  auto next = whole.begin();
-  for (const auto& [first, part] : parts) next = std::ranges::copy(*part, next).out;
-  return std::make_shared<const Bytes>(std::move(whole));
+// Room for a read that comes in parts, with contents left over from an earlier one. Faulting in
+// fresh pages for a table takes longer than reading it, so one buffer is kept for each disk.
+std::shared_ptr<Bytes> room_for(size_t bytes, size_t place) {
+  thread_local std::array<std::shared_ptr<Bytes>, kMaxDisks> kept;
+  if (bytes < kLeastKeptBytes || bytes > kMostKeptBytes) return std::make_shared<Bytes>(bytes);
+  std::shared_ptr<Bytes>& room = kept.at(place);
+  if (room.use_count() != 1 || room->capacity() < bytes) room = std::make_shared<Bytes>();
+  room->resize(bytes);
+  return room;
 }
 
 Buffer unreadable(Range range) {
@@ -49,11 +53,23 @@ struct Link::Tally {
     co_await changed.until([this] { return pending == 0; });
     co_return ok;
   }
+  void take(Range range, Buffer part, size_t place) {
+    if (range.count == sectors) {
+      data = std::move(part);
+      return;
+    }
+    if (!joined) data = joined = room_for(sectors * kSectorBytes, place);
+    std::ranges::copy(*part, joined->data() + ranges.before(range.first) * kSectorBytes);
+  }
 
   Signal changed;
   size_t pending = 0;
   bool ok = true;
-  std::map<SectorNo, Buffer> parts;
+  // The rest is for reads.
+  Ranges ranges;
+  uint32_t sectors = 0;
+  Buffer data;
+  std::shared_ptr<Bytes> joined;  // The same, if it comes in parts.
   std::vector<Range> missing;
   Time progressed = kLongAgo;
 };
@@ -138,12 +154,15 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
   const uint64_t session = session_;
   const Time began = scheduler_.now();
   const auto tally = std::make_shared<Tally>(scheduler_);
+  tally->sectors = ranges.sectors();
+  tally->ranges = std::move(ranges);
+  if (tally->sectors == 0) co_return std::make_shared<const Bytes>();
   const auto may_go_on = [&] {
     return session == session_ &&
            (tally->ok || (tally->progressed > began + kWorthResuming &&
                           scheduler_.now() < tally->progressed + kResumeWithin));
   };
-  for (std::vector wanted(ranges.begin(), ranges.end());;) {
+  for (std::vector wanted(tally->ranges.begin(), tally->ranges.end());;) {
     for (Range rest : wanted) {
       while (rest.count > 0 && tally->ok) {
         uint32_t room = rest.count;
@@ -156,7 +175,7 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
     }
     if (may_go_on()) co_await tally->await();
     if (!may_go_on()) co_return nullptr;
-    if (tally->ok) co_return joined(tally->parts);
+    if (tally->ok) co_return tally->data;
     scheduler_.reached("link: resumed a read");
     co_await scheduler_.sleep(kLongestRetry);
     wanted = std::exchange(tally->missing, {});
@@ -170,7 +189,7 @@ void Link::read_part(Range range, Lane lane, const std::shared_ptr<Tally>& tally
     if (data) recognise(range.first, **data);
     if (!data && channel_.is_unreadable(range)) data = unreadable(range);
     if (data) {
-      tally->parts[range.first] = std::move(*data);
+      tally->take(range, std::move(*data), place_);
       tally->progressed = scheduler_.now();
     } else {
       tally->missing.push_back(range);
@@ -473,13 +492,17 @@ Task<size_t> Link::await_room_for_a_round(DueDrain due) {
   const DrainCheck& check = drain(due.backlog).check;
   if (check.needs_a_sequel() && queue().backlog(due.lane) > 0us) co_return 1;
   const size_t most = std::min(check.round_size(), widest_round(due));
-  size_t fit = 0;
+  // Others run before `unless` returns, and would be given the same room.
+  uint32_t room = 0;
+  IoQueue::Cost reserved = 0;
+  const OnExit release([&] { queue().ended(due.lane, reserved); });
   const auto wait = [&]() -> Task<> {
-    fit = co_await queue().admit(due.lane, most * IoQueue::cost_of(1)) / IoQueue::cost_of(1);
+    room = co_await queue().admit(due.lane, most * IoQueue::cost_of(1));
+    queue().sent(due.lane, reserved = room);
   };
   const auto outranked = [&] { return due_drain().value_or(due).lane < due.lane; };
   if (!co_await unless(drain_asked_, outranked, wait())) co_return 0;
-  co_return std::min(most, check.round_size(fit));
+  co_return std::min(most, check.round_size(room / IoQueue::cost_of(1)));
 }
 
 Task<bool> Link::probe(size_t count, Lane lane) {

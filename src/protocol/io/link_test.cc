@@ -305,6 +305,30 @@ TEST_F(LinkTest, TellsOfLongReadsThatFailWhileShortOnesPass) {
   }
 }
 
+// A pulse would have to wait behind both.
+TEST_F(LinkTest, GivesTheRoomOfARoundOfProbesToNoOtherWrite) {
+  const auto write_urgently = [this](SectorNo first, size_t count) {
+    std::vector<Extent> extents(count, {first, std::make_shared<const Bytes>(kSectorBytes)});
+    for (Extent& extent : extents) extent.first = first++;
+    tasks.spawn([](Task<bool> write) -> Task<> {
+      co_await write;
+    }(link.write(std::move(extents), Lane::kUrgent)));
+  };
+  disk.reads.takes = disk.writes.takes = 2s;
+  env.run_for(1s);
+  // Both wait for a request that has the whole window.
+  link.queue().sent(Lane::kUrgent, 256);
+  link.drain_since(env.scheduler().now(), Lane::kUrgent);
+  env.run_for(1ms);
+  write_urgently(kArea.first, 32);
+  ASSERT_EQ(disk.written.size(), 0);
+
+  link.queue().ended(Lane::kUrgent, 256);
+  env.run_for(1ms);
+  ASSERT_GT(disk.written.size(), 16);
+  EXPECT_THAT(disk.written, testing::Each(testing::Lt(Layout::scratch().end())));
+}
+
 TEST_F(LinkTest, TellsOfADiskThatFailsNowAndThen) {
   for (int bouts = 0; bouts < 3; ++bouts) {
     EXPECT_EQ(link.fault(), std::nullopt);

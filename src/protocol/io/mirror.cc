@@ -170,7 +170,7 @@ Task<> Mirror::keep_up(size_t place) {
         [&] { return returned() || has_drained() || due() || may_resend(); });
     if (returned()) {
       const uint64_t session = link.session();
-      if (co_await check(place, Lane::kBallot)) checked_session = session;
+      if (co_await check(place, next_to_check(place), Lane::kBallot)) checked_session = session;
     } else if (has_drained()) {
       failed.reset();
       note_progress(place);
@@ -264,9 +264,14 @@ void Mirror::note_saved() {
   if (saved_.version >= urgent_) hurry_.reset();
 }
 
+void Mirror::read_back_record() {
+  record_unchecked_ = disks_.all();
+  disks_.changed().notify();
+}
+
 void Mirror::read_back() {
   unchecked_ = disks_.all();
-  disks_.changed().notify();
+  read_back_record();
 }
 
 void Mirror::read_back_pages() {
@@ -276,9 +281,12 @@ void Mirror::read_back_pages() {
 
 Task<> Mirror::keep_checking(size_t place) {
   for (;;) {
-    co_await disks_.changed().until([&] { return unchecked_[place] && disks_[place].session(); });
-    unchecked_.reset(place);
-    co_await check(place, Lane::kHint);
+    co_await disks_.changed().until(
+        [&] { return record_unchecked_[place] && disks_[place].session(); });
+    std::vector<Extent> extents =
+        unchecked_[place] ? next_to_check(place) : std::vector{copies_[place].extents.front()};
+    unchecked_[place] = record_unchecked_[place] = false;
+    co_await check(place, std::move(extents), Lane::kHint);
   }
 }
 
@@ -298,9 +306,8 @@ std::vector<Extent> Mirror::next_to_check(size_t place) {
 }
 
 // Returns whether the disk answered.
-Task<bool> Mirror::check(size_t place, Lane lane) {
+Task<bool> Mirror::check(size_t place, std::vector<Extent> acknowledged, Lane lane) {
   Link& link = disks_[place];
-  const std::vector<Extent> acknowledged = next_to_check(place);
   if (!acknowledged.front().data) co_return true;
   // A new disk has not lost what the one that it replaced acknowledged.
   if (link.label().copy > progress_.acknowledged_by[place]) {

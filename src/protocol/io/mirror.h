@@ -66,6 +66,8 @@ class Mirror {
   void read_back();
   // The same with every page, where that takes one by turns.
   void read_back_pages();
+  // The same with the record alone.
+  void read_back_record();
   // The first extent of the newest version that a majority has acknowledged.
   const Extent& saved() const { return saved_.extents.front(); }
 
@@ -103,7 +105,7 @@ class Mirror {
   void note_saved();
   Task<> keep_checking(size_t place);
   std::vector<Extent> next_to_check(size_t place);
-  Task<bool> check(size_t place, Lane lane);
+  Task<bool> check(size_t place, std::vector<Extent> acknowledged, Lane lane);
 
   Disks& disks_;
   Source source_;
@@ -120,6 +122,7 @@ class Mirror {
   std::array<std::pair<uint64_t, Version>, kMaxDisks> sent_{};  // With its session.
   Copy saved_;
   DiskSet unchecked_;
+  DiskSet record_unchecked_;
   DiskSet pages_unchecked_;
   DiskSet damaged_;  // They may lack a sector that they acknowledged.
   std::array<size_t, kMaxDisks> checks_{};

@@ -230,8 +230,15 @@ class QuorumRead {
 
 // What one disk has forgotten is on another, so all of them together need no audit.
 Task<std::optional<Reading>> read_without_audit(Disks& disks, Ranges ranges, ReadOptions options) {
-  QuorumRead read(disks, ranges, {From::kEvery, options.lane});
-  Reading reading = co_await read.run();
+  const auto read_every_disk = [&]() -> Task<Reading> {
+    QuorumRead read(disks, ranges, {From::kEvery, options.lane});
+    co_return co_await read.run();
+  };
+  Reading reading = co_await read_every_disk();
+  if (co_await disks.outwait_a_late_disk() && !disks.is_everything(reading.answered())) {
+    reading = co_await read_every_disk();
+    co_await disks.outwait_a_late_disk();
+  }
   const bool counts = disks.counts_without_audit() && disks.is_everything(reading.answered()) &&
                       (options.takes_any_copy || reading.is_intact_on(disks.all()));
   if (!counts && disks.scheduler().defends("untrusted-reads-all")) co_return std::nullopt;

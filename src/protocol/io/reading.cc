@@ -17,6 +17,15 @@ Reading::Reading(const Cluster& cluster, Ranges ranges, Time started)
       intact_(ranges_.sectors()) {}
 
 void Reading::add(size_t place, Buffer data) {
+  answered_.set(place);
+  // Disks usually agree. Then one copy needs its checksums tested, and stays in the processor's
+  // cache.
+  for (size_t other = 0; other < kMaxDisks; ++other) {
+    if (!copies_[other] || *copies_[other] != *data) continue;
+    for (uint8_t& disks : intact_) disks |= (disks >> other & 1U) << place;
+    copies_[place] = copies_[other];
+    return;
+  }
   size_t index = 0;
   for (const Range range : ranges_) {
     for (SectorNo sector = range.first; sector < range.end(); ++sector, ++index) {
@@ -28,7 +37,6 @@ void Reading::add(size_t place, Buffer data) {
     }
   }
   copies_[place] = std::move(data);
-  answered_.set(place);
 }
 
 void Reading::drop(size_t place) {
@@ -74,6 +82,7 @@ std::optional<SectorView> Reading::newest(SectorNo sector,
   for (size_t place = 0; place < kMaxDisks; ++place) {
     if (!good[place]) continue;
     const SectorView candidate = copy(place, sector);
+    if (best && best->data() == candidate.data()) continue;
     if (writer && stamp_of(candidate).incarnation() != writer) continue;
     if (!best || stamp_of(candidate) > stamp_of(*best)) best = candidate;
   }

@@ -18,6 +18,8 @@ constexpr Duration kLookAnywayEvery = 30s;
 // What all the hosts' reads of summaries may come to, in sectors.
 constexpr int64_t kSectorsEachSecond = 200'000;
 constexpr int64_t kSectorsEachRequest = 16;
+constexpr Duration kRestEachEstate = 15ms;  // Each watcher is told of them all again.
+constexpr int kRestsEachRead = 10;          // On busy disks.
 
 uint64_t mix(uint64_t token, uint64_t more) { return scramble(token + more) | 1; }
 
@@ -109,22 +111,31 @@ Task<> EstateNews::keep_listening() {
   std::array<DiskSet, 2> rung;
   Time looked_at = kLongAgo;
   Time rests_until = kLongAgo;
+  uint64_t summed_up = 0;  // As of so many verdicts.
   while (watchers_ > 0 || scheduler_.now() < watched_at_ + kWatchLinger) {
     std::ranges::transform(rung, co_await listen(), rung.begin(), std::bit_or<>());
     const bool is_due = scheduler_.now() >= looked_at + kLookAnywayEvery;
     if (is_due) rung.fill(disks_.all());
+    const bool has_summaries = rung[kSummaries].any() && scheduler_.now() >= rests_until;
+    const bool has_news = has_summaries || rung[kVerdicts].any() || verdicts() != summed_up;
     if (rung[kVerdicts].any()) {
       const From from = looked_at == kLongAgo ? From::kMajority : From::kOne;
       co_await roster_.read(disks_.layout().board(),
                             {from, Lane::kBallot, std::exchange(rung[kVerdicts], {})});
     }
     if (is_due) looked_at = scheduler_.now();
-    co_await estates_.refresh();
-    if (rung[kSummaries].any() && scheduler_.now() >= rests_until) {
-      const Duration rest = co_await read_summaries(std::exchange(rung[kSummaries], {}));
-      rests_until = scheduler_.now() + rest;
+    if (has_news) {
+      summed_up = verdicts();
+      co_await estates_.refresh();
     }
-    sum_up();
+    if (has_summaries) {
+      const Time began = scheduler_.now();
+      const Duration rest = co_await read_summaries(std::exchange(rung[kSummaries], {}));
+      rests_until =
+          scheduler_.now() +
+          std::max(rest, std::min(kRestsEachRead * (scheduler_.now() - began), kLookAnywayEvery));
+    }
+    if (has_news) sum_up();
     for (const Estate& estate : is_due ? known_.estates : std::vector<Estate>()) {
       if (scheduler_.random() % (roster_.live_ids().size() + 1) == 0)
         note_write(estate.host_id, false);
@@ -172,7 +183,8 @@ Task<Duration> EstateNews::read_summaries(DiskSet preferred) {
     }
   }
   const int64_t cost = ranges.sectors() + kSectorsEachRequest * std::ssize(ranges);
-  co_return Duration(1s) * cost* std::ssize(roster_.live_ids()) / kSectorsEachSecond;
+  const Duration share = Duration(1s) * cost * std::ssize(roster_.live_ids()) / kSectorsEachSecond;
+  co_return std::max(share, kRestEachEstate * std::ssize(sizes));
 }
 
 void EstateNews::sum_up() {

@@ -86,6 +86,8 @@ Task<> Estates::follow_verdicts() {
 // An ID that was only ever tried for has no will. A host that has just won a ballot knows which
 // those are, unless it is blind.
 Task<bool> Estates::read_new_heads(bool for_grants) {
+  // Or both would read the same heads, which after a power cut are all of them.
+  if (!for_grants) co_await refreshes_for_grants_.next();
   const bool knows_records = for_grants && disks_.blind_since() == kLongAgo;
   std::vector<HostId> ids;
   auto known = known_.begin();
@@ -197,7 +199,7 @@ Task<std::optional<Estates::Whole>> Estates::read_whole(HostId id) {
 bool Estates::may_have(const Known& known, Names::Hash name) const {
   const View* view = known.view.get();
   return view != nullptr && (view->count().leases > 0 || !view->is_on_a_majority) &&
-         view->head.names.may_have(name) && !known.cleared.contains(name);
+         view->head.names.may_have(name) && std::ranges::count(known.cleared, name) == 0;
 }
 
 Task<std::vector<Estates::Found>> Estates::find(std::string lease) {
@@ -216,18 +218,19 @@ Task<std::vector<Estates::Found>> Estates::find(std::string lease) {
     const std::optional<View> view = co_await open(id);
     const size_t before = found.size();
     for (const Item& item : view ? view->items_of(lease) : std::span<const Item>()) {
-      if (view->may_list(item) && !known.receipts.contains({item.receipt, item.generation}))
+      if (view->may_list(item) &&
+          std::ranges::count(known.receipts, std::pair(item.receipt, item.generation)) == 0)
         found.push_back({id, item});
     }
     if (known.cleared.size() == kMostCleared) known.cleared.clear();
-    if (found.size() == before) known.cleared.insert(name);
+    if (found.size() == before) known.cleared.push_back(name);
   }
   co_return found;
 }
 
 void Estates::note_receipt(const Found& found) {
   if (const auto known = known_.find(found.estate); known != known_.end())
-    known->second.receipts.emplace(found.item.receipt, found.item.generation);
+    known->second.receipts.emplace_back(found.item.receipt, found.item.generation);
 }
 
 Task<std::vector<Slot>> Estates::find_receipts(HostId id, std::vector<Item> items) {

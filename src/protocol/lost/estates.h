@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <set>
-#include <unordered_set>
 
 #include "base/batcher.h"
 #include "protocol/lost/will_reader.h"
@@ -42,6 +41,10 @@ class Estates {
   // With `is_watching`, this host hears of each verdict within a second anyway.
   Task<LostList> list(LostQuery query, bool is_watching);
   Task<std::optional<Lost>> look_up(std::string lease);
+  // As it would be listed if it had neither a trial nor a receipt.
+  Lost as_lost(const Found& found) const {
+    return {found, judge(found.estate, found.item, nullptr).value()};
+  }
 
   struct Size {
     Epoch ended = 0;
@@ -81,10 +84,11 @@ class Estates {
   struct Known {
     Epoch ended = 0;
     Time read_at = kLongAgo;
-    std::pair<uint32_t, bool> strays;                // As strays_of() gave them.
-    std::shared_ptr<View> view;                      // Null if nothing was ever written.
-    std::unordered_set<Names::Hash> cleared;         // Names that need no receipt here.
-    std::set<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
+    std::pair<uint32_t, bool> strays;  // As strays_of() gave them.
+    std::shared_ptr<View> view;        // Null if nothing was ever written.
+    // They grow in a burst and then stay, so the nodes of a set would each pin a page.
+    std::vector<Names::Hash> cleared;                   // Names that need no receipt here.
+    std::vector<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
     std::unique_ptr<Batcher<bool>> index_reads;
     std::vector<Item> wanted_slots;
     std::unique_ptr<Batcher<Slots>> slot_reads;

@@ -38,6 +38,10 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
   lease.host_name = trial->host_name;
   lease.tries = trial->tries;
   lease.hosts_lost = trial->hosts_lost + (trial->given_back ? 0 : 1);
+  if (trial->ends_definition && scheduler_.defends("a-grants-trial-ends-the-definition")) {
+    lease.defined = Defined::kNone;
+    lease.guest = {};
+  }
   return lease;
 }
 
@@ -90,8 +94,10 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
       continue;
     }
     checked.open.add(item);
-    if (std::optional<LostLease> lease = judge(id, item, slots.get()))
+    if (std::optional<LostLease> lease = judge(id, item, slots.get())) {
+      item.defined = lease->defined;
       checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});
+    }
   }
   co_return checked;
 }

@@ -5,8 +5,10 @@ namespace {
 
 constexpr Duration kSlowReceipt = 100ms;
 constexpr Duration kCopyAgainAfter = 1s;
-// Rescues that are settled within this time share two versions of the will.
+// Rescues that are settled within this time share two versions of the will. It is longer for each
+// other rescue that is open.
 constexpr Duration kSettleTogether = 100ms;
+constexpr Duration kLongestSettling = 3s;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -67,6 +69,20 @@ Task<> LostLeases::resume_rescue(Rescue rescue) {
   if (!is_rescuing(lease)) will_.free_aside(lease);
 }
 
+// On slow disks other work gives way to a takeover. A rescue is that takeover.
+Task<> LostLeases::hurry_through_takeovers() {
+  const IoQueue& queue = disks_[0].queue();
+  if (!queue.is_takeover_on() || !scheduler_.defends("rescues-are-takeovers")) co_return;
+  const Disks::Hurry hurry(disks_);
+  while (queue.is_takeover_on()) co_await scheduler_.sleep_until(queue.end_of_a_rest());
+}
+
+Task<LostList> LostLeases::list(LostQuery query) {
+  Tasks hurrying;
+  if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());
+  co_return co_await estates_.list(std::move(query), news_.is_watching());
+}
+
 // A lease that does not seem lost may be so by a verdict that this host has yet to read.
 Task<std::optional<Estates::Lost>> LostLeases::find_lost(const AcquireRequest& asked) {
   for (const bool is_last : {false, true}) {
@@ -91,12 +107,15 @@ Task<Answered<Estates::Lost>> LostLeases::admit(const AcquireRequest& asked) {
 }
 
 Task<Answered<>> LostLeases::before_ballot(const AcquireRequest& asked) {
+  Tasks hurrying;
+  hurrying.spawn(hurry_through_takeovers());
   co_await catch_up(asked.lease);
   co_return (co_await admit(asked)).map([](const auto&) {});
 }
 
-void LostLeases::prepare(const std::string& lease, bool is_nearly_granted) {
-  if (preparing_.insert(lease).second) tasks_.spawn(look_ahead(lease, is_nearly_granted));
+void LostLeases::prepare(const std::string& lease, Generation granted_as) {
+  if (!is_rescuing(lease) && preparing_.insert(lease).second)
+    looking_ahead_[lease].spawn(look_ahead(lease, granted_as));
 }
 
 void LostLeases::read_ahead(const std::string& lease) {
@@ -104,16 +123,22 @@ void LostLeases::read_ahead(const std::string& lease) {
   tasks_.spawn(read(estates_, lease));
 }
 
-// On slow disks a receipt that followed the drain would queue behind the fleet for seconds. So
-// there it goes first, unless a definition would be lost if the request then ended with no grant.
-Task<> LostLeases::look_ahead(std::string lease, bool is_nearly_granted) {
-  std::vector<Estates::Found> items = co_await estates_.find(lease);
+// On slow disks a write that followed the drain would queue behind the fleet for seconds. So there
+// it goes first, unless it would hide a guest from its rescuers meanwhile.
+Task<> LostLeases::look_ahead(std::string lease, Generation granted_as) {
+  const std::vector<Estates::Found> items = co_await estates_.find(lease);
   const auto is_plain = [](const auto& found) { return found.item.defined == Defined::kNone; };
-  if (is_nearly_granted && !items.empty() && std::ranges::all_of(items, is_plain) &&
+  if (granted_as != 0 && !items.empty() && std::ranges::all_of(items, is_plain) &&
       disks_.latency_in_a_crowd() > kSlowReceipt)
-    co_await write_receipts(std::move(items));
+    co_await sign(lease, granted_as);
   preparing_.erase(lease);
   changed_.notify();
+}
+
+void LostLeases::note_end_of_claim(const std::string& lease) {
+  if (looking_ahead_.erase(lease) == 0) return;
+  preparing_.erase(lease);
+  if (is_at(lease, Rescue::Stage::kUngranted)) tasks_.spawn(give_back(lease));
 }
 
 Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generation generation) {
@@ -123,6 +148,13 @@ Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generatio
       (asked.shared && scheduler_.defends("share-writes-no-receipt")))
     co_return {};
   while (preparing_.contains(lease)) co_await changed_.wait();
+  if (is_at(lease, Rescue::Stage::kUngranted)) {
+    if (find_rescue(lease, generation) != nullptr) {
+      signing_.insert(lease);
+      co_return {};
+    }
+    tasks_.spawn(give_back(lease));
+  }
   if (is_behind(lease)) co_await catch_up(lease);
   if (asked.if_lost != 0) {
     Answered<Estates::Lost> lost = co_await admit(asked);
@@ -147,15 +179,20 @@ Task<> LostLeases::sign(std::string lease, Generation generation) {
   const bool is_made = held(lease) == generation;
   std::vector<Estates::Found> items = co_await estates_.find(lease);
   const auto has_room = [](const Estates::Found& found) { return found.item.trial != kNoSlot; };
-  std::optional<Estates::Lost> guest;
-  if (std::ranges::any_of(items, has_room) &&
-      scheduler_.defends("guests-receipt-follows-its-grant"))
-    guest = co_await estates_.look_up(lease);
+  std::optional<Estates::Lost> lost;
+  if (std::ranges::any_of(items, has_room) && scheduler_.defends("receipt-follows-its-grant")) {
+    // Only a guest's count of tries is worth a read.
+    if (items.size() == 1 && !items.front().item.was_defined) {
+      lost = estates_.as_lost(items.front());
+    } else {
+      lost = co_await estates_.look_up(lease);
+    }
+  }
   if (is_made && held(lease) != generation) co_return;
   if (items.empty() || !scheduler_.defends("grant-writes-a-receipt")) co_return;
-  if (!is_made) signing_.insert(lease);
-  co_await (guest && has_room(*guest) ? begin_rescue(*guest, generation, Rescue::Stage::kUngranted)
-                                      : write_receipts(std::move(items)));
+  if (!is_made && !preparing_.contains(lease)) signing_.insert(lease);
+  co_await (lost && has_room(*lost) ? begin_rescue(*lost, generation, Rescue::Stage::kUngranted)
+                                    : write_receipts(std::move(items)));
 }
 
 bool LostLeases::is_at(const std::string& lease, Rescue::Stage stage) const {
@@ -203,13 +240,15 @@ Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation, Rescu
 
   scheduler_.reached("lost: began a rescue");
   const Holder self = member_.as_holder(generation);
-  const Trial trial{.generation = generation,
-                    .id = self.id,
-                    .revision = disks_.cluster().revision,
-                    .epoch = self.epoch,
-                    .host_name = self.host_name,
-                    .tries = lost.lease.tries + 1,
-                    .hosts_lost = static_cast<uint8_t>(std::min(lost.lease.hosts_lost, 255U))};
+  const Trial trial{
+      .generation = generation,
+      .id = self.id,
+      .revision = disks_.cluster().revision,
+      .epoch = self.epoch,
+      .host_name = self.host_name,
+      .tries = lost.lease.tries + 1,
+      .hosts_lost = static_cast<uint8_t>(std::min(lost.lease.hosts_lost, 255U)),
+      .ends_definition = stage == Rescue::Stage::kUngranted || lost.item.defined == Defined::kNone};
   const Rescue& rescue = rescues_[lease] = {lost, trial, stage};
   note(rescue);
   co_await write_trial(rescue);
@@ -263,6 +302,7 @@ Task<> LostLeases::give_back(std::string lease) {
   Rescue& rescue = rescues_.at(lease);
   rescue.stage = Rescue::Stage::kGivingBack;
   rescue.trial.given_back = true;
+  rescue.trial.ends_definition = rescue.found.item.defined == Defined::kNone;
   co_await write_trial(rescue);
   end_rescue(lease, rescue.trial.generation);
 }
@@ -290,7 +330,10 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   const Rescue rescue = open;
   const Generation generation = rescue.trial.generation;
   if (!change) {
-    if (scheduler_.now() >= next_settling_) next_settling_ = scheduler_.now() + kSettleTogether;
+    if (scheduler_.now() >= next_settling_) {
+      next_settling_ = scheduler_.now() +
+                       std::min<Duration>(kSettleTogether * std::ssize(rescues_), kLongestSettling);
+    }
     if (holdings_.contains(lease) && !holdings_.at(lease).rests)
       co_await released_.wait(next_settling_);
     co_await await_copy(rescue);
@@ -321,6 +364,8 @@ void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding)
 
 void LostLeases::note_end_of_bid(const std::string& lease) {
   signing_.erase(lease);
+  looking_ahead_.erase(lease);
+  preparing_.erase(lease);
   if (!is_rescuing(lease)) return will_.free_aside(lease);
   if (!holdings_.contains(lease)) note_release(lease);
 }

@@ -10,10 +10,10 @@ namespace tenure::wills {
 
 // Keeps the list of lost leases true as this host's grants begin and end:
 //
-// - An exclusive grant of a lost lease writes its receipt just before its holder hears of it. A
-//   share writes none, and nor does a tentative grant that is released unconfirmed.
-// - A request can still fail with its receipt on one disk. So for a guest, it writes a trial, which
-//   can be given back, and the receipt follows the grant.
+// - A request can fail with its last write on one disk. So just before an exclusive grant of a lost
+//   lease comes a trial, which can be given back, and the receipt follows the grant. Only an item
+//   with no room for a trial has its receipt first.
+// - A share writes neither, and nor does a tentative grant that is released unconfirmed.
 // - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
 // - A lease leaves this host's will before any other host can be granted it.
@@ -38,18 +38,19 @@ class LostLeases {
   // No other host may see a release or an offer while this holds.
   bool is_behind(const std::string& lease) const;
   Task<> catch_up(const std::string& lease);
-  // Whether the lease shows as being rescued. One that has had no definition has no room for that.
+  // Whether the lease shows as being rescued. A full will may have no room for that.
   bool has_trial(const std::string& lease) const;
   bool is_rescuing(const std::string& lease) const { return rescues_.contains(lease); }
-  // For a bid that waits for a drain, so that its grant then has less to do.
-  void prepare(const std::string& lease, bool is_nearly_granted);
-  // Likewise for a takeover's ballot that is about to begin.
+  // For a bid that waits for a drain, so that its grant then has less to do. `granted_as` is
+  // its generation if only that drain is left, and otherwise 0.
+  void prepare(const std::string& lease, Generation granted_as);
+  // Takes back what that wrote, since another host may now win.
+  void note_end_of_claim(const std::string& lease);
+  // For a takeover's ballot that is about to begin.
   void read_ahead(const std::string& lease);
 
   // As in LostCalls.
-  Task<LostList> list(LostQuery query) {
-    return estates_.list(std::move(query), news_.is_watching());
-  }
+  Task<LostList> list(LostQuery query);
   Task<tenure::Estates> await_change(uint64_t seen) { return news_.await_change(seen); }
   Task<Answered<>> change(std::string lease, Generation generation,
                           std::optional<Will::Change> change);
@@ -73,6 +74,7 @@ class LostLeases {
     bool is_redefined = false;  // Its old definition must not be read any more.
   };
 
+  Task<> hurry_through_takeovers();
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);
   Task<> sign(std::string lease, Generation generation);
@@ -81,7 +83,7 @@ class LostLeases {
   Task<> begin_rescue(Estates::Lost lost, Generation generation, Rescue::Stage stage);
   Task<> resume_rescue(Rescue rescue);
   Task<> await_copy(const Rescue& rescue);
-  Task<> look_ahead(std::string lease, bool is_nearly_granted);
+  Task<> look_ahead(std::string lease, Generation granted_as);
   Task<> write_receipts(std::vector<Estates::Found> items);
   Task<> write_trial(Rescue rescue);
   Rescue* find_rescue(const std::string& lease, Generation generation);
@@ -108,6 +110,7 @@ class LostLeases {
   EstateNews news_;
   Sweeper sweeper_;
   Time next_settling_ = kLongAgo;
+  std::map<std::string, Tasks> looking_ahead_;  // Until the bid ends.
   Tasks tasks_;
 };
 

@@ -6,6 +6,7 @@ namespace tenure::wills {
 namespace {
 
 using State = Item::State;
+using enum WillSpace::Use;
 
 constexpr const char* kHeadNote = "head";
 constexpr const char* kIndexNote = "index";
@@ -70,6 +71,7 @@ void Will::start_from(const Head& head, std::string packed, Index index, bool is
   for (Item& found : index.items) {
     Own& item = items_[found.receipt] = {found};
     item_bytes_ += item.bytes();
+    if (item.trial != kNoSlot && !item.was_defined) lenders_.insert(item.receipt);
     item.since = scheduler_.now();
     item.shown = item.state == State::kListed;
     item.inherited = item.inherited || !is_own;
@@ -167,7 +169,8 @@ Task<> Will::write() {
   std::ranges::sort(parts, {}, first);
   parts.erase(std::ranges::unique(parts, {}, first).begin(), parts.end());
   const bool awaited = ready_ ? std::exchange(is_awaited_, false) : is_awaited_;
-  co_await copies_.write(head_, std::move(parts), awaited);
+  co_await copies_.write(head_, std::move(parts), ready_ ? space_.own_slots() : Range{0, 0},
+                         awaited);
   notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, true);
 }
 
@@ -189,6 +192,11 @@ void Will::make_index() {
   order.reserve(items_.size());
   for (auto& [slot, item] : items_) {
     item.sure = item.sure || !scheduler_.defends("will-lists-in-two-steps");
+    // Here, so that a batch's trials lie side by side, as its receipts do.
+    if (item.trial == kNoSlot && !item.inherited && item.state == State::kListed) {
+      item.trial = space_.take_slot(kTrial, Room::kNew);
+      if (item.trial != kNoSlot) lenders_.insert(slot);
+    }
     order.push_back(&item);
   }
   std::ranges::sort(order, {}, &Own::lease);
@@ -228,7 +236,16 @@ void Will::note_durable() {
   written_.notify();
 }
 
+// It matters more that a lease is listed than that another has a trial.
+Slot Will::take_slot(WillSpace::Use use, Room room) {
+  const Slot slot = space_.take_slot(use, room);
+  if (slot != kNoSlot || lenders_.empty()) return slot;
+  needs_index_ = true;
+  return std::exchange(items_.at(lenders_.extract(*lenders_.rbegin()).value()).trial, kNoSlot);
+}
+
 void Will::free(const Own& item) {
+  lenders_.erase(item.receipt);
   space_.free_slot(item.receipt, item.inherited);
   space_.free_slot(item.trial, item.inherited);
   if (item.body.bytes != 0) space_.free(item.body);
@@ -316,20 +333,25 @@ Task<Will::Copy> Will::set_aside(Estates::Found lost, Room room) {
   const Item& old = lost.item;
   if (old.defined == Defined::kNone) co_return Copy::kWhole;
   if (!ready_) co_await await_ready();
+  // A dead host's last change may be on a minority, and show only in a later read.
+  const auto is_a_copy = [&](const Own& copy) {
+    return copy.generation == old.generation &&
+           ((copy.defined == old.defined && copy.copied_tag == old.body.tag) ||
+            !scheduler_.defends("a-copy-is-of-one-definition"));
+  };
   const auto find_copy = [&] {
     const auto found = aside_.find(old.lease);
-    return found != aside_.end() && found->second.generation == old.generation ? &found->second
-                                                                               : nullptr;
+    return found != aside_.end() && is_a_copy(found->second) ? &found->second : nullptr;
   };
   if (find_copy() == nullptr) {
     free_aside(old.lease);
     if (!take_room(lost, lost.estate == self_.id ? Room::kPromised : room)) co_return Copy::kNoRoom;
   }
   if (find_copy()->part || old.defined != Defined::kReady) co_return Copy::kWhole;
-  const auto read = co_await reader_.read_blobs(lost.estate, {old.body}, Lane::kBallot);
+  const Buffer sectors = co_await reader_.read_blob(lost.estate, old.body);
   Own* const copy = find_copy();
-  if (copy == nullptr || !read.extents.front().data) co_return Copy::kUnread;
-  copy->part = make_part(copy->body, decode_blob(old.body, *read.extents.front().data));
+  if (copy == nullptr || !sectors) co_return Copy::kUnread;
+  copy->part = make_part(copy->body, decode_blob(old.body, *sectors));
   co_return Copy::kWhole;
 }
 
@@ -339,9 +361,11 @@ bool Will::take_room(const Estates::Found& lost, Room room) {
             .generation = old.generation,
             .holder = self_.host_name,
             .defined = old.defined,
-            .receipt = space_.take_slot(room),
-            .trial = space_.take_slot(room),
+            .receipt = take_slot(kReceipt, room),
+            .trial = take_slot(kTrial, room),
+            .was_defined = true,
             .guest = old.guest}};
+  copy.copied_tag = old.body.tag;
   const auto here = lost.estate == self_.id ? items_.find(old.receipt) : items_.end();
   if (here != items_.end() && here->second.part && here->second.body.tag == old.body.tag) {
     space_.share(copy.body = old.body);
@@ -382,7 +406,7 @@ Will::Own* Will::admit(const std::string& lease) {
     item = std::move(copy.mapped());
   } else {
     if (!space_.fits_an_index(item_bytes_ + item.bytes(), Room::kNew)) return nullptr;
-    item.receipt = space_.take_slot(Room::kNew);
+    item.receipt = take_slot(kReceipt, Room::kNew);
     if (item.receipt == kNoSlot) return nullptr;
     item_bytes_ += item.bytes();
   }
@@ -491,8 +515,9 @@ Result<> Will::redefine(Own& item, const Change& change) {
   next.defined = Defined::kReady;
   next.guest = change.definition.guest;
   next.body = {0, static_cast<uint32_t>(packed.size()), scheduler_.random()};
-  const Room room = item.trial == kNoSlot ? Room::kNew : Room::kPromised;
-  if (item.trial == kNoSlot) next.trial = space_.take_slot(room);
+  next.was_defined = true;
+  const Room room = item.was_defined ? Room::kPromised : Room::kNew;
+  if (item.trial == kNoSlot) next.trial = take_slot(kTrial, room);
   const size_t bytes = item_bytes_ - item.bytes() + next.bytes();
   if (next.trial == kNoSlot || !space_.fits_an_index(bytes, room) ||
       !space_.place(next.body, room)) {
@@ -500,6 +525,7 @@ Result<> Will::redefine(Own& item, const Change& change) {
     return failure(kNoRoom);
   }
   item_bytes_ = bytes;
+  lenders_.erase(item.receipt);
   item.part = make_part(next.body, packed);
   static_cast<Item&>(item) = std::move(next);
   return {};

@@ -78,6 +78,7 @@ class Will {
     std::optional<uint16_t> place;  // In the newest index.
     bool shown = false;             // Some version lists it.
     uint64_t gone_after = 0;        // The version that drops it.
+    uint64_t copied_tag = 0;        // Of the lost body that it was set aside for.
     Time since;
     uint64_t changes = 0;
   };
@@ -100,6 +101,7 @@ class Will {
   Own* find(const std::string& lease);
   Task<> await_ready();
   Task<> await_durable(uint64_t version);
+  Slot take_slot(WillSpace::Use use, Room room);
   bool take_room(const Estates::Found& lost, Room room);
   std::shared_ptr<Part> make_part(const Blob& blob, std::string_view packed) const;
   void free(const Own& item);
@@ -123,6 +125,7 @@ class Will {
 
   std::map<Slot, Own> items_;  // By receipt.
   size_t item_bytes_ = 0;
+  std::set<Slot> lenders_;  // Those items that have a trial's slot, and may give it up.
   std::unordered_map<std::string, Slot> held_;    // Those of grants that have not ended.
   std::map<std::string, Waiting> waiting_;        // Grants that have no item yet.
   std::map<std::string, Own> aside_;              // Their room counts as used.

@@ -1,12 +1,13 @@
 #include "protocol/lost/will_copies.h"
 
 #include "base/backoff.h"
+#include "protocol/layout/filler.h"
 
 namespace tenure::wills {
 
-Task<> WillCopies::write(Head head, Parts parts, bool awaited) {
-  const auto version =
-      std::make_shared<Version>(Acks(disks_), std::move(head), std::move(parts), awaited);
+Task<> WillCopies::write(Head head, Parts parts, Range own_slots, bool awaited) {
+  const auto version = std::make_shared<Version>(Acks(disks_), std::move(head), std::move(parts),
+                                                 own_slots, awaited);
   if (!std::exchange(newest_, version)) {
     first_ = version->head.order();
     for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
@@ -72,12 +73,38 @@ Task<bool> WillCopies::check(size_t place) {
   if (!scheduler_.defends("will-is-rewritten-after-a-loss")) co_return true;
   scheduler_.reached("will: rewrote it for a disk that lacked it");
   for (const auto& part : newest_->parts) part->on.reset(place);
+  cleared_[place] = 0;
+  co_return true;
+}
+
+// A disk may have missed the filling of a spare ID's will. What its LUN held before would then pass
+// for a damaged receipt.
+Task<bool> WillCopies::clear_old_data(size_t place, Range slots) {
+  if (!disks_.layout().has_gate(id_) || slots.count == 0 || slots.end() <= cleared_[place] ||
+      !scheduler_.defends("a-spare-wills-slots-are-cleared"))
+    co_return true;
+  const SectorNo will = disks_.layout().will(id_).first;
+  const Range range =
+      Range::between(will + std::max(slots.first, cleared_[place]), will + slots.end());
+  const Buffer found = co_await disks_[place].read(range, Lane::kBallot);
+  if (!found) co_return false;
+  std::vector<Extent> filler;
+  for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+    const SectorView copy = sector_at(*found, sector - range.first);
+    if (!is_unused(copy) && !is_intact(copy, disks_.cluster().origin, sector))
+      filler.push_back(encode_filler({sector, 1}).front());
+  }
+  if (!filler.empty() &&
+      !co_await pen_.write(place, std::move(filler), Lane::kBallot, Link::Contents::kSame))
+    co_return false;
+  cleared_[place] = slots.end();
   co_return true;
 }
 
 Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
   Link& link = disks_[place];
   const uint64_t session = link.session();
+  if (!co_await clear_old_data(place, version->own_slots)) co_return false;
   std::vector<Extent> lacking;
   std::vector<Blob> elsewhere;
   for (const auto& part : version->parts) {

@@ -22,7 +22,7 @@ class WillCopies {
   // A disk that shows this head has all that it names.
   void start_from(const Head& head) { acknowledged_.fill(head.order()); }
   // Returns once it is durable. It gives way to other work, unless it is `awaited` or pushed.
-  Task<> write(Head head, Parts parts, bool awaited);
+  Task<> write(Head head, Parts parts, Range own_slots, bool awaited);
   void push();
 
  private:
@@ -31,6 +31,7 @@ class WillCopies {
     Acks acks;
     Head head;
     Parts parts;
+    Range own_slots;
     bool awaited = false;
     DiskSet begun;  // Any write that has not ended there is of this version.
   };
@@ -39,6 +40,7 @@ class WillCopies {
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);
+  Task<bool> clear_old_data(size_t place, Range slots);
   Task<bool> deliver(size_t place, std::shared_ptr<Version> version);
 
   Disks& disks_;
@@ -49,6 +51,7 @@ class WillCopies {
   std::shared_ptr<Version> newest_;
   Order first_;  // Of this daemon's versions.
   std::array<std::optional<Order>, kMaxDisks> acknowledged_;
+  std::array<SectorNo, kMaxDisks> cleared_{};  // The slots below these have no old data.
   Signal pushed_{scheduler_};
   Tasks tasks_;
 };

@@ -75,14 +75,12 @@ bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
   return disks_.is_majority(good);
 }
 
-// A disk may have missed the filling of a spare ID's will. It then has blanks there, or old data.
-// That looks like damage, but if every disk answers, damage hides nothing durable.
+// A disk may have missed the filling of a spare ID's will. It then has blanks there.
 DiskSet WillReader::sound(const Reading& reading, SectorNo sector) const {
   const Layout& layout = disks_.layout();
   if (sector < layout.will(layout.ungated_ids()).end() ||
       !disks_.scheduler().defends("a-spare-will-may-be-unfilled"))
     return reading.intact(sector);
-  if (disks_.is_everything(reading.answered())) return reading.answered();
   return reading.intact(sector) | unused_on(reading, sector);
 }
 
@@ -190,9 +188,23 @@ Task<WillReader::Blobs> WillReader::read_blobs(HostId id, std::vector<Blob> blob
   co_return found;
 }
 
+Task<Buffer> WillReader::read_blob(HostId id, Blob blob) {
+  BlobReads& reads = blob_reads_[id];
+  const auto share = [](Task<Blobs> read) -> Task<std::shared_ptr<const Blobs>> {
+    co_return std::make_shared<const Blobs>(co_await read);
+  };
+  if (!reads.batcher) {
+    reads.batcher.emplace(disks_.scheduler(), [=, this, &reads] {
+      return share(read_blobs(id, std::exchange(reads.wanted, {}), Lane::kBallot));
+    });
+  }
+  const size_t place = reads.wanted.size();
+  reads.wanted.push_back(blob);
+  co_return (co_await reads.batcher->next())->extents[place].data;
+}
+
 Task<std::optional<std::string>> WillReader::read_body(HostId id, Blob body) {
-  const Blobs found = co_await read_blobs(id, {body}, Lane::kBallot);
-  const Buffer& sectors = found.extents.front().data;
+  const Buffer sectors = co_await read_blob(id, body);
   co_return sectors ? decompress(decode_blob(body, *sectors)) : std::nullopt;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/batcher.h"
 #include "protocol/core/roster.h"
 #include "protocol/lost/will_sectors.h"
 
@@ -58,9 +61,16 @@ class WillReader {
     bool heard_every_disk = false;
   };
   Task<Blobs> read_blobs(HostId id, std::vector<Blob> blobs, Lane lane);
+  // Those of one will that are asked for together share a read.
+  Task<Buffer> read_blob(HostId id, Blob blob);
   Task<std::optional<std::string>> read_body(HostId id, Blob body);
 
  private:
+  struct BlobReads {
+    std::vector<Blob> wanted;
+    std::optional<Batcher<std::shared_ptr<const Blobs>>> batcher;
+  };
+
   DiskSet settled_for_peers(Time by) const;
   void ask_peers();
   Task<> hear_a_peer(size_t place, uint64_t session);
@@ -69,6 +79,7 @@ class WillReader {
   Roster& roster_;
   std::array<uint32_t, kMaxDisks> losses_{};
   std::array<uint64_t, kMaxDisks> asked_in_{};  // Sessions.
+  std::map<HostId, BlobReads> blob_reads_;
   Tasks tasks_;
 };
 

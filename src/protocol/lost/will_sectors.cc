@@ -18,19 +18,19 @@ constexpr size_t kMostUnpackedBytes = Layout::kMostWillSectors * kSectorBytes;
 enum class Kind : uint8_t { kReceipt = 1, kTrial = 2 };
 
 // An index is MessagePack. These are the order of its fields.
-using PackedDefinition = std::tuple<Slot, std::string, std::string, int32_t, uint64_t,
+using PackedDefinition = std::tuple<std::string, std::string, int32_t, uint64_t,
                                     std::vector<uint32_t>, uint32_t, uint32_t, uint64_t>;
 using PackedItem = std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool,
-                              uint8_t, uint8_t, Slot, std::optional<PackedDefinition>>;
+                              uint8_t, uint8_t, Slot, Slot, std::optional<PackedDefinition>>;
 using PackedIndex = std::tuple<Slot, std::vector<PackedItem>>;
-constexpr size_t kItemOverhead = 25;
-constexpr size_t kDefinitionOverhead = 48;
+constexpr size_t kItemOverhead = 28;
+constexpr size_t kDefinitionOverhead = 45;
 
 PackedItem pack(const Item& item) {
   const GuestFacts& guest = item.guest;
   std::optional<PackedDefinition> definition;
-  if (item.trial != kNoSlot) {
-    definition.emplace(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
+  if (item.was_defined) {
+    definition.emplace(guest.name, guest.kind, guest.priority, guest.memory_bytes,
                        guest.image_disks, item.body.first, item.body.bytes, item.body.tag);
   }
   return {item.lease,
@@ -43,6 +43,7 @@ PackedItem pack(const Item& item) {
           item.hosts_lost,
           static_cast<uint8_t>(item.defined),
           item.receipt,
+          item.trial,
           std::move(definition)};
 }
 
@@ -53,13 +54,14 @@ Item unpack(PackedItem packed) {
   uint8_t defined = 0;
   std::optional<PackedDefinition> definition;
   std::tie(item.lease, item.generation, item.holder, item.image_disks, state, item.inherited,
-           item.sure, item.hosts_lost, defined, item.receipt, definition) = std::move(packed);
+           item.sure, item.hosts_lost, defined, item.receipt, item.trial, definition) =
+      std::move(packed);
   item.state = std::min(Item::State{state}, Item::State::kDropped);
   item.defined = std::min(Defined{defined}, Defined::kReady);
+  item.was_defined = definition.has_value();
   if (definition) {
-    std::tie(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
-             guest.image_disks, item.body.first, item.body.bytes, item.body.tag) =
-        std::move(*definition);
+    std::tie(guest.name, guest.kind, guest.priority, guest.memory_bytes, guest.image_disks,
+             item.body.first, item.body.bytes, item.body.tag) = std::move(*definition);
   }
   return item;
 }
@@ -97,7 +99,7 @@ std::optional<FieldReader> fields_about(const Item& item, Kind kind, SectorView 
 
 size_t Item::bytes() const {
   return kItemOverhead + lease.size() + holder.size() +
-         (trial == kNoSlot ? 0 : kDefinitionOverhead + guest.name.size() + guest.kind.size());
+         (was_defined ? kDefinitionOverhead + guest.name.size() + guest.kind.size() : 0);
 }
 
 Names::Hash Names::hash(std::string_view lease) { return XXH3_64bits(lease.data(), lease.size()); }
@@ -230,7 +232,7 @@ Extent encode_trial(const Cluster& cluster, HostId id, const Item& item, const T
       begin_about(item, Kind::kTrial, cluster, cluster.layout.will(id).first + item.trial);
   out.put(trial.generation).put<uint8_t>(trial.given_back);
   out.put(trial.id).put(trial.revision).put(trial.epoch).put_text(trial.host_name);
-  return out.put(trial.tries).put(trial.hosts_lost).finish();
+  return out.put(trial.tries).put(trial.hosts_lost).put<uint8_t>(trial.ends_definition).finish();
 }
 
 std::optional<Trial> decode_trial(SectorView sector, const Item& item) {
@@ -243,7 +245,8 @@ std::optional<Trial> decode_trial(SectorView sector, const Item& item) {
                .epoch = fields->get<Epoch>(),
                .host_name = std::string(fields->get_text()),
                .tries = fields->get<uint32_t>(),
-               .hosts_lost = fields->get<uint8_t>()};
+               .hosts_lost = fields->get<uint8_t>(),
+               .ends_definition = fields->get<uint8_t>() != 0};
 }
 
 }  // namespace tenure::wills

@@ -45,8 +45,8 @@ struct Item {
   uint8_t hosts_lost = 0;  // Before this holder.
   Defined defined = Defined::kNone;
   Slot receipt = kNoSlot;
-  // The rest is there only once it has had a definition.
-  Slot trial = kNoSlot;
+  Slot trial = kNoSlot;      // A full will keeps one only for a guest.
+  bool was_defined = false;  // It has had a definition. Only then is the rest there.
   GuestFacts guest;
   Blob body;
 
@@ -111,6 +111,8 @@ struct Trial {
   std::string host_name;
   uint32_t tries = 0;      // With this one.
   uint8_t hosts_lost = 0;  // Without this one.
+  // An ordinary grant may have been made, by this trial or an earlier one.
+  bool ends_definition = false;
 
   auto order() const { return std::pair(generation, given_back); }
 };

@@ -24,13 +24,18 @@ uint32_t WillSpace::end_of_slots(Room room) const {
 }
 
 // Leases alone cannot take all the room from definitions.
-Slot WillSpace::take_slot(Room room) {
+Slot WillSpace::take_slot(Use use, Room room) {
+  constexpr uint32_t kRun = 32;
   const uint32_t most =
       std::min(sectors_ * 9 / 16, bodies_.empty() ? sectors_ : bodies_.rbegin()->first);
   if (end_of_slots(room) >= most) return kNoSlot;
-  if (free_.empty() && slots_ < most) return slots_++;
+  if (free_.empty() && slots_ < most) {
+    for (uint32_t left = slots_ + 4 * kRun < most ? kRun : 1; left > 0; --left)
+      free_.insert(slots_++);
+  }
   std::set<Slot>& slots = free_.empty() ? last_resort_ : free_;
-  return slots.empty() ? kNoSlot : slots.extract(slots.begin()).value();
+  if (slots.empty()) return kNoSlot;
+  return slots.extract(use == Use::kReceipt ? slots.begin() : std::prev(slots.end())).value();
 }
 
 void WillSpace::free_slot(Slot slot, bool inherited) {

@@ -24,9 +24,13 @@ class WillSpace {
   // Call it first. `is_own` is whether the index is this host's, from before a restart.
   void start_from(const Index& index, bool is_own);
   Slot inherited_slots() const { return inherited_slots_; }
+  // No other host writes to these while this one lives.
+  Range own_slots() const { return Range::between(std::min(inherited_slots_, slots_), slots_); }
 
-  // kNoSlot if there is no room.
-  Slot take_slot(Room room);
+  // kNoSlot if there is no room. Receipts and trials come from the two ends of a run of slots, so
+  // that those of guests that are rescued together make one write.
+  enum class Use : uint8_t { kReceipt, kTrial };
+  Slot take_slot(Use use, Room room);
   void free_slot(Slot slot, bool inherited);
 
   // Sets its `first`, if there is room.

@@ -19,6 +19,7 @@ constexpr Duration kKeepsClaimAtMost = 6s;
 constexpr Duration kReviewClaimEvery = 200ms;
 constexpr Duration kLookAtQueuesEvery = 50ms;
 constexpr Duration kRoundIsRecentFor = 2s;
+constexpr Duration kPresenterLingersFor = 20ms;
 
 }  // namespace
 
@@ -33,7 +34,8 @@ Task<> BallotPacer::await_disks(const Bid& bid) {
   const auto can_write = [this] {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };
-  while (!can_write() || !voting_.can_vote() || must_outlast_leave(disks_, roster_, began_) ||
+  while (!can_write() || !voting_.can_vote() ||
+         must_outlast_leave(disks_, roster_, began_, member_.resumed()) ||
          roster_.is_on_probation() || (!bid.urgent && way_.must_withdraw()))
     co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
 }
@@ -87,6 +89,16 @@ bool BallotPacer::outlasts(const Bid& bid, const Outcome& rival) const {
   const bool asked_first = std::pair(bid.ticket, member_.id()) < rival.seniority();
   return rival.kind == Outcome::Kind::kContended &&
          (asked_first || !scheduler_.defends("ballot-breaks-ties"));
+}
+
+// A presenter may be just ahead of its giver's offer, or meet a claimant that the giver is about to
+// turn away. Its guest is paused, and a second ballot would take longer than either.
+bool BallotPacer::looks_again_at(const Bid& bid, const Outcome& rival) const {
+  const bool is_giver = rival.kind == Outcome::Kind::kHeld && rival.state == EntryState::kHeld &&
+                        rival.host.generation == bid.presents;
+  return bid.takes_offer() && (is_giver || rival.kind == Outcome::Kind::kContended) &&
+         scheduler_.now() < bid.sight.read_at + kPresenterLingersFor &&
+         disks_.is_everything(disks_.trusted()) && scheduler_.defends("presenter-lingers");
 }
 
 // A winner whose drain is slow withdraws, as it must not keep out a bid that needs other disks.

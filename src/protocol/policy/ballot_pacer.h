@@ -30,6 +30,7 @@ class BallotPacer final : public BallotPolicy {
   bool reads_pages_early() const override { return !disks_.is_majority(disks_.slow()); }
   bool reads_table_again(const Bid& bid) const override;
   bool outlasts(const Bid& bid, const Outcome& rival) const override;
+  bool looks_again_at(const Bid& bid, const Outcome& rival) const override;
   bool keeps_claim_for(Bid& bid, const Outcome& undrained) const override;
 
   // How long the bid's last write and read of the table took, or a later ballot's here.

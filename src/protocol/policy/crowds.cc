@@ -6,7 +6,7 @@ namespace tenure {
 namespace {
 
 // In stale groups of a row.
-constexpr double kCrowd = 3;
+constexpr double kCrowd = 2;
 // Disks that take this long may have a crowd which this host has yet to meet.
 constexpr Duration kSuspectDelay = 20ms;
 constexpr Duration kFirstRest = 10ms;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/layout/cohorts.h"
+
 namespace tenure {
 namespace {
 
@@ -14,7 +16,9 @@ constexpr std::array kStatesInTheWay{EntryState::kClaiming, EntryState::kHeld,
 
 // A writer in line waits for the whole turn of the host ahead.
 bool still_stands(const Bid& bid, const Outcome& other, const Entry& entry) {
-  if (entry.ticket != other.ticket) return false;
+  if (other.by_cohort ? cohort_of(entry.ticket) != cohort_of(other.ticket)
+                      : entry.ticket != other.ticket)
+    return false;
   if (entry.state == EntryState::kAwaitingDrain) return false;
   if (other.kind == Kind::kAbandoned) return (entry.connected & other.undrained).any();
   if (other.kind == Kind::kUndrained) return (entry.undrained & other.undrained) == other.undrained;

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "protocol/core/rings.h"
+#include "protocol/io/queued_reads.h"
+#include "protocol/layout/cohorts.h"
 
 namespace tenure {
 namespace {
@@ -15,6 +17,7 @@ constexpr Duration kLeastRestPerPlace = 3ms;
 constexpr Duration kMostRestPerPlace = 30ms;
 // More is a stall, which says nothing of the turns to come.
 constexpr Duration kLongestRound = 500ms;
+constexpr Duration kLeastQueuedRound = 200ms;
 constexpr int kRoundsPerTurn = 4;
 constexpr int kTurnsPerReread = 12;
 // The waiter halfway up may be dead or overtaken, so the one just ahead is polled too.
@@ -77,7 +80,10 @@ Task<bool> Lines::await_turn(Bid& bid, Duration patience) {
   Progress progress(began, line.size() + bid.unread);
   Time next_polled = began;
   for (std::map<HostId, LastRead> reads;;) {
-    const Duration round = std::min(pacer_.round(bid), kLongestRound);
+    // Polls would go ahead of the very reads that they wait for.
+    const bool reads_queue = disks_.is_majority(disks_with_queued_reads(disks_));
+    const Duration round =
+        std::clamp(pacer_.round(bid), reads_queue ? kLeastQueuedRound : 0us, kLongestRound);
     const Duration turn = kRoundsPerTurn * round;
     if (scheduler_.now() > progress.moved() + patience + std::ssize(line) * turn) co_return false;
     const int64_t half = std::ssize(line) / 2;
@@ -107,11 +113,15 @@ Task<bool> Lines::await_turn(Bid& bid, Duration patience) {
 }
 
 // A busy host's area changes all the time, and is seldom worth reading. Its filter shows an exit,
-// unless it asks again at once. Then its floor has most likely risen, with the release.
+// unless it asks again at once. Then its floor has most likely risen, with the release, and its
+// cohort has changed, if that was already an old one.
 Task<bool> Lines::has_left(const Bid& bid, Outcome& waiter, LastRead& last, Duration turn) {
   if (!exits_.may_stand(bid, waiter)) co_return true;
-  const Generation floor = roster_.record(waiter.host.id).floor;
-  const int turns = floor > last.floor ? 1 : kTurnsPerReread;
+  const Record& record = roster_.record(waiter.host.id);
+  const Generation floor = record.floor;
+  const bool is_same_wait = roster_.clock().at(last.time) > waiter.ticket + kTicketsInACohort &&
+                            record.filter.matches(waiting_since(bid.key, cohort_of(waiter.ticket)));
+  const int turns = floor > last.floor && !is_same_wait ? 1 : kTurnsPerReread;
   if (scheduler_.now() < last.time + turns * turn) co_return false;
   last = {scheduler_.now(), std::max(floor, last.floor)};
   co_return co_await exits_.has_left(bid, waiter);

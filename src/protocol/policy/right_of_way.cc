@@ -1,6 +1,7 @@
 #include "protocol/policy/right_of_way.h"
 
 #include "base/on_exit.h"
+#include "protocol/io/queued_reads.h"
 
 namespace tenure {
 namespace {
@@ -46,7 +47,7 @@ Task<> RightOfWay::stand_aside_if_a_disk_falls_silent() {
         disks_.where([this](size_t d) { return disks_[d].delay() < kSilent / 2; });
     const DiskSet silent = disks_.where([this](size_t d) { return disks_[d].delay() >= kSilent; });
     const DiskSet quick = disks_.where([this](size_t d) { return disks_[d].latency() < kQuick; });
-    return disks_.is_majority(disks_.usable() & prompt) &&
+    return disks_.is_majority(disks_.usable() & prompt & ~disks_with_queued_reads(disks_)) &&
            (disks_.keeping_up() & quick & silent).any();
   };
   const bool lagged_before = std::exchange(lagged_, false);

@@ -11,6 +11,9 @@ using Kind = Outcome::Kind;
 // Old records may name every host as a reader. If a few prove wrong, the table is quicker to read.
 constexpr size_t kMostReadersTried = 4;
 constexpr size_t kSampledNames = 4;
+constexpr double kSeldom = 0.01;
+constexpr std::array kStatesInUse{EntryState::kHeld, EntryState::kClaiming, EntryState::kWaiting,
+                                  EntryState::kSharing};
 
 bool holds(const std::optional<Outcome>& rival) { return rival && rival->kind != Kind::kContended; }
 
@@ -60,17 +63,27 @@ Task<bool> Scout::is_worth_a_glance(const Bid& bid) {
 
 Task<bool> Scout::glance_at_sample() {
   const std::vector<LeaseKey> keys = std::exchange(sample_, {});
-  bool in_use = false;
+  size_t in_use = 0;
   const auto glance = [&](LeaseKey key) -> Task<> {
     const Sight sight = co_await areas_.finder().glance({key});
-    const auto is_other = [this](HostId id) { return rivals_.is_other(id); };
-    in_use |= !sight.suspects || std::ranges::any_of(*sight.suspects, is_other);
+    // A host without pages is a suspect for every name, and its filter may match them all.
+    const auto has_it = [&](HostId id) {
+      return rivals_.is_other(id) && (areas_.pages().find(id, row_of(key)) != nullptr ||
+                                      roster_.record(id).filter.false_match_rate() < kSeldom);
+    };
+    if (!sight.suspects ||
+        (!sight.suspects->empty() && !disks_.scheduler().defends("sample-ignores-the-unpaged")) ||
+        std::ranges::any_of(areas_.pages().showing(key, kStatesInUse, sight), has_it))
+      ++in_use;
   };
   std::vector<Task<>> glances;
   for (size_t i = 0; i < keys.size(); i += keys.size() / kSampledNames + 1)
     glances.push_back(glance(keys[i]));
   co_await voting_.watch(run_together(disks_.scheduler(), std::move(glances)));
-  co_return in_use;
+  // In a large fleet, one name in 200 shares its slot with another.
+  if (in_use < 2) co_return false;
+  disks_.scheduler().reached("scout: a batch's sample was in use");
+  co_return true;
 }
 
 Task<bool> Scout::read_board() {

@@ -69,15 +69,20 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   bid.joins = shares_->generation(bid.lease);
   if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;
+  const bool rescues = only_if_lost && requests_.at(id).asked.if_lost != kAnyGeneration;
   if (!only_if_lost) lease.awaits_wills_since = kNever;
   if (lost_ && only_if_lost && !co_await ask_wills(id, bid)) co_return;
-  for (Manner manner;;) {
+  for (Manner manner{.takes_over = rescues && scheduler_.defends("rescues-are-takeovers")};;) {
     const Outcome outcome = co_await attempt(bid, lease, id, manner);
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;
       co_return lease.changed.notify();
     }
+    // A rescuer that has lost a race must not wait for the guest to stop.
+    if (lost_ && only_if_lost && bid.waits && outcome.kind == Kind::kHeld && !outcome.host.shared &&
+        scheduler_.defends("outrun-rescue-ends-at-once") && !co_await ask_wills(id, bid))
+      co_return;
     note_obstacle(bid, lease, id, outcome);
     co_await contention_->back_off(bid, manner, outcome);
     if (lease.refusal) lease.refusal->stands = false;
@@ -99,6 +104,7 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
     if (takeover) lapsing.spawn(pacer_->right_of_way().let_lapse(takeover));
     if (!co_await ask_wills(id, bid)) outcome.kind = Kind::kOutdated;
   }
+  if (bid.stage != Stage::kWon && lost_) lost_->note_end_of_claim(bid.lease);
   if (outcome.awaits_drain() && lost_) prepare_wills(id, bid, outcome.undrained);
   takeover.reset();
   if (manner.hurry && bid.stage != Stage::kClaiming) {

@@ -30,10 +30,11 @@ void Leases::tell_wills(const std::string& name, State was, State next) {
 void Leases::prepare_wills(RequestId id, const Bid& bid, DiskSet undrained) {
   if (!is_pending(id) || bid.shared) return;
   const AcquireRequest& asked = requests_.at(id).asked;
-  lost_->prepare(bid.lease,
-                 bid.stage == Bid::Stage::kWon && asked.if_lost == 0 && !asked.tentative &&
-                     (undrained & ~disks_.taking_writes()).none() &&
-                     requests_.at(id).deadline > scheduler_.now() + 4 * disks_.timers().drain);
+  const bool is_nearly_granted =
+      bid.stage == Bid::Stage::kWon && asked.if_lost == 0 && !asked.tentative &&
+      (undrained & ~disks_.taking_writes()).none() &&
+      requests_.at(id).deadline > scheduler_.now() + 4 * disks_.timers().drain;
+  lost_->prepare(bid.lease, is_nearly_granted ? bid.generation : 0);
 }
 
 // Returns whether the bid may go on: to its ballot, or from that to its grant. If not, its request

@@ -100,9 +100,9 @@ Task<> search_for_holders(Disks& disks, Roster& roster, Areas& areas,
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status) {
+  if (scope.only_holders && leases.empty()) co_return true;
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
-  if (scope.only_holders && !leases.empty() && from == From::kMajority &&
-      disks.layout().has_cache()) {
+  if (scope.only_holders && from == From::kMajority && disks.layout().has_cache()) {
     co_await search_for_holders(disks, roster, areas, leases, status);
     co_return true;
   }

@@ -7,9 +7,10 @@ namespace {
 
 constexpr Duration kTimeToPost = 100ms;
 constexpr int kLatenciesForAComparison = 20;
-// Whole pages of notices. Two such blocks keep the window of a slow disk full.
-constexpr HostId kIdsPerBlock = 3 * Layout::kNoticesPerPage;
+// Two such blocks keep the window of a slow disk full.
+constexpr HostId kIdsPerBlock = 57;
 constexpr int kBlocksAtOnce = 2;
+constexpr uint32_t kLongestStep = 64;
 
 // The disks whose board tells of those epochs and generations. `notices` begins with ID 1.
 DiskSet boards_showing(const Reading& board, const Layout& layout,
@@ -82,7 +83,9 @@ Task<bool> Comparer::do_the_job(DiskSet reached) {
     // Another host may do better. This one goes on, or on crowded disks none would ever finish.
     while (is_overdue(job) && is_needed(reached)) co_await scheduler_.sleep(period() / 4);
     Marks marks = roster_.board().marks();
-    const uint32_t own = ++marks.compared[reached.to_ulong()];
+    // With equal steps, hosts that began together could tie for minutes.
+    const uint32_t step = 1 + roster_.clock().at(scheduler_.now()) % kLongestStep;
+    const uint32_t own = marks.compared[reached.to_ulong()] += step;
     roster_.board().post(marks);
     co_await scheduler_.sleep(period() / 4 + scheduler_.random_up_to(period() / 2));
     const bool has_company = co_await has_risen(reached, own, From::kSettled);

@@ -26,8 +26,8 @@ Crowd::Crowd(Disks& disks, Roster& roster, Recovery& recovery, std::optional<Hos
 
 Task<> Crowd::run(std::optional<HostId> wanted_id) {
   const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
-  if (co_await disks_.changed().until(all_answer, scheduler_.now() + kTimeToConnect) &&
-      !co_await is_alone()) {
+  co_await disks_.changed().until(all_answer, scheduler_.now() + kTimeToConnect);
+  if ((all_answer() || co_await disks_.outwait_a_late_disk()) && !co_await is_alone()) {
     co_await roster_.read(disks_.layout().marks_and_head(), From::kMajority);
     const HostId any = 1 + scheduler_.random() % roster_.size();
     const HostId id = std::clamp<HostId>(wanted_id.value_or(any), 1, roster_.size());
@@ -90,7 +90,7 @@ Task<bool> Crowd::read_group(uint32_t group) {
     if (!some.empty()) co_await roster_.read(add_rings(rings, layout, some, 2), From::kMajority);
   }
   co_await roster_.divergence().settle();
-  if (!disks_.counts_without_audit()) co_return false;
+  if (!co_await disks_.outwait_a_late_disk()) co_return false;
   if (roster_.live_ids().empty()) recovery_.note_roster_filled();
   group_ = ids;
   disks_.changed().notify();
@@ -116,17 +116,20 @@ Task<> Crowd::await_census() {
 Task<> Crowd::await_turn_to_audit() {
   const auto is_turn = [this] {
     const HostId id = recovery_.own_id();
-    return !disks_.counts_without_audit() || (id != 0 && id <= first_auditors(disks_.layout())) ||
+    return !disks_.may_do_without_audit() || (id != 0 && id <= first_auditors(disks_.layout())) ||
            (disks_.is_everything(disks_.trusted()) && !owes_a_census_);
   };
   const Duration all_knock = kKnockPerId * roster_.size() * roster_.size();
-  const Time deadline = scheduler_.now() + kRenewalsForAVoucher * disks_.timers().renew +
-                        scheduler_.random_up_to(std::min(all_knock, disks_.timers().fence / 2));
+  Time deadline = scheduler_.now() + kRenewalsForAVoucher * disks_.timers().renew +
+                  scheduler_.random_up_to(std::min(all_knock, disks_.timers().fence / 2));
   for (Backoff backoff(scheduler_, kFirstRest, kFirstRest + all_knock);;) {
     const Time wake = scheduler_.now() + scheduler_.random_up_to(2 * backoff.next());
-    if (co_await disks_.changed().until(is_turn, std::min(wake, deadline)) || wake >= deadline ||
-        co_await is_alone())
-      co_return;
+    if (co_await disks_.changed().until(is_turn, std::min(wake, deadline))) co_return;
+    // The first auditors need every disk too.
+    const Time waited_from = scheduler_.now();
+    if (!co_await disks_.outwait_a_late_disk()) co_return;
+    deadline += scheduler_.now() - waited_from;
+    if (wake >= deadline || co_await is_alone()) co_return;
   }
 }
 

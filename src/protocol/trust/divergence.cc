@@ -1,5 +1,7 @@
 #include "protocol/trust/divergence.h"
 
+#include <ranges>
+
 #include "base/in_quotes.h"
 #include "protocol/core/rings.h"
 #include "protocol/core/roster.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kLookAgainEvery = 1s;
 constexpr Duration kLongestSettling = 10s;
+constexpr size_t kFewWitnesses = 16;
 
 }  // namespace
 
@@ -191,7 +194,8 @@ bool Divergence::shows_company(const Reading& reading, size_t place) const {
 Task<> Divergence::keep_examining(size_t place) {
   Link& link = disks_[place];
   std::map<HostId, Stamp>& witnesses = witnesses_[place];
-  for (;;) {
+  for (size_t unexplained = 0;;) {
+    unexplained = std::min(unexplained, witnesses.size());
     co_await changed_.until([&] { return !witnesses.empty(); });
     const HostId id = witnesses.begin()->first;
     // The verdict may come during this read.
@@ -215,7 +219,36 @@ Task<> Divergence::keep_examining(size_t place) {
       return other == id || (!claim(other, place) && !roster_.pulse(other).disowned[place]);
     });
     share_if_agreed(place);
+    if (witnesses.size() > 2 * unexplained + kFewWitnesses &&
+        scheduler_.defends("false-witnesses-share-a-read")) {
+      co_await look_again(place);
+      unexplained = witnesses.size();
+    }
   }
+}
+
+// If one disk answers a read seconds after another, its pulses claim what the first did not yet
+// have. That can make a witness of every host, and one more read of the first disk clears them all.
+Task<> Divergence::look_again(size_t place) {
+  // As in an inquiry, only claims from before the read count.
+  std::map<HostId, Stamp> claims;
+  for (const auto& [id, first] : witnesses_[place]) {
+    if (const std::optional<Stamp> claimed = claim(id, place)) claims.emplace(id, *claimed);
+  }
+  const auto ids = std::views::keys(claims);
+  Ranges slots;
+  add_rings(slots, disks_.layout(), std::vector(ids.begin(), ids.end()), 2);
+  if (claims.empty() || disks_[place].session() == 0) co_return;
+  Reading reading(disks_.cluster(), slots, scheduler_.now());
+  Buffer found = co_await disks_[place].read(slots, Lane::kHint);
+  if (!found) co_return;
+  reading.add(place, std::move(found));
+  for (const auto& [id, claimed] : claims) {
+    const DiskSet showing = reading.at_least(disks_.layout().pulse(id, 0), claimed) |
+                            reading.at_least(disks_.layout().pulse(id, 1), claimed);
+    if (showing[place] && !roster_.pulse(id).disowned[place]) witnesses_[place].erase(id);
+  }
+  share_if_agreed(place);
 }
 
 // The claim must have been read before the read of the disk starts. A disk that gives no answer

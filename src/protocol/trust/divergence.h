@@ -46,6 +46,7 @@ class Divergence {
   // The pulse that the ID says the disk has acknowledged, if any.
   std::optional<Stamp> claim(HostId id, size_t place, Slot slot = Slot::kAny) const;
   Task<> keep_examining(size_t place);
+  Task<> look_again(size_t place);
   Task<> await_company(size_t place, HostId own_id);
   void share_if_agreed(size_t place);
   Task<> look_for_a_running_witness(size_t place);

@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "protocol/core/rings.h"
+#include "protocol/io/queued_reads.h"
 #include "protocol/trust/witnesses.h"
 
 namespace tenure {
@@ -12,10 +13,14 @@ constexpr Duration kLeaveLasts = 3s;
 constexpr Duration kSurveyEvery = 1500ms;
 // A silent disk is noticed within 1.2 s, and must be passed over within 2 s.
 constexpr Duration kLastTurn = 600ms;
+constexpr uint32_t kSectorsInAPiece = 384;
 constexpr Duration kLookAfter = 100ms;
+constexpr int kFirstLooks = 20;
+constexpr Duration kFirstLooksEvery = 20ms;
 constexpr int kLagsIfSlowerBy = 4;
 constexpr Duration kLeastLag = 2ms;
 constexpr Duration kSilent = 150ms;
+constexpr Duration kTooSlowToSurvey = 50ms;
 constexpr Duration kFarAfter = 2s;
 constexpr Duration kStaysALaggard = 2s;
 constexpr Duration kMayBeLost = 500ms;
@@ -41,6 +46,21 @@ bool has_a_far_disk(const Disks& disks) {
     most = std::max(most, disks[place].latency());
   }
   return most > least && lags_behind(most, least);
+}
+
+// A survey that needed a slow disk would outlast the turns, and every host would make one. So would
+// a large one on a disk with a queue, as it is read in pieces.
+DiskSet quick_to_survey(const Disks& disks) {
+  const int64_t pieces = 2 * disks.layout().host_ids / kSectorsInAPiece;
+  const DiskSet queued = disks.where([&](size_t d) {
+    return pieces * disks[d].queue().delay() > kLastTurn / 4 &&
+           disks.scheduler().defends("no-survey-behind-a-queue");
+  });
+  const DiskSet slow = disks.where([&](size_t d) {
+    return disks[d].delay() > kTooSlowToSurvey &&
+           disks.scheduler().defends("surveys-spare-slow-disks");
+  });
+  return disks.usable() & ~disks.laggards() & ~queued & ~slow;
 }
 
 // The disks that the host's last two pulses say it skips. There is no telling if the last is late,
@@ -71,34 +91,56 @@ DiskSet disks_skipped(const Disks& disks) {
   return disks.laggards() | disks_lost(disks);
 }
 
-bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined) {
+bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, bool resumed) {
   Scheduler& scheduler = disks.scheduler();
   const Time now = scheduler.now();
-  // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
-  const Generation surveyed = std::ranges::max(roster.board().marks().skipped);
-  // The first leave may be news that has yet to reach it, and never will through snapshots.
-  const bool may_have_leave =
-      surveyed + disks.timers().fence.count() >= roster.clock().at(now) ||
-      (disks.where([&](size_t d) { return disks[d].session() > 1; }).any() &&
-       scheduler.defends("reconnections-outlast-a-first-leave"));
-  if (!may_have_leave || !has_a_far_disk(disks)) return false;
   const DiskSet no_snapshots = disks.usable() & disks.where([&](size_t d) {
     return !disks[d].label().wwid.empty() ||
            disks[d].session_opened() < now - lateness(disks.timers()) - kLeaveLasts;
   });
-  const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any();
-  return (is_unannounced && scheduler.defends("joiner-outlasts-leave")) ||
-         (!disks.is_majority(no_snapshots) && scheduler.defends("new-connections-outlast-leave"));
+  const bool may_be_on_snapshots =
+      !disks.is_majority(no_snapshots) && scheduler.defends("new-connections-outlast-leave");
+  // The first leave may be news that has yet to reach it, and never will through snapshots.
+  const bool has_reconnected =
+      ((resumed && scheduler.defends("a-restart-is-a-reconnection")) ||
+       disks.where([&](size_t d) { return disks[d].session() > 1; }).any()) &&
+      scheduler.defends("reconnections-outlast-a-first-leave");
+  // A disk may also be far only for a peer, or become so just after this host's grant. Hosts with a
+  // real watchdog use disks with no WWID only if the cluster allows that, so there they always
+  // wait.
+  if (has_reconnected && may_be_on_snapshots && disks.cluster().allows_no_wwid &&
+      disks.size() > 1 && scheduler.defends("no-wwid-outlasts-any-leave"))
+    return true;
+  // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
+  const Generation surveyed = std::ranges::max(roster.board().marks().skipped);
+  const bool may_have_leave =
+      has_reconnected || surveyed + disks.timers().fence.count() >= roster.clock().at(now);
+  const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any() &&
+                              scheduler.defends("joiner-outlasts-leave");
+  return may_have_leave && (is_unannounced || may_be_on_snapshots) && has_a_far_disk(disks);
 }
 
-Laggards::Laggards(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
+Laggards::Laggards(Disks& disks, Roster& roster, bool resumed) : disks_(disks), roster_(roster) {
+  if (resumed) tasks_.spawn(time_the_disks());
   tasks_.spawn(keep_finding());
   tasks_.spawn(keep_getting_leave());
 }
 
+// A new daemon's first few answers often make a disk look far, which would hold up its claims.
+Task<> Laggards::time_the_disks() {
+  for (int look = 0; look < kFirstLooks; ++look) {
+    co_await scheduler_.sleep(kFirstLooksEvery);
+    if (!has_a_far_disk(disks_) || disks_.slow().any()) continue;
+    for (const size_t place : places_in(disks_.usable())) {
+      if (disks_[place].label().wwid.empty() && disks_[place].latency() > kLeastLag)
+        disks_[place].ping();
+    }
+  }
+}
+
 DiskSet Laggards::lagging_now() const {
   // Crowded arrays differ by chance, and which is the slowest keeps changing.
-  const DiskSet quick = disks_.usable() & ~disks_.slow();
+  const DiskSet quick = disks_.usable() & ~disks_.slow() & ~disks_with_queued_reads(disks_);
   const Timers& timers = disks_.timers();
   return disks_.where([&](size_t place) {
     const Link& link = disks_[place];
@@ -159,8 +201,7 @@ DiskSet Laggards::skipped_since(Time time) const {
 
 Task<> Laggards::keep_getting_leave() {
   const auto needs_a_survey = [this] {
-    // A survey that needed a laggard would outlast the turns, and every host would make one.
-    return disks_.is_majority(disks_.usable() & ~disks_.laggards()) &&
+    return disks_.is_majority(quick_to_survey(disks_)) &&
            (disks_.laggards() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
   };
   for (;;) {

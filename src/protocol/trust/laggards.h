@@ -13,9 +13,10 @@ namespace tenure {
 // recent date are a minority, everybody may pass over them.
 class Laggards {
  public:
-  Laggards(Disks& disks, Roster& roster);
+  Laggards(Disks& disks, Roster& roster, bool resumed);
 
  private:
+  Task<> time_the_disks();
   DiskSet lagging_now() const;
   bool is_silent(size_t place) const;
   Task<> keep_finding();
@@ -36,6 +37,6 @@ class Laggards {
 DiskSet disks_skipped(const Disks& disks);
 // Whether peers may be passing over the only disks that would show them this host's claim, as no
 // survey can have found it out yet: it has just joined without a disk, or may be on new snapshots.
-bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined);
+bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, bool resumed);
 
 }  // namespace tenure

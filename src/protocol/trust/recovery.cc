@@ -117,8 +117,12 @@ Task<> Recovery::audit_until_all_pass() {
   // With other disks to use, a large fleet waits for a voucher rather than all read the table.
   const Duration wait =
       scheduler_.random_up_to(IoQueue::time_at_a_share(survey_of(disks_.layout()).sectors()));
-  co_await disks_.changed().until([this] { return audit_lane() != Lane::kHint; },
-                                  scheduler_.now() + wait);
+  // No voucher fills the roster, and a host cannot join until that is done.
+  const auto is_due = [this] {
+    return audit_lane() != Lane::kHint || (first_audit_ == kNever && own_id_ == 0 &&
+                                           scheduler_.defends("a-joiner-audits-at-once"));
+  };
+  co_await disks_.changed().until(is_due, scheduler_.now() + wait);
   for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
     co_await audit();
     co_await await_another_chance(backoff.next());

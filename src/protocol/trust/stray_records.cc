@@ -52,13 +52,31 @@ StrayRecords::StrayRecords(Disks& disks, Roster& roster)
   tasks_.spawn(keep_watching());
 }
 
+// A host that compared every disk is outranked only by its heir, or by what an undone restore has
+// brought back. That has lower generations.
+bool StrayRecords::is_stray_beside(const Record& record, const Record& highest) const {
+  return record.stamp.incarnation().is_blind() ||
+         (!succeeds(highest, record) && scheduler_.defends("an-older-record-is-no-heir"));
+}
+
+// For the ID's highest record, once its epoch is retired. An heir's pulse may bring that news.
+bool StrayRecords::is_known_to_have_ended(HostId id) const {
+  const Record& record = roster_.record(id);
+  if (roster_.board()[id].has_verdict_on(record)) return true;
+  if (record.stamp.incarnation().is_blind()) return false;
+  const Pulse& pulse = roster_.pulse(id);
+  return (pulse.stamp.epoch > record.stamp.epoch && pulse.clock > record.highest) ||
+         !scheduler_.defends("a-verdict-has-a-date");
+}
+
 void StrayRecords::look_at(const Reading& reading, HostId id) {
   const SectorNo sector = disks_.layout().record(id);
   const DiskSet intact = reading.intact(sector);
   const auto record_on = [&](size_t place) { return decode_record(reading.copy(place, sector)); };
   const auto host_on = [&](size_t d) { return stamp_of(reading.copy(d, sector)).incarnation(); };
   const std::vector<uint32_t> outranked = places_in(disks_.where([&](size_t d) {
-    return intact[d] && host_on(d) != roster_.incarnation(id) && host_on(d).is_blind();
+    return intact[d] && host_on(d) != roster_.incarnation(id) &&
+           is_stray_beside(record_on(d), roster_.record(id));
   }));
   for (const size_t place : outranked) add(id, record_on(place));
   for (auto [next, end] = of_id(strays_, id); next != end;) {
@@ -83,8 +101,7 @@ void StrayRecords::post_if_stranded(HostId id, Incarnation host) {
 }
 
 void StrayRecords::review(HostId id) {
-  const Notice& notice = roster_.board()[id];
-  if (roster_.in_use(id) || notice.has_verdict_on(roster_.incarnation(id))) {
+  if (roster_.in_use(id) || is_known_to_have_ended(id)) {
     strays_.erase({id, roster_.incarnation(id)});
   } else if (scheduler_.defends("a-verdict-names-a-blind-host")) {
     add(id, roster_.record(id));
@@ -95,19 +112,21 @@ void StrayRecords::review(HostId id) {
 void StrayRecords::note_replacement(HostId id, const Record& next) {
   if (!of_id(strays_, id).empty()) changed_ = scheduler_.now();
   const Record& last = roster_.record(id);
-  if (last.stamp.incarnation().is_blind() || next.stamp < last.stamp) add(id, last);
+  if (is_stray_beside(last, next) || next.stamp < last.stamp) add(id, last);
 }
 
 // Or brings it up to date, with that record and the ID's notice.
 void StrayRecords::add(HostId id, const Record& record) {
   const Key key{id, record.stamp.incarnation()};
   if (succeeded_.contains(key)) return;
+  if (!key.second.is_blind() && !strays_.contains(key))
+    scheduler_.reached("strays: found one that had compared every disk");
   const Time now = scheduler_.now();
   Stray& stray = strays_.try_emplace(key, Stray{.pulse_seen = now}).first->second;
   if (record.stamp > stray.record.stamp) stray.record = record;
   if (scheduler_.defends("a-strays-generations-count")) floor_ = std::max(floor_, record.highest);
   if (record.left) stray.ended_by = std::min(stray.ended_by, now);
-  if (const Notice& notice = roster_.board()[id]; notice.has_verdict_on(key.second)) {
+  if (const Notice& notice = roster_.board()[id]; notice.has_verdict_on(stray.record)) {
     stray.ended_by = std::min(stray.ended_by, roster_.board().retired_at(id));
     stray.drained |= notice.drained;
   }

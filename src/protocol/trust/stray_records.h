@@ -20,7 +20,8 @@ std::string describe_stray(HostId id);
 // So a higher epoch is no proof that it has ended: a verdict must name its incarnation.
 //
 // The roster goes by the highest record and verdict of each ID. A blind host's record is a *stray*
-// if either is another host's, until a majority shows an heir. A stray is simply one more host:
+// if either is another host's, until a majority shows an heir. So is any other host's, if it is
+// later than both. A stray is simply one more host:
 //
 // - It keeps its leases and its ID, until a verdict names it or its ring is still for a fence time.
 // - After that, its generations and taken offers count, and it needs drains of its own.
@@ -69,6 +70,8 @@ class StrayRecords {
     DiskSet drained;         // As its own verdict says.
   };
 
+  bool is_stray_beside(const Record& record, const Record& highest) const;
+  bool is_known_to_have_ended(HostId id) const;
   void add(HostId id, const Record& record);
   void post_if_stranded(HostId id, Incarnation host);
   DiskSet drain(const Stray& stray, DiskSet wanted);

@@ -20,13 +20,14 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import fleet, sick, usual
+from . import fleet, outages, sick, usual
 from .daemons import measure_daemons
 from .row import SETTLE, Json, Row, Run
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[3] / "build")) / "bin"
-ROWS = usual.ROWS | sick.ROWS | fleet.ROWS
+ROWS = usual.ROWS | outages.ROWS | sick.ROWS | fleet.ROWS
 QUEUES = ["fifo", "fair", "random", "two-lane"]
+USUAL_HOSTS = 800
 
 
 def generate(generator: str, extra: list[str]) -> list[Json]:
@@ -35,7 +36,12 @@ def generate(generator: str, extra: list[str]) -> list[Json]:
     # What the command line gives replaces the row's own.
     for option in set(extra[::2]) & set(words):
         del words[words.index(option):words.index(option) + 2]
-    text = subprocess.check_output([BIN / "tenure-lab", "generate", *words, *settle, *extra])
+    words += settle + extra
+    if "--leases-each" in words:
+        hosts = int(words[words.index("--hosts") + 1]) if "--hosts" in words else USUAL_HOSTS
+        place = words.index("--leases-each")
+        words[place:place + 2] = ["--leases", str(hosts * int(words[place + 1]))]
+    text = subprocess.check_output([BIN / "tenure-lab", "generate", *words])
     return [json.loads(line) for line in text.splitlines()]
 
 
@@ -55,6 +61,12 @@ def make_workload(row: Row, extra: list[str]) -> list[Json]:
     row.edit(lines)
     lines[1:] = sorted(lines[1:], key=lambda line: float(line["at"]))
     return lines
+
+
+def resets(run: Run) -> str:
+    found = run.report["resets"]
+    first = ", ".join(f"host {each['host']} at {each['t']:.1f} s" for each in found[:3])
+    return f"{len(found)} resets" + (f" ({first})" if found else "")
 
 
 def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
@@ -81,7 +93,7 @@ def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
         print(f"{label}: {failed[0]}", flush=True)
         return False
     run = Run(json.loads((folder / "report.json").read_text()), workload, SETTLE, daemons)
-    parts = [row.show(run), f"{len(run.report['resets'])} resets"]
+    parts = [row.show(run), resets(run)]
     misses = row.misses(run) if row.misses else []
     if row.misses:
         parts.append(f"MISSED {', '.join(misses)}" if misses else "met")

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from .row import SETTLE, Json, Row, Run
 
 HEADLINE_DEATH = 115
+START = 12
+HELD = f"--leases-each 150 --settle {START}"
 
 
 def ms(spread: Json) -> str:
@@ -99,6 +101,23 @@ def headline(run: Run) -> str:
             f"{run.mib_since(HEADLINE_DEATH):.0f} MiB read")
 
 
+def main_figures(run: Run) -> str:
+    return (f"cold start: {last_grant('cold-start')(run)}; more: {last_grant('setup')(run)}; "
+            f"lone: {waits('lone')(run)}; {handover(run)}; "
+            f"{run.tag('failover')['granted']} moved in a {failover(run)}")
+
+
+def two_halves(lines: list[Json]) -> None:
+    """The second half of the leases is taken after the cold start. The victim has only its own."""
+    victim = next(line for line in lines if line.get("tag") == "victim")["hosts"]
+    lines[:] = [line for line in lines
+                if line.get("tag") not in ("cold-start", "setup") or line["hosts"] != victim]
+    later = [line for line in lines if line.get("tag") == "setup"]
+    for number, line in enumerate(later):
+        line.update(at=4 + 8 * number / len(later),
+                    leases=[f"{name}-more" for name in line["leases"]])
+
+
 def late_request(lines: list[Json]) -> None:
     """Has one host at a time ask for one of the victim's leases, long after its death."""
     race = next(line for line in lines if line.get("tag") == "failover")
@@ -121,27 +140,32 @@ def slow_to_a_tenth(lines: list[Json]) -> None:
 
 
 ROWS = {
-    "storm": failover_row(38.5, "storm"),
-    "storm-fast": failover_row(24.5, "storm --timers fast"),
+    "main": Row(["storm --leases 0 --settle 40 --length 58", "cold-start --length 14", "idle",
+                 "lone --leases 0 --settle 14 --length 10",
+                 "handover --leases 0 --settle 25 --length 12"], main_figures, two_halves),
+    "storm": failover_row(38.5, f"storm {HELD} --length 50"),
+    "storm-fast": failover_row(24.5, f"storm {HELD} --timers fast --length 30"),
+    "storm-patient": failover_row(79, f"storm {HELD} --timers patient --length 85"),
     # A new host's first deadline is 24 s after it claimed its ID.
     "storm-quick": failover_row(
-        10, "storm --timers quick --settle 26 --length 14",
+        10, "storm --leases-each 150 --timers quick --settle 26 --length 14",
         "starts --timers quick --leases 0 --rate 1000 --settle 24 --length 16"),
-    "storm-40": failover_row(41.5, "storm --victims 40 --victim-leases 3500 --length 56"),
-    "one-standby": failover_row(41.5, "storm --victim-leases 2000 --racers 1 --length 44"),
+    "storm-40": failover_row(
+        41.5, f"storm {HELD} --victims 40 --victim-leases 3500 --length 56"),
+    "one-standby": failover_row(41.5, f"storm {HELD} --victim-leases 2000 --racers 1 --length 44"),
     "late": Row(["storm"], waits("late"), late_request),
     "cold-start": Row(["cold-start --length 10"], last_grant("cold-start")),
     "power-loss": Row(["boot --victims 800 --reacquire --length 65"], last_grant("reacquire")),
     "join": Row(["idle --leases 0"], joins, late_starters),
-    "lone": Row(["lone --length 15"], waits("lone")),
-    "churn": Row(["churn --length 15"], waits("churn")),
+    "lone": Row([f"lone {HELD} --length 15"], waits("lone")),
+    "churn": Row([f"churn {HELD} --length 15"], waits("churn")),
     "churn-paused": Row(["churn --length 15 --pause-disk 1"], waits("churn")),
     "churn-slow": Row(["churn --length 15 --slow-disk 1"], waits("churn")),
     "hot": Row(["hot --length 15"], hot, misses=starvation),
-    "handover": Row(["handover --length 15"], handover),
+    "handover": Row([f"handover {HELD} --length 15"], handover),
     "readers": Row(["base-image --length 15"], waits("reader")),
     "restart": Row(["restart"], restart),
-    "idle": Row(["idle --length 48"], idle),
+    "idle": Row(["idle --leases-each 150 --length 48"], idle),
     "stall": Row(["stall --stall 30"], stall),
     "tenth": Row(["storm --length 72", "churn --leases 0 --length 68"],
                  lambda run: f"{failover(run)}; churn: {waits('churn')(run)}", slow_to_a_tenth),

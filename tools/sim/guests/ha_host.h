@@ -10,8 +10,11 @@ namespace tenure::sim {
 // Destroy it before that daemon dies.
 class HaHost final : ha::LocalDaemon, ha::Hypervisor {
  public:
-  HaHost(Daemon& daemon, std::function<void(const std::string&)> on_start)
-      : scheduler_(daemon.scheduler()), node_(daemon.node()), on_start_(std::move(on_start)) {
+  HaHost(Daemon& daemon, std::string name, std::function<void(const std::string&)> on_start)
+      : scheduler_(daemon.scheduler()),
+        node_(daemon.node()),
+        name_(std::move(name)),
+        on_start_(std::move(on_start)) {
     daemon.process().run([this] {
       service_.emplace(scheduler_, static_cast<LocalDaemon&>(*this),
                        static_cast<Hypervisor&>(*this), config_);
@@ -39,12 +42,12 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
   Task<Expected<LostList>> lost(LostQuery query) override {
     return call<LostList>(&LostCalls::list, std::move(query));
   }
-  Task<Expected<Status>> status() override {
+  Task<Expected<Status>> status() override { return report({}); }
+  Task<Expected<Status>> own_status() override { return report({.only_holders = true}); }
+  Task<Expected<Status>> report(StatusScope scope) {
     Status status = to_client(co_await await_callback<ClusterStatus>(
-        scheduler_, [&](auto done) { node_.status({"tenure: ha"}, done); }));
-    for (const Status::Host& host : status.hosts) {
-      if (host.id == status.host_id) status.host_name = host.name;
-    }
+        scheduler_, [&](auto done) { node_.status({"tenure: ha"}, done, scope); }));
+    status.host_name = name_;
     co_return status;
   }
   Task<Expected<std::vector<LostLease>>> guests_here() override {
@@ -87,6 +90,7 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
 
   Scheduler& scheduler_;
   Node& node_;
+  const std::string name_;
   std::function<void(const std::string&)> on_start_;
   HaConfig config_;
   std::optional<ha::Service> service_;

@@ -30,7 +30,8 @@ class MassRestarts : public testing::Test {
     });
   }
   void serve(HostNumber host) {
-    services_.emplace_back(cluster_.world.boot(host)->daemon(), [this](const std::string& guest) {
+    Boot& boot = *cluster_.world.boot(host);
+    services_.emplace_back(boot.daemon(), boot.options().name, [this](const std::string& guest) {
       EXPECT_TRUE(started_.insert(guest).second) << guest;
     });
   }
@@ -94,6 +95,24 @@ TEST_F(MassRestarts, OneHostInTwentyDies) {
   cluster_.wait(10s);
   for (HostNumber host = 0; host < victims; ++host) cluster_.kill_host(host);
   EXPECT_LT(await_starts(size_t{150} * victims), to_seconds(kDefaultTimers.fence + kDrain + 6s));
+}
+
+// There, other work gives way to a takeover.
+TEST_F(MassRestarts, OneHostDiesOnOverloadedArrays) {
+  constexpr uint32_t kGuests = 20;
+  create_guests(0, kGuests);
+  cluster_.wait(10s);
+  for (HostNumber host = 1; host < kHosts; ++host) serve(host);
+  cluster_.wait(10s);
+  cluster_.slow({kA, kB, kC}, {.iops = 7.0 * kHosts}, kForGood);
+  cluster_.kill_host(0);
+  const Instant died = cluster_.now();
+  for (HostNumber turn = 0; started_.size() < kGuests && cluster_.now() < died + 3min; ++turn) {
+    cluster_.ask(1 + turn % (kHosts - 1), {.lease = fmt::format("job-{}", turn), .hold = 10ms});
+    cluster_.wait(Duration(500ms) / kHosts);
+  }
+  EXPECT_LT(to_seconds(cluster_.now() - died), to_seconds(kDefaultTimers.fence + kDrain + 12s));
+  EXPECT_EQ(cluster_.resets(), 0);
 }
 
 TEST_F(MassRestarts, TheFleetLosesPower) {

@@ -1,24 +1,9 @@
 // H60. Each crash of a daemon can cost a slot of its ring, and a slow disk is slow to give it back.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
-
-// It dies once its next pulse is on B, and so on its way to the slower C.
-void crash_during_a_pulse(Stage& cluster) {
-  const auto ring = [&, id = cluster.id_of(kHolder).value()] {
-    std::array<Bytes, Layout::kPulseSlots> slots;
-    for (size_t slot = 0; slot < slots.size(); ++slot)
-      slots[slot] = *cluster.contents(kB).read(cluster.layout().pulse(id, slot), 1);
-    return slots;
-  };
-  cluster.wait_for_renewal(kHolder);
-  cluster.world.run_until([&, before = ring()] { return ring() != before; }, 1min);
-  cluster.wait(10ms);
-  cluster.kill_daemon(kHolder, 10ms);
-  cluster.wait(20ms);
-}
 
 // The last crash comes so long after the others that the host must ride it out.
 TEST(SpentRings, LeaveASlotForADaemonThatCrashesAgainMuchLater) {

@@ -1,11 +1,11 @@
-// I1. A majority is restored, and later one of those restores is undone.
+// Z11. A majority is restored, and later one of those restores is undone.
 
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
 
-TEST(UndoneRestores, BringBackNoVerdictOnAHostThatComparedEveryDisk) {
+TEST(UndoneRestores, BringBackNoVerdictThoughAWallClockIsWrong) {
   Stage cluster({.hostility = kHostile});
   const HostId id = cluster.unused_id();
   cluster.kill_host(kHolder);
@@ -20,6 +20,7 @@ TEST(UndoneRestores, BringBackNoVerdictOnAHostThatComparedEveryDisk) {
   cluster.wait(2min);
 
   for (const DiskNumber disk : {kA, kB, kC}) cluster.swap_disk(disk, old[disk]);
+  cluster.world.context().wall_errors[kRival] = -2h;
   cluster.world.start(kRival, {.host_id = id});
   cluster.acquire(kRival, "vm", 5min);
   cluster.wait(2min);

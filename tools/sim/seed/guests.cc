@@ -56,7 +56,11 @@ void Guests::acquire(Boot& boot, Ask ask) {
   Guest& guest = guests_[ask.lease];
   const bool intrudes = ask.if_lost == 0 && ask.presents == 0;
   if (intrudes) ++guest.intruders;
-  ask.done = [this, &boot, &guest, ask, intrudes](const AcquireResult& result) {
+  const size_t place = guest.changes.size() - 1;
+  if (ask.presents != 0) ++guest.changes[place].takers;
+  ask.done = [this, &boot, &guest, ask, intrudes, place](const AcquireResult& result) {
+    if (ask.presents != 0) --guest.changes[place].takers;
+    if (intrudes && result.outcome == AcquireResult::Outcome::kUnavailable) note_trial(boot, guest);
     if (intrudes)
       std::tie(guest.intruders, guest.should_run) = std::pair(guest.intruders - 1, false);
     if (result.outcome == AcquireResult::Outcome::kGranted)
@@ -89,12 +93,26 @@ void Guests::note_grant(Boot& boot, const Ask& ask, Generation generation) {
 void Guests::forget(Boot& boot, const std::string& name) {
   Guest& guest = guests_[name];
   ++guest.intruders;
-  const auto done = [&guest](const AcquireResult&) {
+  const auto done = [&boot, &guest](const AcquireResult& result) {
+    using enum AcquireResult::Outcome;
+    if (result.outcome == kGranted || result.outcome == kUnavailable) note_trial(boot, guest);
     --guest.intruders;
     guest.should_run = false;
   };
   boot.clients().acquire(
       {.lease = name, .hold = 0s, .election = true, .if_lost = kAnyGeneration, .done = done});
+}
+
+void Guests::note_trial(const Boot& boot, Guest& guest) {
+  if (!guest.changes.empty()) guest.changes.back().triers.emplace_back(boot.host(), boot.number());
+}
+
+bool Guests::may_have_ended(const Change& change) {
+  const auto has_died = [this](const auto& trier) {
+    const Boot* boot = world_.boot(trier.first);
+    return boot == nullptr || boot->number() != trier.second;
+  };
+  return change.takers > 0 || std::ranges::any_of(change.triers, has_died);
 }
 
 // It must be that of a change which no later one had replaced when it was asked for.
@@ -105,6 +123,7 @@ void Guests::check(const std::string& name, Instant asked, Defined defined, int3
   for (auto place = std::ssize(changes) - 1; place >= 0; --place) {
     if (changes[place].defined == defined && (defined != Defined::kReady || number == place))
       return;
+    if (defined == Defined::kNone && may_have_ended(changes[place])) return;
     if (changes[place].confirmed < asked) break;
   }
   context_.fail("{} has a stale definition: {}, number {}", name, static_cast<int>(defined),

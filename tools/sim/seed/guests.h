@@ -19,6 +19,9 @@ class Guests {
   struct Change {
     Defined defined = Defined::kNone;
     Instant confirmed = kForever;
+    int takers = 0;  // Requests for an offer that followed it, and have had no answer.
+    // Hosts and boots whose trial may have followed it. One that dies leaves no definition (Z22).
+    std::vector<std::pair<HostNumber, uint32_t>> triers;
   };
   struct Guest {
     std::vector<Change> changes;  // A definition's priority is its place here.
@@ -35,6 +38,8 @@ class Guests {
   Boot* holder_of(const std::string& name);
   void acquire(Boot& boot, Ask ask);
   void note_grant(Boot& boot, const Ask& ask, Generation generation);
+  static void note_trial(const Boot& boot, Guest& guest);
+  bool may_have_ended(const Change& change);
   void check(const std::string& name, Instant asked, Defined defined, int32_t number);
   void read_definition(Boot& boot, const std::string& name, Generation generation);
 

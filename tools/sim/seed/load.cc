@@ -145,7 +145,7 @@ void Load::status(Boot& boot) {
       check_value(world_.context(), lease.lease, lease.holder->generation, lease.value);
     }
   };
-  boot.clients().status(named, check, {.only_holders = true});
+  boot.clients().status(named, check, {.only_holders = !named.empty()});
 }
 
 // Several clients of one host ask within the time of a ballot.

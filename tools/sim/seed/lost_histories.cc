@@ -103,7 +103,7 @@ void LostHistories::bring_back_every_array() {
   expect_a_grant(call);
 }
 
-// Later copies are dropped: see journal/bugs/I1.md.
+// Later copies are dropped: see journal/bugs/Z11.md.
 void LostHistories::restore(DiskNumber disk) {
   std::vector<Storage>& copies = copies_[disk];
   copies.erase(copies.begin() + random_.between(1, copies.size()), copies.end());

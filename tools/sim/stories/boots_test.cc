@@ -42,6 +42,49 @@ TEST(BootingCrowd, JoinsWithNoAuditAndSoonVotes) {
   }
 }
 
+TEST(BootingCrowd, JoinsWithNoAuditThoughADiskIsLate) {
+  for (const Duration late_from : {0ms, 20ms}) {
+    World world({.hosts = 120, .grouping = kSmallGroups});
+    Story cluster(world);
+    for (const HostNumber host : world.all_hosts()) world.start(host);
+    cluster.wait(late_from);
+    cluster.stall({kC}, 6s);
+    cluster.wait(6s);
+    std::set<HostNumber> joined_with_no_audit;
+    for (const Instant end = cluster.now() + 5s; cluster.now() < end; cluster.wait(100ms)) {
+      for (const HostNumber host : world.members()) {
+        const Vitals vitals = world.boot(host)->daemon().node().vitals();
+        if (vitals.disks.at(kA).status.state == DiskState::kUnverified)
+          joined_with_no_audit.insert(host);
+      }
+    }
+    EXPECT_EQ(world.members().size(), 120);
+    EXPECT_GT(joined_with_no_audit.size(), 30) << late_from.count();
+    EXPECT_THAT(cluster.failures(), testing::IsEmpty());
+  }
+}
+
+// T500.
+TEST(BootingCrowd, WaitsOutOnlyOneFenceTimeIfADiskStaysDown) {
+  Stage cluster({.hosts = 12, .grouping = kSmallGroups});
+  cluster.wait(20s);
+  cluster.crash_disk(kC, 1ms, kForGood);
+  cluster.wait(2min);
+  kill_all(cluster);
+  cluster.wait(1min);
+  EXPECT_TRUE(cluster.start_all(43s));
+}
+
+TEST(BootingHost, JoinsALargeClusterSoonWhileAnArrayIsDown) {
+  Stage cluster({.hosts = 120, .grouping = kSmallGroups});
+  cluster.wait(20s);
+  cluster.kill_disk(kC);
+  for (HostNumber host = 0; host < 6; ++host) {
+    cluster.kill_host(host);
+    EXPECT_TRUE(cluster.start_all(7s)) << host;
+  }
+}
+
 TEST(BootingCrowd, JoinsAndTakesItsLeasesBackAfterAPowerLoss) {
   Stage cluster({.hosts = 40, .hostility = kHostile, .grouping = kSmallGroups});
   ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());

@@ -117,8 +117,10 @@ TEST_F(Growth, AWillIsFilledOverWhatItsLunHeldBefore) {
 }
 
 TEST_F(Growth, AWillThatLiesOnOldDataIsListedUntilItsNextGrant) {
-  move_holder_behind_a_gate();
+  cluster.reboot(kHolder, {.host_id = kSpare});
+  ASSERT_TRUE(cluster.joins(kHolder));
   for (const DiskNumber disk : {kA, kB, kC}) cluster.corrupt(disk, first_slot());
+  cluster.run_guest(kHolder, "vm", "x");
   cluster.bury(kHolder);
   EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));
   ASSERT_THAT(cluster.acquire(kRival, "vm"), granted());

@@ -76,6 +76,20 @@ TEST(Handover, OnlyTheGenerationThatWasGrantedResumes) {
   EXPECT_GT(stage.present(kGiver, generation).generation, generation);
 }
 
+TEST(Handover, APresenterJustAheadOfTheOfferNeedsNoSecondBallot) {
+  Migration stage;
+  const Generation generation = stage.acquire(kGiver, "vm").generation;
+  stage.wait(100ms);
+  // A request that does not wait has only one ballot.
+  EXPECT_THAT(stage.present(kReceiver, generation), busy());
+  stage.wait(100ms);
+  const auto& early = stage.start_presenting(kReceiver, generation);
+  stage.wait(10ms);
+  EXPECT_FALSE(early.granted());
+  stage.offer(kGiver);
+  EXPECT_GT(stage.await(early).generation, generation);
+}
+
 TEST(Handover, AnUnprivilegedUserCannotTakeAnothersOffer) {
   Migration stage;
   const Generation generation = stage.pause();

@@ -1,5 +1,6 @@
 // A disk fails some of its requests, and serves the rest.
 
+#include "sim/stories/rings.h"
 #include "sim/stories/stage.h"
 #include "sim/world/audit.h"
 
@@ -115,7 +116,10 @@ TEST_F(Health, AHostRewritesItsBadDoorsAsTheyWere) {
     cluster.corrupt(kA, doors.first + 1);
     EXPECT_TRUE(is_mended(kA, doors, 101s));
     cluster.wait(1s);
-    EXPECT_TRUE(*cluster.contents(kA).read(doors.first, doors.count) == before);
+    // Only a claimant dates a door.
+    ExtentBuilder undated(cluster_id(cluster), doors.first);
+    for (const size_t door : {0, 1}) undated.begin_sector(stamp_of(sector_at(before, door)));
+    EXPECT_TRUE(*cluster.contents(kA).read(doors.first, doors.count) == *undated.finish().data);
 
     // The next claim needs that door.
     cluster.hide(kHolder, {kB}, 3min);

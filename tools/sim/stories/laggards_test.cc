@@ -25,6 +25,17 @@ TEST(Laggards, APausedArrayCostsNoWaitAfterTwoSeconds) {
   }
 }
 
+TEST(Laggards, AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy) {
+  Stage stage({.hosts = 40, .ids = 1200});
+  stage.slow({kA, kB, kC}, {.latency = 60ms}, kForGood);
+  stage.wait(30s);
+  stage.world.array(kA).take_io();
+  stage.stall({kB}, 4s);
+  stage.wait(4s);
+  const uint64_t survey = 2 * stage.layout().host_ids * kSectorBytes;
+  EXPECT_LT(stage.world.array(kA).take_io().read_bytes, 8 * survey);
+}
+
 TEST(Laggards, AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Stage stage({.seed = seed, .hosts = 4});
@@ -39,6 +50,44 @@ TEST(Laggards, AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots) {
     stage.wait(500ms);
     const Story::Call& holder = stage.ask(kHolder, "vm");
     stage.await(holder);
+    EXPECT_FALSE(stray.granted() && holder.granted()) << seed;
+  }
+}
+
+// T420.
+TEST(Laggards, AFirstLeaveHidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots) {
+  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    Stage stage({.seed = seed, .hosts = 4});
+    stage.wait(1min);
+    stage.slow({kC}, {.latency = 40ms}, kForGood);
+    stage.wait(1s + seed % 20 * 100ms);
+    stage.kill_daemon(kRival, 10ms);
+    for (const DiskNumber disk : {kA, kB})
+      stage.divert({kRival}, disk, stage.contents(disk), kForGood);
+    stage.wait(kReconnect);
+    // The simulator objects if both are granted.
+    stage.acquire(kRival, "vm", 20s);
+    stage.wait(500ms);
+    stage.acquire(kHolder, "vm");
+  }
+}
+
+// T420. No disk is far yet as the rival asks.
+TEST(Laggards, ALaterLeaveHidesNoGrantOfAHostOnYoungSnapshots) {
+  for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
+    Stage stage({.seed = seed, .hosts = 4, .allows_no_wwid = true});
+    stage.wait(1min + seed * 25ms);
+    if (seed % 2 == 0) stage.kill_daemon(kRival, 10ms);
+    for (const DiskNumber disk : {kA, kB})
+      stage.divert({kRival}, disk, stage.contents(disk), kForGood);
+    stage.wait(kReconnect);
+    const Story::Call& stray = stage.ask(kRival, "vm", 20s);
+    stage.wait(100ms);
+    stage.slow({kC}, {.latency = 400ms}, kForGood);
+    stage.wait(2s);
+    const Story::Call& holder = stage.ask(kHolder, "vm");
+    stage.await(holder);
+    stage.await(stray);
     EXPECT_FALSE(stray.granted() && holder.granted()) << seed;
   }
 }

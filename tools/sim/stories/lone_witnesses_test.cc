@@ -237,6 +237,21 @@ TEST_P(TroubledWitness, IsBelievedIfItLacksTheLyingDisk) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TroubledWitness, testing::Range<uint64_t>(1, 13));
 
+class SlowWitness : public TroubledWitness {};
+
+// F6.
+TEST_P(SlowWitness, HoldsUpNoFailoverForLong) {
+  cluster.hide(kWitness, {kC});
+  cluster.slow({kA, kB, kC}, {.latency = 1s}, kForGood);
+  cluster.wait(2min);
+  cluster.kill_host(kHolder);
+  const Instant died = cluster.now();
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 5min), granted());
+  EXPECT_LT(cluster.now() - died, kDefaultTimers.fence + 5s + 25 * 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowWitness, testing::Range<uint64_t>(1, 25));
+
 class OutvotedWitness : public HiddenRenewals {
  protected:
   OutvotedWitness() : HiddenRenewals(3) {}

@@ -190,6 +190,26 @@ TEST(Pulses, ShowWithinASecondThatTheOnlySharedDiskHasLostAGrant) {
   }
 }
 
+// X91. The rollback takes the claim, and no pulse, one or two.
+TEST(Pulses, ShowALostGrantWithinASecondInAnyPhase) {
+  for (uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    Stage cluster({.seed = seed});
+    cluster.hide(kHolder, {kC});
+    cluster.hide(kRival, {kB});
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(seed % 3 * 450ms);
+    const Storage old = cluster.contents(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
+    cluster.wait(seed * 30ms);
+    cluster.begin_doubt(kA);
+    cluster.contents(kA) = old;
+    cluster.wait(1100ms);
+
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), testing::Not(granted())) << seed;
+  }
+}
+
 TEST(PulseDates, OneThatTheDisksServedLateCountsFromItsSending) {
   Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");

@@ -210,6 +210,26 @@ TEST(QueueCosts, ALongWaitCostsLittleMoreThanAShortOne) {
   EXPECT_LT(cluster.now() - began, kRacers * (kBriefly + 20ms));
 }
 
+// The hosts ask more quickly than the lease changes hands, so the last finds about 40 ahead of it.
+TEST(QueueCosts, APlaceInALongLineCostsFewReads) {
+  constexpr HostNumber kLast = 59;
+  Stage cluster({.hosts = kLast + 1, .grouping = kNoCache});
+  cluster.wait(5s);
+  const Instant began = cluster.now();
+  int reads = 0;
+  std::vector<const Story::Call*> calls;
+  for (HostNumber host = 0; host <= kLast; ++host) {
+    for (uint32_t nth = 1; host == kLast && nth <= 100; ++nth)
+      cluster.when(kLast, Moment::kReadSent, [&](auto) { ++reads; }, nth);
+    calls.push_back(&cluster.ask(host, {.lease = "vm", .wait = 1min, .hold = kHold}));
+    cluster.wait(kHold / 3);
+  }
+  EXPECT_LT(reads, 20);
+
+  for (const Story::Call* call : calls) ASSERT_THAT(cluster.await(*call), granted());
+  EXPECT_LT(cluster.now() - began, (kLast + 1) * (kHold + 25ms));
+}
+
 // Its record has changed at every poll, as it keeps taking other leases.
 TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
   constexpr HostNumber kBusy = 1;
@@ -231,6 +251,23 @@ TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
     cluster.wait(5ms);
   }
   EXPECT_LT(reads, 80);
+}
+
+// Reads of the table wait long, while polls and pulses are answered at once.
+TEST(QueueCosts, ArraysThatServeSmallRequestsFirstAreNotTakenForSilent) {
+  constexpr uint32_t kHosts = 100;
+  Stage cluster({.hosts = kHosts, .queue = disk::QueuePolicy::kTwoLane, .grouping = kNoCache});
+  cluster.wait(5s);
+  cluster.slow({kA, kB, kC}, {.iops = 6000, .mib_s = 16}, kForGood);
+  Load load(cluster);
+  std::vector<const Story::Call*> calls;
+  for (uint32_t turn = 0; turn < 1200; ++turn) {
+    const std::string lease = std::to_string(turn / 10 % 40);
+    calls.push_back(&cluster.ask(turn * 37 % 97, {.lease = lease, .wait = 1min, .hold = 10ms}));
+    if (turn % 10 == 9) cluster.wait(60ms);
+  }
+  for (const Story::Call* call : calls) ASSERT_THAT(cluster.await(*call), granted());
+  EXPECT_LT(load.take().reads / calls.size(), 62);
 }
 
 // The larger crowd is more than a waiter reads.

@@ -48,7 +48,10 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
 
   // The rival freezes at that point of its claim, and the witness claims the next epoch meanwhile.
   void overtake_the_rival_at(Point point) {
-    start_after_losing([&] { judge_the_holder(); });
+    overtake_the_rival_at(point, [&] { judge_the_holder(); });
+  }
+  void overtake_the_rival_at(Point point, const std::function<void()>& history) {
+    start_after_losing(history);
     const auto has_begun = [&] {
       const Buffer nonce = cluster.contents(kB).read(cluster.layout().nonce(id), 1);
       return stamp_of(sector_at(*nonce, 0)).epoch != 0;

@@ -41,6 +41,33 @@ TEST(Definitions, AHostThatDiesAtAnyStepOfAChangeLeavesTheOldOneOrTheNew) {
   }
 }
 
+// Z93. The dead host's last change is only on A, which returns while a reader holds the rescue up.
+// The reader then dies, and the rescuer reads the will again as it waits for that drain.
+TEST(Definitions, OneThatComesToLightDuringARescueIsCopiedAfresh) {
+  constexpr HostNumber kReader = 3;
+  const std::string lease = image_on(kB);
+  LostStage cluster({.hosts = 4});
+  const Generation lost = cluster.run_guest(kHolder, lease, "old");
+  cluster.wait(1min);
+  for (const HostNumber host : {kRival, kWitness, kReader}) cluster.hide(host, {kA}, 1min);
+  cluster.fail_sectors({kHolder}, {kB, kC}, cluster.full_layout(kHolder).wills(), kForGood);
+  cluster.start_define(kHolder, lease, "new");
+  cluster.wait(1s);
+  cluster.bury(kHolder);
+  ASSERT_THAT(cluster.await(cluster.ask(kReader, {.lease = lease, .shared = true})), granted());
+  const auto& rescue = cluster.ask(kRival, {.lease = lease, .wait = 5min, .if_lost = lost});
+  cluster.wait(1s);
+  ASSERT_EQ(cluster.body(kRival, lease), "old");
+
+  cluster.wait(2min);
+  cluster.kill_host(kReader);
+  ASSERT_THAT(cluster.await(rescue), granted());
+  EXPECT_EQ(cluster.body(kRival, lease), "new");
+  ASSERT_TRUE(cluster.finish<void>(cluster.start_settle(kRival, lease)));
+  cluster.bury(kRival);
+  EXPECT_EQ(cluster.body(kWitness, lease), "new");
+}
+
 TEST(Definitions, OneThatIsChangingIsNeverRead) {
   LostStage cluster;
   cluster.run_guest(kHolder, "vm", "xml");
@@ -207,6 +234,16 @@ TEST(Rescues, AGuestThatRanAndWasStoppedWhileARescuerWaitedIsNotRescued) {
                   kWitness, {.lease = lease, .wait = 10s, .hold = 0s, .election = true})),
               granted());
   EXPECT_THAT(cluster.await(rescue), has_outcome(Outcome::kOutdated));
+}
+
+TEST(Rescues, TheLoserOfARaceDoesNotWaitForTheWinner) {
+  Orphaned cluster;
+  const LostLease lost = cluster.list(kRival).at(0);
+  const auto& one = cluster.start_rescue(kRival, lost);
+  const auto& other = cluster.start_rescue(kWitness, lost);
+  cluster.wait(3s);
+  ASSERT_TRUE(one.result && other.result);
+  EXPECT_THAT(*(one.granted() ? other : one).result, has_outcome(Outcome::kOutdated));
 }
 
 // I51. With a disk away, reads are not sure for a fence time after another has restarted.

@@ -35,4 +35,19 @@ inline void keep_bad(Stage& cluster, HostNumber host, DiskNumber disk, SectorNo 
                [=, &cluster](DiskNumber) { keep_bad(cluster, host, disk, sector); });
 }
 
+// The holder's daemon dies once its next pulse is on B, and so on its way to the slower C.
+inline void crash_during_a_pulse(Stage& cluster) {
+  const auto ring = [&, id = cluster.id_of(kHolder).value()] {
+    std::array<Bytes, Layout::kPulseSlots> slots;
+    for (size_t slot = 0; slot < slots.size(); ++slot)
+      slots[slot] = *cluster.contents(kB).read(cluster.layout().pulse(id, slot), 1);
+    return slots;
+  };
+  cluster.wait_for_renewal(kHolder);
+  cluster.world.run_until([&, before = ring()] { return ring() != before; }, 1min);
+  cluster.wait(10ms);
+  cluster.kill_daemon(kHolder, 10ms);
+  cluster.wait(20ms);
+}
+
 }  // namespace tenure::sim

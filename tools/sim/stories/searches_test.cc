@@ -31,6 +31,7 @@ struct Searches : Stage, testing::Test {
     for (const HostNumber host : {holder, neighbour, rival}) take_and_release(host, "first");
   }
 
+  bool reached(std::string_view branch) { return world.context().reached.contains(branch); }
   uint32_t group_of(HostNumber host) { return layout().group_of(*id_of(host)); }
   Range page_of(HostNumber host) { return {layout().page(*id_of(host), kRow)}; }
   Range flag_of(HostNumber host) { return {layout().flag(kRow, group_of(host))}; }
@@ -44,6 +45,12 @@ struct Searches : Stage, testing::Test {
   }
   bool is_unpaged(HostNumber host) {
     return on_disk(layout().record(*id_of(host)), decode_record).unpaged;
+  }
+  void forge(DiskNumber disk, SectorNo sector, Flag flag) {
+    const Label label = decode_headers(*contents(disk).read(Layout::kHeaders.first, 2));
+    ExtentBuilder out(label.cluster.id, sector);
+    encode_flag(flag, out);
+    contents(disk).write(sector, *out.finish().data);
   }
   void corrupt_everywhere(Range sector) {
     for (const DiskNumber disk : world.all_disks()) corrupt(disk, sector.first);
@@ -63,6 +70,20 @@ struct Searches : Stage, testing::Test {
     wait(100ms);
     EXPECT_TRUE(is_unpaged(host));
     return leases;
+  }
+  // With dense hosts about, a batch does better by the cache than by the table.
+  void make_hosts_dense() {
+    for (const HostNumber host : world.all_hosts()) {
+      for (int number = 0; number < 600; ++number)
+        ask(host, Ask{.lease = fmt::format("{}-{:0200}", host, number)});
+    }
+    wait(10s);
+  }
+  // Returns the last of the calls.
+  const Call& ask_for_a_batch(HostNumber host, std::string_view stem, int size = 130) {
+    for (int number = 1; number < size; ++number)
+      ask(host, Ask{.lease = fmt::format("{}-{}", stem, number)});
+    return ask(host, Ask{.lease = std::string(stem)});
   }
   // Its flag lands, and then the neighbour's flag and note, all before its page.
   const Call& claim_and_be_overtaken(HostNumber host) {
@@ -127,18 +148,91 @@ TEST_F(Searches, AnOldGuessIsRaisedAboveAGenerationThatOnlyAFloorShows) {
 }
 
 TEST_F(Searches, ALargeBatchFindsAHolderInItsOwnGroupByItsRecord) {
-  // With dense hosts about, a batch does better by the cache than by the table.
-  for (const HostNumber host : world.all_hosts()) {
-    for (int number = 0; number < 600; ++number)
-      ask(host, Ask{.lease = fmt::format("{}-{:0200}", host, number)});
-  }
-  wait(10s);
+  make_hosts_dense();
   ASSERT_THAT(acquire(neighbour, "vm"), granted());
   for (int number = 0; number < 130; ++number) {
     const std::string lease = std::to_string(number);
     ask(holder, Ask{.lease = lease});
   }
   EXPECT_THAT(await(ask(holder, Ask{.lease = "vm"})), busy());
+}
+
+TEST_F(Searches, ALargeBatchFindsAHolderInEachOfItsSlices) {
+  make_hosts_dense();
+  for (int number = 0; number < 130; ++number) {
+    const std::string lease = fmt::format("held-{}", number);
+    if (row_of(LeaseKey::of(lease)) % 8 != 7) continue;
+    ASSERT_THAT(acquire(holder, lease), granted());
+    EXPECT_THAT(await(ask_for_a_batch(rival, lease)), busy());
+  }
+  EXPECT_TRUE(reached("search: read a further slice"));
+}
+
+TEST_F(Searches, ALargeBatchLetsASweepFinishAndReadsNoneOfItsPages) {
+  make_hosts_dense();
+  std::vector<std::pair<SectorNo, Buffer>> old_notes;
+  for (size_t row = 0; row < Layout::kRows; ++row) {
+    const SectorNo note = layout().note(row, group_of(holder));
+    old_notes.emplace_back(note, contents(kA).read(note, 1));
+  }
+  const auto swap_notes = [&] {
+    for (auto& [note, other] : old_notes)
+      contents(kA).write(note, *std::exchange(other, contents(kA).read(note, 1)));
+  };
+  ASSERT_THAT(await(ask_for_a_batch(holder, "first")), granted());
+  // One disk now looks as if the sweep's notes had yet to land.
+  swap_notes();
+  world.context().reached.clear();
+  hold_up(rival, page_of(holder), Traffic::kAll);
+  const Call& call = ask_for_a_batch(rival, "vm");
+  world.run_until([&] { return reached("search: looked again for notes"); }, 500ms, 100us);
+  swap_notes();
+  wait(100ms);
+  EXPECT_TRUE(call.granted());
+}
+
+TEST_F(Searches, ASlowSearchMendsNoCellWhoseFlagWasYoung) {
+  make_hosts_dense();
+  slow(world.all_disks(), {.latency = 40ms, .jitter = 0ms}, 1min);
+  world.context().reached.clear();
+  const Call& call = ask_for_a_batch(rival, "vm");
+  ASSERT_TRUE(world.run_until([&] { return reached("search: read a further slice"); }, 10s));
+  const SectorNo sector = flag_of(holder).first;
+  Flag flag = on_disk(flag_of(rival).first, decode_flag);
+  flag.date -= Duration(500ms).count();
+  forge(kA, sector, flag);
+  ASSERT_THAT(await(call), granted());
+  wait(1s);
+  EXPECT_EQ(on_disk(sector, nonce_of), flag.nonce);
+}
+
+TEST_F(Searches, ACallerInACrowdWaitsSecondsForItsSweeperAndThenSweeps) {
+  make_hosts_dense();
+  const SectorNo own = layout().call(group_of(rival));
+  const Nonce earlier = on_disk(own, nonce_of);
+  world.context().reached.clear();
+  const Call& call = ask_for_a_batch(rival, "vm");
+  ASSERT_TRUE(world.run_until([&] { return on_disk(own, nonce_of) != earlier; }, 1s, 100us));
+  wait(1ms);
+  // Every group now seems to have a later caller.
+  const Flag later{.nonce = 1, .date = on_disk(own, decode_flag).date};
+  for (const DiskNumber disk : world.all_disks()) {
+    for (uint32_t group = 0; group < layout().groups(); ++group)
+      forge(disk, layout().call(group), later);
+  }
+  wait(4s);
+  EXPECT_FALSE(call.granted() || reached("calls: no reply came"));
+  wait(8s);
+  EXPECT_TRUE(reached("calls: no reply came"));
+}
+
+TEST_F(Searches, ABatchLooksBeforeItClaimsOnlyIfItsNamesAreInUse) {
+  fill_the_row(holder);
+  world.context().reached.clear();
+  ASSERT_THAT(await(ask_for_a_batch(rival, "new", 12)), granted());
+  EXPECT_FALSE(reached("scout: a batch's sample was in use"));
+  EXPECT_THAT(await(ask_for_a_batch(neighbour, "new", 12)), busy());
+  EXPECT_TRUE(reached("scout: a batch's sample was in use"));
 }
 
 TEST_F(Searches, AWriterFindsAReader) {

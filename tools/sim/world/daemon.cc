@@ -129,7 +129,9 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       Ledger::Grant& grant = context_.ledger.grants[request.lease][result.generation];
       std::tie(grant.host, grant.boot) = std::pair(name_.host, name_.boot);
       const bool rescues = request.if_lost != 0 && request.if_lost != kAnyGeneration;
-      if (!rescues && !request.shared && !request.tentative) grant.settle(process().now());
+      // A daemon that a trap has killed still runs to the end of its step, to no effect.
+      if (!rescues && !request.shared && !request.tentative)
+        process().emit([this, &grant] { grant.settle(process().now()); });
       context_.traps.pass(name_.host, Moment::kGrant);
     }
     if (result.outcome == AcquireResult::Outcome::kOutdated && request.if_lost == 0)

@@ -31,6 +31,7 @@ World::World(const Setup& setup)
 FormatOptions World::format_options() const {
   return {.timers = setup_.timers,
           .hosts = setup_.hosts,
+          .allows_no_wwid = setup_.allows_no_wwid,
           .queue_bound = setup_.queue_bound,
           .ids = setup_.ids,
           .grouping = setup_.grouping};

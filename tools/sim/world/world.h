@@ -30,6 +30,7 @@ struct Setup {
   Duration longer_fence{};  // The most that a host's fence time may become, if over the timers'.
   Grouping grouping;
   HostId ids = 0;  // If that is more than the hosts need, the rest lie behind gates.
+  bool allows_no_wwid = false;
 
   // As formatted, but for the wills.
   Layout layout() const { return layout_of_ids(hosts, ids, grouping); }

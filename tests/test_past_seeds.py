@@ -4,6 +4,7 @@ in tools/sim/open_bugs."""
 import subprocess
 
 import pytest
+from simulated import open_bug
 
 
 @pytest.mark.parametrize("seed", [4774, 20179, 21276, 24828, 34616, 301299, 308851, 9304608,
@@ -22,7 +23,11 @@ def test_a_watch_keeps_a_holder_that_an_older_record_lacks(bin_dir):
     test_the_seed_passes(bin_dir, 13034963)
 
 
-@pytest.mark.xfail(strict=True, reason="X92: needless resets")
-@pytest.mark.parametrize("seed", [4316, 6412])
-def test_no_host_is_reset_needlessly(bin_dir, seed):
+def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_dir):
+    test_the_seed_passes(bin_dir, 2135)
+
+
+@open_bug("Z96: a request has no answer long after its wait")
+@pytest.mark.parametrize("seed", [710675, 714324])
+def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
     test_the_seed_passes(bin_dir, seed)

@@ -15,7 +15,6 @@ class SpareWill : public testing::Test {
   const Range will = cluster.full_layout(kRival).will(kSpare);
 };
 
-// journal/bugs/T422.md
 TEST_F(SpareWill, ListsNoStoppedGuestWhoseReceiptsAreDamaged) {
   const std::string lease = image_on(kB);
   cluster.reboot(kHolder, {.host_id = kSpare});
@@ -36,7 +35,6 @@ TEST_F(SpareWill, ListsNoStoppedGuestWhoseReceiptsAreDamaged) {
   EXPECT_THAT(cluster.names(kWitness), ElementsAre("other"));
 }
 
-// journal/bugs/T423.md
 TEST_F(SpareWill, WithOldDataOnOneDiskIsListedWhileAnotherIsDown) {
   cluster.reboot(kWitness, {.host_id = kSpare + 1});
   ASSERT_TRUE(cluster.joins(kWitness));

@@ -1,0 +1,114 @@
+// I1. Every disk is restored, a host joins, and then one of those restores is undone.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+// What the ID went through in the time that the disks forget.
+enum class Past : uint8_t { kOneDied, kOneRan, kTwoDied, kOneDiedAndOneRan };
+
+class UndoneRestores : public testing::TestWithParam<std::tuple<Past, uint64_t>> {
+ protected:
+  UndoneRestores() {
+    const Past past = std::get<Past>(GetParam());
+    cluster.kill_host(kHolder);
+    cluster.kill_host(kRival);
+    const std::array old{cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
+    cluster.world.start(kHolder, {.host_id = id});
+    cluster.wait(1min);
+    if (past == Past::kTwoDied || past == Past::kOneDiedAndOneRan) {
+      cluster.reboot(kHolder, {.host_id = id});
+      cluster.wait(2min);
+    }
+    cluster.kill_host(kHolder);
+    if (past == Past::kOneDied || past == Past::kTwoDied) cluster.wait(2min);
+    cluster.kill_host(kWitness);
+    later_a = cluster.contents(kA);
+    cluster.wait(2min);
+
+    for (const DiskNumber disk : {kA, kB, kC}) cluster.swap_disk(disk, old[disk]);
+    cluster.world.start(kRival, {.host_id = id});
+    EXPECT_THAT(cluster.acquire(kRival, lease, 5min), granted());
+    cluster.wait(2min);
+  }
+
+  void undo() { cluster.swap_disk(kA, *later_a); }
+
+  // The simulator objects to a grant before the rival's writes have ended.
+  void expect_the_lease_only_after_a_reset() {
+    EXPECT_THAT(cluster.acquire(kWitness, lease, 10s), testing::Not(granted()));
+    const Story::Call& call = cluster.ask(kWitness, lease, 10min);
+    cluster.wait(3min);
+    cluster.hide(kRival, {kB, kC});
+    EXPECT_THAT(cluster.await(call), granted());
+    EXPECT_LT(cluster.reset_at(kRival).value_or(kForever), call.returned);
+  }
+
+  Stage cluster{{.seed = std::get<uint64_t>(GetParam()), .hostility = kHostile}};
+  const HostId id = cluster.unused_id();
+  const std::string lease = image_on(kB);
+  std::optional<Storage> later_a;
+};
+
+TEST_P(UndoneRestores, BringBackNoVerdictOnAHostThatComparedEveryDisk) {
+  cluster.hide(kRival, {kA});
+  undo();
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(UndoneRestores, HideNoHostThatReachesThatDisk) {
+  undo();
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(UndoneRestores, HideNoHostFromOneThatLacksAnotherDisk) {
+  cluster.hide(kRival, {kA});
+  cluster.hide(kWitness, {kC}, 5min);
+  undo();
+  cluster.world.start(kWitness);
+  expect_the_lease_only_after_a_reset();
+}
+
+TEST_P(UndoneRestores, HideNoHostFromOneThatRuns) {
+  cluster.world.start(kWitness);
+  cluster.wait(1min);
+  cluster.hide(kRival, {kA});
+  undo();
+  expect_the_lease_only_after_a_reset();
+}
+
+// The first daemon may have judged a host that the copy shows as running.
+TEST_P(UndoneRestores, HideNoHostFromALaterDaemon) {
+  cluster.hide(kRival, {kA});
+  undo();
+  cluster.world.start(kWitness);
+  for (int turn = 0; turn < 20 && !cluster.reset_at(kRival); ++turn) {
+    cluster.acquire(kWitness, lease, 5s);
+    cluster.kill_daemon(kWitness, 10ms);
+    cluster.wait(1s);
+    cluster.acquire(kWitness, lease, turn < 2 ? 25s : 0s);
+  }
+}
+
+TEST_P(UndoneRestores, BringBackNoDrainCheck) {
+  cluster.world.start(kWitness);
+  cluster.wait(1min);
+  cluster.stall({kB}, 5min);
+  cluster.wait(1s);
+  cluster.kill_host(kRival);
+  cluster.wait(1min);
+  undo();
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 3min), testing::Not(granted()));
+  EXPECT_THAT(cluster.acquire(kWitness, lease, 5min), granted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Pasts, UndoneRestores,
+                         testing::Combine(testing::Values(Past::kOneDied, Past::kOneRan,
+                                                          Past::kTwoDied, Past::kOneDiedAndOneRan),
+                                          testing::Range<uint64_t>(1, 5)));
+
+}  // namespace
+}  // namespace tenure::sim
