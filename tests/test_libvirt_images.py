@@ -119,9 +119,9 @@ def test_a_guest_writes_only_to_an_array_that_its_leases_drain(hosts, filer, pat
 class Save:
     """A guest, and a save of it that has begun."""
 
-    def __init__(self, libvirtd, path):  # noqa: F811
+    def __init__(self, libvirtd, path, *devices):  # noqa: F811
         self._libvirtd = libvirtd
-        self._devices = disk(path), key("vm")
+        self._devices = disk(path), key("vm"), *devices
         self.file = libvirtd.root / "vm.saved"
         self.qemu = libvirtd.start("vm", *self._devices)
         self.qemu.save("paused")

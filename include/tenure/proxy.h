@@ -26,6 +26,8 @@ class Proxy {
       : pid_(pid), socket_path_(std::move(socket_path)) {}
 
   const std::string& socket_path() const { return socket_path_; }
+  // For work that has begun, and would do harm if it stopped now: no cordon refuses its holds.
+  Proxy admitted() const;
 
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;
@@ -63,6 +65,7 @@ class Proxy {
  private:
   pid_t pid_;
   std::string socket_path_;
+  bool is_admitted_ = false;
 };
 
 }  // namespace tenure

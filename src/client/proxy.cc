@@ -98,17 +98,26 @@ Expected<std::vector<Holding>> Proxy::list() const {
       .map([](auto&& reply) { return std::move(reply.holdings); });
 }
 
+Proxy Proxy::admitted() const {
+  Proxy copy = *this;
+  copy.is_admitted_ = true;
+  return copy;
+}
+
 Expected<> Proxy::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kHold,
                                .leases = std::move(leases),
-                               .wait_us = on_wire(wait)});
+                               .wait_us = on_wire(wait),
+                               .is_admitted = is_admitted_});
 }
 
 Expected<> Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
-  return change(
-      socket_path_,
-      {.pid = pid_, .action = Action::kAdd, .leases = std::move(leases), .wait_us = on_wire(wait)});
+  return change(socket_path_, {.pid = pid_,
+                               .action = Action::kAdd,
+                               .leases = std::move(leases),
+                               .wait_us = on_wire(wait),
+                               .is_admitted = is_admitted_});
 }
 
 Expected<> Proxy::offer_all() const {
@@ -128,7 +137,8 @@ Expected<> Proxy::take_over(std::vector<LeaseRequest> leases,
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kTakeOver,
                                .leases = std::move(leases),
-                               .wait_us = on_wire(wait)});
+                               .wait_us = on_wire(wait),
+                               .is_admitted = is_admitted_});
 }
 
 Expected<> Proxy::take_back(std::chrono::microseconds wait) const {
@@ -162,6 +172,14 @@ Expected<> Account::hold(std::vector<LeaseRequest> leases, std::chrono::microsec
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
                                .account = name_});
+}
+
+Expected<> Account::hold_again(LeaseRequest lease, std::chrono::microseconds wait) const {
+  return change(socket_path_, {.action = Action::kHold,
+                               .leases = {std::move(lease)},
+                               .wait_us = on_wire(wait),
+                               .account = name_,
+                               .is_admitted = true});
 }
 
 Expected<> Account::release(const std::vector<std::string>& leases) const {

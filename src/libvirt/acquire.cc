@@ -315,9 +315,11 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   // The end of a block job may still be releasing some.
   if (done && !guest->is_starting() && !guest->is_arriving()) await_releases(leases, proxy);
   describe(*guest, settings, leases);
+  const bool is_under_way = state || guest->is_starting() || guest->is_arriving();
+  const Proxy taker = is_under_way ? proxy.admitted() : proxy;
   // libvirt resumes a guest within its migration only if it ran when that began. Its source then
   // took back any older offer, so this one was made at the switch, and no write has followed it.
-  if (done) done = hold(proxy, leases, state, may_need_pin, guest->is_arriving());
+  if (done) done = hold(taker, leases, state, may_need_pin, guest->is_arriving());
   if (!done) return done;
   if (named) note_identity(libvirtd, *guest, named->path);
   if (!state) std::ranges::for_each(fresh, drop_page_cache);

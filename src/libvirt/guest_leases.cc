@@ -244,7 +244,7 @@ Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const
         if (lease.shared) keep_exclusive(holdings, *state, lease);
         lease.presents = generation_in(*state, lease.name);
       }
-      return hold_offers_first(std::move(leases), proxy, wait);
+      return hold_offers_first(std::move(leases), proxy.admitted(), wait);
     });
   });
 }

@@ -54,6 +54,7 @@ Result<> check_images_named(const GuestStatus& guest, const Settings& settings);
 
 // Takes the leases of a QEMU that is under way. A guest that was paused with a lease gets it only
 // by presenting that generation, since it must not resume if it has run elsewhere.
+// It is too late for a cordon to refuse them.
 Expected<> take_leases(const GuestStatus& guest, const Settings& settings, const Proxy& proxy,
                        std::chrono::seconds wait);
 

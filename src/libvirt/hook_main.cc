@@ -116,6 +116,7 @@ Result<> check_offers_can_follow(const GuestStatus& guest, const Settings& setti
   if (!status)
     return failure("this host has not been able to read the leases for {} s",
                    kPatienceWithDisks / 1s);
+  if (Result<> open = check_not_cordoned(*status); !open) return open;
   // libvirt sends a paused guest with the generations of its pause, even if a hook has presented
   // them since. Such a guest would arrive with no lease.
   for (const Status::Lease& lease : status->leases) {

@@ -92,6 +92,14 @@ std::optional<Status> look_up(const std::string& lease, const std::string& socke
   return reply && *reply ? std::optional((*reply)->status) : std::nullopt;
 }
 
+Result<> check_not_cordoned(const Status& status) {
+  for (const Status::Host& host : status.hosts) {
+    if (host.id == status.host_id && host.cordoned)
+      return failure("this host is cordoned, so it takes no new lease: see `tenure uncordon`");
+  }
+  return {};
+}
+
 Expected<> patiently(const std::function<Expected<>()>& hold) {
   const auto began = Clock::now();
   bool was_joining = false;

@@ -37,7 +37,7 @@ const Holding* find(const std::vector<Holding>& holdings, const std::string& nam
 
 // A lease changes its mode only by a release, so call it behind the image's gate.
 Expected<> take_anew(const LeaseRequest& lease, const Proxy& proxy, std::chrono::seconds wait) {
-  return proxy.release({lease.name}).and_then([&] { return proxy.hold({lease}, wait); });
+  return proxy.release({lease.name}).and_then([&] { return proxy.admitted().hold({lease}, wait); });
 }
 
 // The gates stay shut if a share cannot be had, as nothing else would keep writers out. Each share
@@ -70,8 +70,8 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
   const std::vector<LeaseRequest> gates = gates_of(shares);
   const std::vector marks{to_read(mark_of_readers(names.back()), image, settings)};
   // Without its mark, or with a writer at the gate, the leases stay exclusive.
-  if (can_have_parts(image) && !proxy.hold(marks, kWaitForStart)) return {};
-  return shut_gates(gates, proxy) ? share_behind(gates, shares, proxy) : Expected<>();
+  if (can_have_parts(image) && !proxy.admitted().hold(marks, kWaitForStart)) return {};
+  return shut_gates(gates, proxy.admitted()) ? share_behind(gates, shares, proxy) : Expected<>();
 }
 
 // A guest that runs must not be left with nothing that keeps a second copy of it out.

@@ -50,10 +50,8 @@ Expected<> check_can_convert(const std::string& lease, const Account& account) {
     if (reader.host_id != seen->host_id)
       return refuse(ErrorCode::kBusy, "it is shared by host " + reader.host_name);
   }
-  for (const Status::Host& host : seen->hosts) {
-    if (host.id == seen->host_id && host.cordoned && !lease.starts_with("tenure: "))
-      return refuse(ErrorCode::kRefused, "this host is cordoned");
-  }
+  const Result<> open = libvirt::check_not_cordoned(*seen);
+  if (!open && !lease.starts_with("tenure: ")) return refuse(ErrorCode::kRefused, open.error());
   return {};
 }
 
@@ -117,7 +115,7 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
       return writes(*before) ? account.release({lease}) : account.give_back({lease});
     });
   }
-  return step.and_then([&] { return account.hold({request(lease, mode)}, kLongWait); })
+  return step.and_then([&] { return account.hold_again(request(lease, mode), kLongWait); })
       .and_then(finish);
 }
 

@@ -48,6 +48,8 @@ struct AcquireRequest {
   // The grant may be released with no holder having heard of it. So a lost lease stays listed, and
   // this grant is not, until LostCalls::confirm.
   bool tentative = false;
+  // It continues work that has begun, and would do harm if it stopped now. So no cordon refuses it.
+  bool is_admitted = false;
 };
 
 struct Holder {

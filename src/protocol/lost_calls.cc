@@ -138,7 +138,9 @@ void LostCalls::forget(std::string lease, Done<> done) {
       return done(tl::make_unexpected(std::move(result)));
     leases_.release(lease, ImageWrites::kEnded, [done] { done({}); });
   };
-  leases_.acquire({.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration}, release);
+  leases_.acquire(
+      {.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration, .is_admitted = true},
+      release);
 }
 
 void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> done) {

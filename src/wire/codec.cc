@@ -87,7 +87,8 @@ auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
 auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value, v.once); }
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
-  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account);
+  return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account,
+                  v.is_admitted);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
@@ -160,7 +161,7 @@ constexpr size_t kOptionalFields<LeaseRequest> = 5;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
-constexpr size_t kOptionalFields<ForProcess> = 2;
+constexpr size_t kOptionalFields<ForProcess> = 3;
 
 }  // namespace
 }  // namespace tenure::wire

@@ -205,6 +205,7 @@ struct ForProcess {
   uint64_t wait_us = 0;
   std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
   std::optional<std::string> account;  // If set, it stands in for the process.
+  bool is_admitted = false;            // See Proxy::admitted.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.

@@ -32,6 +32,7 @@ class Ward {
     uint64_t token =
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
     bool believes_clean_offers = false;  // See Proxy::take_over.
+    bool is_admitted = false;            // See Proxy::admitted.
   };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
@@ -108,6 +109,7 @@ class Ward {
     std::optional<Error> error;
     std::map<std::string, Guarded> guarded;
     bool believes_clean_offers = false;
+    bool is_admitted = false;
   };
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);

@@ -50,6 +50,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   hold.believes_clean_offers = use.believes_clean_offers;
+  hold.is_admitted = use.is_admitted;
   const auto fail = [&](const Expected<>& refusal) {
     undo_earlier_attempt(use.token);
     answer(refusal);
@@ -84,12 +85,13 @@ void Ward::take_back(uint64_t token, Duration wait, Answer answer) {
     if (const auto& disks = leases_.at(holding.name).image_disks)
       offer.image_disks = places_in(*disks);
   }
-  hold(offers, {.token = token}, wait, std::move(answer));
+  hold(offers, {.token = token, .is_admitted = true}, wait, std::move(answer));
 }
 
 Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const {
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return refuse(lease.name, request.error());
+  request->is_admitted = hold.is_admitted;
   if (lease.shared && lease.presents != 0)
     return refuse(lease.name, "a process's shared leases are never offered");
   if (const auto found = leases_.find(lease.name); found != leases_.end()) {

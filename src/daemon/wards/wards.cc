@@ -39,7 +39,8 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
                        {.is_new = request.action == Action::kAdd,
                         .devices = devices_in(request),
                         .token = token,
-                        .believes_clean_offers = request.action == Action::kTakeOver},
+                        .believes_clean_offers = request.action == Action::kTakeOver,
+                        .is_admitted = request.is_admitted},
                        wait, answer);
     case Action::kPrepareToLeave:
       return ward.prepare_to_leave(images_in(request), wait, answer);

@@ -4,6 +4,8 @@
 
 #include "libvirt/arrays.h"
 #include "libvirt/guest_leases.h"
+#include "libvirt/own_lease.h"
+#include "libvirt/patience.h"
 #include "libvirt/rewrites.h"
 #include "libvirt/saved_guests.h"
 
@@ -37,6 +39,8 @@ Result<> check_may_revert(const std::string& guest, const std::string& snapshot,
   if (starts || target.runs) {
     Result<> sound = settings.requires_leases ? check_guarded(then, settings) : Result<>();
     if (sound) sound = check_drained(then, settings);
+    if (const auto seen = look_up(guest_lease(then), default_socket_path()); sound && seen)
+      sound = check_not_cordoned(*seen);
     if (!sound) return failure("the guest could not start as it was then: {}", sound.error());
   }
   const std::optional<GuestStatus> now = libvirtd.status(guest);

@@ -36,8 +36,7 @@ class Leases {
   std::vector<Kept> resume();
   // Ends every request as unavailable, now and from now on.
   void shut(std::string reason);
-  // While it is, requests are refused unless this host has the lease already. While that is not
-  // known, they wait.
+  // While it is, requests for new work are refused. While that is not known, all requests wait.
   void set_cordoned(std::optional<bool> cordoned);
 
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
@@ -154,6 +153,7 @@ class Leases {
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
   void conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end);
   Result<> check_queues_for(const AcquireRequest& request) const;
+  Result<> check_cordon_for(const AcquireRequest& request) const;
   Generation offered(const std::string& name) const {
     return handovers_ ? handovers_->offer(name).generation : 0;
   }

@@ -66,6 +66,8 @@ bool Leases::turn_away(const Lease& lease, RequestId id) {
 
 Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end) {
   while (!cordoned_.has_value()) co_await cordon_changed_.wait();
+  // The share that a reader came to join may have ended since.
+  if (is_pending(id) && !check_cordon_for(requests_.at(id).asked) && end_if_due(id)) co_return;
   bid.joins = shares_->generation(bid.lease);
   if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
   const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;

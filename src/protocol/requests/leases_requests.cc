@@ -68,6 +68,16 @@ Result<> Leases::check_queues_for(const AcquireRequest& request) const {
   return check_queue_bound(disks_);
 }
 
+// A take-back, or one more reader of a share, gives this host nothing new.
+Result<> Leases::check_cordon_for(const AcquireRequest& request) const {
+  const std::string& name = request.lease;
+  if (cordoned_ != true || request.is_admitted || name.starts_with(kOwnLeasePrefix)) return {};
+  const bool joins = leases_.at(name).state == LeaseState::kShared &&
+                     (request.shared || !scheduler_.defends("cordon-lets-only-readers-join"));
+  if (joins || (request.presents != 0 && request.presents == offered(name))) return {};
+  return failure("this host is cordoned, so it takes no new lease: see `tenure uncordon`");
+}
+
 // What stood in the way of a request that presents nothing may be out of date.
 void Leases::Lease::add_presenter(RequestId id) {
   if (presenters.empty() && !is_held() && state != LeaseState::kDraining) refusal.reset();
@@ -170,11 +180,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return unavailable(kNoWills);
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());
-  const bool is_new =
-      lease.state != LeaseState::kShared && request.asked.if_lost != kAnyGeneration &&
-      (request.asked.presents == 0 || request.asked.presents != offered(request.asked.lease));
-  if (cordoned_ == true && is_new && !request.asked.lease.starts_with(kOwnLeasePrefix))
-    return unavailable("this host is cordoned, so it takes no new lease: see `tenure uncordon`");
+  if (const Result<> open = check_cordon_for(request.asked); !open)
+    return unavailable(open.error());
   const Generation presents = request.asked.presents;
   if (presents != 0 && lease.is_held() && lease.holder.generation > presents)
     return explain({Kind::kOutdated, lease.holder}, request.asked);

@@ -1,9 +1,38 @@
-// What the list of cordons costs a host that follows it.
+// What a cordon refuses, and what the list of cordons costs a host that follows it.
 
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
+
+class Cordoned : public Stage {
+ public:
+  Cordoned() {
+    reboot(kRival, {.follows_cordons = true});
+    EXPECT_THAT(await(ask(kRival, {.lease = "base", .wait = 2min, .shared = true})), granted());
+  }
+
+  void cordon() {
+    Daemon& daemon = world.boot(kRival)->daemon();
+    const std::string name = view(kRival, {"base"}).leases.at(0).readers.at(0).host_name;
+    daemon.process().run([&] { daemon.node().set_cordon(name, true, [](const auto&) {}); });
+    wait(5s);
+  }
+};
+
+// K421.
+TEST(Cordons, RefuseAWriterOfWhatTheHostSharesButNoFurtherReader) {
+  Cordoned cluster;
+  const Story::Call& early = cluster.ask(kRival, {.lease = "base", .wait = 1min});
+  cluster.cordon();
+  const Story::Call& late = cluster.ask(kRival, {.lease = "base", .wait = 1min});
+  cluster.wait(1s);
+  for (const Story::Call* writer : {&early, &late}) {
+    ASSERT_TRUE(writer->result);
+    EXPECT_THAT(writer->result->reason, HasSubstr("cordoned"));
+  }
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "base", .shared = true})), granted());
+}
 
 TEST(Cordons, LeaveSlowDisksTimeToSayWhoHoldsALease) {
   Stage cluster({.hosts = 6});
