@@ -181,6 +181,10 @@ class LiveCluster:
         """Returns the first such record, once there is one."""
         return wait_until(lambda: self.history().all(ev, **fields), f"{ev} {fields}")[0]
 
+    def wait_for_vote(self, host):
+        """A host that has only joined grants nothing for a fence time if its peers then stop."""
+        wait_until(lambda: self.host(host)["votes"], f"host {host} to vote")
+
     def acquire(self, host, lease, **fields):
         """Returns the result of the lab's own client."""
         return self.wait_for("result", line=self.do("acquire", hosts=[host], leases=[lease],

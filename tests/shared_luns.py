@@ -91,7 +91,7 @@ def join_lun_hosts(cluster, library_path):
         for host in hosts:
             host.start_daemon(*options)
         for host in hosts:
-            eventually(lambda: host.event("joined"))
+            eventually(lambda: host.event("voting"))
         return hosts
 
     with tempfile.TemporaryDirectory(dir="/dev/shm") as dev:

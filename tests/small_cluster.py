@@ -162,12 +162,13 @@ class Cluster:
         done = self.tenure("format", *(disks or self.disks), *SIZE, *options)
         assert done.returncode == 0, done.stderr
 
-    def join(self, *names):
+    def join(self, *names, until="voting"):
+        """A host that has only joined grants nothing for a fence time if its peers then die."""
         hosts = [Host(self, name) for name in names]
         for host in hosts:
             host.start_daemon()
         for host in hosts:
-            eventually(lambda: host.event("joined"))
+            eventually(lambda: host.event(until))
         return hosts
 
 

@@ -22,7 +22,7 @@ def test_a_path_that_has_only_just_broken_is_noticed(cluster):
     path.symlink_to(cluster.folder / "disk0")
     alpha = Host(cluster, "alpha")
     alpha.start_daemon(disks=[own := cluster.serve(path), *cluster.disks[1:]])
-    eventually(lambda: alpha.event("joined") and can_stop(beta, 1).get("can_stop"))
+    eventually(lambda: alpha.event("voting") and can_stop(beta, 1).get("can_stop"))
 
     cluster.servers[own].send_signal(signal.SIGSTOP)
     assert not can_stop(beta, 1).get("can_stop")

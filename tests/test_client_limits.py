@@ -47,7 +47,7 @@ def test_connections_are_bounded_by_the_descriptors(cluster):
     cluster.format()
     host = Host(cluster, "alpha")
     host.start_daemon(under=["prlimit", "--nofile=94"])
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     clients = [RawClient(host.socket) for _ in range(10)]
     done = host.tenure("status")
     assert done.returncode == 69 and "10 clients are connected" in done.stderr

@@ -35,7 +35,7 @@ def test_health_names_a_host_that_has_lost_its_path_to_an_array(cluster):
     path.symlink_to(cluster.folder / "disk0")
     alpha = Host(cluster, "alpha")
     alpha.start_daemon(disks=[own := cluster.serve(path), *cluster.disks[1:]])
-    eventually(lambda: alpha.event("joined") and beta.status()["health"] == "healthy")
+    eventually(lambda: alpha.event("voting") and beta.status()["health"] == "healthy")
 
     cluster.servers[own].send_signal(signal.SIGSTOP)
     assert_everybody_names(cluster, beta, "alpha lacks disk 0")
@@ -55,7 +55,7 @@ def test_health_names_a_host_whose_writes_an_array_refuses(cluster):
     path.symlink_to(cluster.folder / "disk1")
     cluster.disks[1] = cluster.serve(path)
     [beta] = cluster.join("beta")
-    eventually(lambda: alpha.event("joined"))
+    eventually(lambda: alpha.event("voting"))
 
     switch.touch()
     assert_everybody_names(cluster, beta, "alpha lacks disk 1")

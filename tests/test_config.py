@@ -22,7 +22,7 @@ def settings(host, **more):
 def start(host, *options):
     host.cluster.start(host.cluster.bin_dir / "tenured", "--events", host.folder / "events",
                        *options)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
 
 
 def test_the_file_alone_runs_a_host(cluster):

@@ -39,7 +39,7 @@ def three_hosts(bin_dir, folder):
         for host in hosts:
             lab.do("start_host", hosts=[host], host_id=host + 1)
         for host in hosts:
-            lab.wait_for("joined", host=host)
+            lab.wait_for_vote(host)
         yield lab
 
 

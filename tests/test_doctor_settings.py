@@ -71,7 +71,7 @@ def test_a_host_id_that_another_host_has(cluster):
     cluster.format()
     alpha, beta = Host(cluster, "alpha"), Host(cluster, "beta")
     alpha.start_daemon("--host-id", "3")
-    eventually(lambda: alpha.event("joined"))
+    eventually(lambda: alpha.event("voting"))
     taken = 'host "alpha" has host ID 3'
     assert taken not in problems(alpha, cluster.disks, "host_id = 3")
     assert taken in problems(beta, cluster.disks, "host_id = 3")

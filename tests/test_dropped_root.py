@@ -126,7 +126,7 @@ def test_a_holders_door_lets_no_other_process_in(cluster, python):
     cluster.format()
     host = Host(cluster, "alpha")
     host.start_daemon(under=["unshare", "--net"])
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     holder = python(host, f"""
         import ctypes
         assert ctypes.CDLL(None).setns(os.open("/proc/{host.daemon.pid}/ns/net", 0), 0) == 0

@@ -38,7 +38,7 @@ def on_one_disk(cluster, number):
 def join_as(cluster, name, host_id):
     host = Host(cluster, name)
     host.start_daemon("--host-id", str(host_id))
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host
 
 

@@ -45,7 +45,7 @@ def search_paths(prefix, monkeypatch):
 def test_the_lease_of_a_dead_writer_fails_over(prefix, tmp_path):
     with LiveCluster(prefix / "bin", tmp_path, hosts=3, down=[1], timers="fast") as lab:
         lab.do("start_host", hosts=[1], clock_rate=1.0005)
-        lab.wait_for("joined", host=1)
+        lab.wait_for_vote(1)
         assert "libtenure-lab-clock" in lab.run(1, "cat", "/proc/self/maps").stdout
         old = lab.acquire(0, "vm", wait=60, write_every=0.1)
         lab.wait_for("write", generation=old.generation)

@@ -37,7 +37,7 @@ def join(cluster, name, disks=None, settings=""):
     host = Host(cluster, name)
     (host.folder / "tenure.toml").write_text(settings)
     host.start_daemon("--config", host.folder / "tenure.toml", disks=disks)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host
 
 

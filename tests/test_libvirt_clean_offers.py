@@ -35,7 +35,7 @@ class Migration:
         cluster.format()
         self.alpha, self.beta = (NfsHost(cluster, name, library_path, folder)
                                  for name in ("alpha", "beta"))
-        eventually(lambda: self.alpha.event("joined") and self.beta.event("joined"))
+        eventually(lambda: self.alpha.event("voting") and self.beta.event("voting"))
         self._library = library
         self.image, self.other_image = folder / "vm", folder / "other"
         for image in self.image, self.other_image:

@@ -67,7 +67,7 @@ def test_a_host_waits_for_it_and_joins_with_the_new_settings(cluster, hosts):
     run.send_signal(signal.SIGCONT)
     assert "40 host IDs, renewals every 1 s, fence time 22 s" in run.stdout.read()
     assert run.wait() == 0
-    eventually(lambda: early.event("joined"))
+    eventually(lambda: early.event("voting"))
     assert generation(early) > before
 
 
@@ -127,7 +127,7 @@ def test_an_array_is_replaced_at_a_new_address_under_a_running_holder(cluster):
     for host in hosts:
         configure(host, cluster.disks)
         host.start_daemon(disks=["--config", host.folder / "tenure.toml"])
-    eventually(lambda: all(host.event("joined") for host in hosts))
+    eventually(lambda: all(host.event("voting") for host in hosts))
     alpha, beta = hosts
     alpha.hold("vm")
     new_disks = [*cluster.disks[:2], cluster.add_disk("new")]

@@ -196,7 +196,7 @@ def start_on_a_journal(cluster):
             cluster.bin_dir / "tenured", "--socket", host.socket, "--watchdog",
             host.folder / "watchdog", "--events", host.folder / "events", *cluster.disks,
             stderr=stream, env={**os.environ, "JOURNAL_STREAM": f"{facts.st_dev}:{facts.st_ino}"})
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host, journal
 
 

@@ -32,7 +32,7 @@ def test_a_reload_is_refused_once_the_sockets_folder_has_gone(cluster):
     host.socket = host.folder / "run/clients"
     host.socket.parent.mkdir()
     host.start_daemon()
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     shutil.rmtree(host.socket.parent)
     host.daemon.send_signal(signal.SIGUSR2)
     eventually(lambda: "refusing to restart" in host.log())
@@ -56,7 +56,7 @@ def test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named(cluster)
     settings = host.folder / "tenure.toml"
     settings.write_text('socket_group = "users"\n')
     host.start_daemon("--config", settings)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     assert host.socket.stat().st_gid == grp.getgrnam("users").gr_gid
     settings.write_text("")
     assert host.tenure("restart").returncode == 0
@@ -73,7 +73,7 @@ def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
     settings = host.folder / "tenure.toml"
     settings.write_text('[image_disks]\n"*-a" = [0]\n')
     host.start_daemon("--config", settings)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     holder = host.hold("vm", "--image-disk", "none")
     kill_daemon(host)
     for file in [settings, cluster.folder / "settings-in-use.toml"]:

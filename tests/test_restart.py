@@ -75,7 +75,7 @@ def installed(cluster):
             host.program, "--config", host.settings, "--socket", host.socket, "--watchdog",
             host.folder / "watchdog", "--name", "alpha", "--events", host.folder / "events",
             stderr=log)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host, other
 
 
@@ -153,7 +153,7 @@ def test_new_clients_are_served_throughout_restarts_on_direct_disks(cluster):
     cluster.format(disks=disks)
     host = Host(cluster, "alpha")
     host.start_daemon(disks=disks)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     # A restart is refused while the machine's own disk is slow.
     script = 'for _ in 1 2 3 4 5 6 7 8; do "$0" restart || test $? = 69; done'
     restarts = cluster.start("sh", "-ec", script, cluster.bin_dir / "tenure", env=host.environment)

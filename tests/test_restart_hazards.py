@@ -38,7 +38,7 @@ def configured(cluster):
     host.configure, host.start_daemon = configure, start_daemon
     configure()
     start_daemon()
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host
 
 
@@ -128,7 +128,7 @@ def test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings(
         settings.unlink()
         settings.write_text('disks = ["/a", "/b", "/c"]')
         opened.write(f"disks = {json.dumps(cluster.disks)}")
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     holder = host.hold("vm")
     kill_daemon(host)
     resume(host, "--config", disks=[settings])
@@ -158,7 +158,7 @@ def test_the_machines_own_settings_are_kept_too(runtime_directory, cluster):
 
     host.start_daemon = start_daemon
     start_daemon()
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     settings.write_text("[")
     crash_and_resume(host)
     assert host.gets("vm")

@@ -39,7 +39,7 @@ def named(cluster):
     host.names.write_text("127.0.0.1 array.test\n")
     host.under = ["unshare", "--mount", "sh", "-c", WITH_HOSTS, switch, host.names]
     host.start_daemon(under=host.under)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     return host
 
 

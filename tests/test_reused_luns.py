@@ -60,7 +60,7 @@ def test_the_repair_is_run_on_a_host_that_still_has_the_old_address(cluster, lun
     [beta] = cluster.join("beta")
     alpha = Host(cluster, "alpha")
     alpha.start_daemon(disks=[*luns[:2], blank(cluster.folder / "new")])
-    eventually(lambda: alpha.event("joined"))
+    eventually(lambda: alpha.event("voting"))
     assert alpha.tenure("disk", "repair", "2").returncode == 0
     eventually(lambda: state(beta) == "foreign")
     assert_repair_leaves_it_alone(beta, luns[2], give_to_a_customer(luns[2]))

@@ -55,7 +55,7 @@ def test_a_daemon_does_not_join_if_the_watchdog_could_be_stopped(cluster, host, 
 def test_a_daemon_that_resumes_only_warns(host):
     interpreter = Interpreter(host)
     host.start_daemon()
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     host.hold("vm")
     interpreter.answer = b"error watchdog.stop_on_reboot is not 0\n"
     assert host.tenure("restart").returncode == 0
@@ -77,6 +77,6 @@ def test_unless_the_cluster_allows_them(cluster):
     host = Host(cluster, "alpha")
     Interpreter(host).answer = b"ok 1\n"
     host.start_daemon()
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     host.hold("vm")
     assert host.tenure("restart").returncode == 0

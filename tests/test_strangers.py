@@ -28,7 +28,7 @@ def join_in_own_network(cluster, *timers):
     cluster.format(*timers)
     host = Host(cluster, "alpha")
     host.start_daemon(under=["unshare", "--net", "sh", "-c", 'ip link set lo up; exec "$@"', "-"])
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     host.network = ["nsenter", "--target", host.daemon.pid, "--net"]
     return host
 

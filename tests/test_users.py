@@ -26,7 +26,7 @@ def join(cluster, name, under=()):
     """A host whose socket is open to GROUP."""
     host = Host(cluster, name)
     host.start_daemon("--socket-group", "users", under=under)
-    eventually(lambda: host.event("joined"))
+    eventually(lambda: host.event("voting"))
     cluster.folder.chmod(0o755)
     host.folder.chmod(0o755)
     return host

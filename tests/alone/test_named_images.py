@@ -62,7 +62,7 @@ class Named:
         for host in self.alpha, self.beta:
             host.start_daemon("--config", cluster.folder / "tenure.toml", under=OWN_NETWORK)
         for host in self.alpha, self.beta:
-            eventually(lambda: host.event("joined"))
+            eventually(lambda: host.event("voting"))
 
     def run(self, *command):
         """The command must print its process ID."""

@@ -30,7 +30,7 @@ def write_disks(cluster, name, *options):
         blank(file, size)
     cluster.format(*options)
     assert cluster.tenure("maintain", "--renew", "1", "--fence", "16", *files).returncode == 0
-    holder, leaver, victim = cluster.join("holder", "leaver", "victim")
+    holder, leaver, victim = cluster.join("holder", "leaver", "victim", until="joined")
     victim.hold("db")
     if not options:  # A repair lays a file out for small sectors.
         blank(files[2], size)

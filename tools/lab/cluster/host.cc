@@ -66,6 +66,7 @@ nlohmann::ordered_json Host::describe() const {
           {"boot", options_.boot},
           {"name", name_},
           {"host_id", joined() ? Json(*host_id_) : Json()},
+          {"votes", joined() && votes_},
           {"socket", socket_path_for_others(file("tenured.sock"))},
           {"watchdog_socket", socket_path_for_others(file("watchdog.sock"))},
           {"pids",
