@@ -33,10 +33,10 @@ def test_its_lease_follows_a_pause_and_outlasts_an_unplug(hosts, filer, driver, 
     guest = driver(qemu, resource("vm", "/tenure/image-disk-1"))
     guest.detach()
     guest.pause()
-    assert guest.state.count(b"=") == 3
+    assert guest.state.count(b"=") == 4
     qemu.save("paused", lock_state=guest.state)
     guest.resume()
-    assert [held["state"] for held in hosts[0].status()["leases"]] == ["held"] * 3
+    assert [held["state"] for held in hosts[0].status()["leases"]] == ["held"] * 4
 
 
 def test_its_array_must_be_known_unless_it_is_local(filer, path):
@@ -119,7 +119,6 @@ def test_a_devices_socket_replaces_no_image_that_lacks_an_identity(libvirtd, pat
 def test_nor_does_a_log_empty_one(libvirtd, path):
     libvirtd.mount(path.parent, "fuse", "no-identity")
     path.write_text("data")
-    libvirtd.start("vm", disk(path), key("vm"))
     serial = f"<serial type='file'><source path='{path}'/></serial>"
     assert "has no identity" in libvirtd.hook("new", "prepare", serial).stderr
     path.write_text("")

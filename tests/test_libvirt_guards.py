@@ -25,6 +25,10 @@ def network_disk(protocol, name, server="10.0.0.1", extra=""):
             f"<host name='{server}'/></source><target dev='vda'/>{extra}</disk>")
 
 
+def naming(folder):
+    return f'[image_names]\n"{folder}" = "pool"'
+
+
 def image_disks(host):
     return [held["image_disks"] for held in disk_leases(host)]
 
@@ -44,20 +48,21 @@ def test_a_guests_leases_name_the_array_that_it_is_seen_on(hosts, filer, driver,
     guest = driver(filer.start("vm", disk(path), UNMAPPED), *asked)
     for _ in range(2):
         guest.resume()
-        eventually(lambda: image_disks(hosts[0]) == [[1]] * (len(asked) + 1))
+        eventually(lambda: image_disks(hosts[0]) == [[1]] * (len(asked) + 2))
         guest.pause()
 
 
 def test_a_lease_names_the_array_of_each_of_its_guests_disks(hosts, libvirtd, path):
     libvirtd.mount(path.parent, "fuse", "no-identity")
     (path.parent / "second").touch()
-    libvirtd.configure_tenure('[image_disks]\n"*/second" = [2]')
+    libvirtd.configure_tenure('[image_disks]\n"*/second" = [2]\n' + naming(path.parent))
     libvirtd.start("vm", disk(path), disk(path.parent / "second"), lease("vm"))
-    eventually(lambda: image_disks(hosts[0]) == [[0, 2]])
+    eventually(lambda: hosts[0].status("guests/vm")["leases"][0].get("image_disks") == [0, 2])
 
 
 def test_a_guest_does_not_start_where_nothing_shows_the_array(libvirtd, path):
     libvirtd.mount(path.parent, "gfs2")
+    libvirtd.configure_tenure(naming(path.parent))
     assert "nothing shows which array" in libvirtd.launch("vm", disk(path), UNMAPPED).outcome
     libvirtd.start("vm", disk(path), lease("vm"))
 
@@ -130,6 +135,8 @@ def test_a_migration_copies_only_to_images_that_nobody_has(filer, path, mount):
                             flags=COPY_STORAGE).outcome
 
     filer.mount(path.parent, *mount)
+    if "no-identity" in mount:
+        filer.configure(driver="require_lease_for_disks = 0")
     filer.start("vm", disk(path), key("vm"))
     assert HELD in arrival(path)
     assert arrival("/local") == "started"

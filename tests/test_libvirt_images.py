@@ -60,7 +60,7 @@ def test_a_writer_still_takes_the_lease_of_its_path(hosts, filer, path):
 @pytest.mark.parametrize("use", ["", READ_ONLY], ids=["writer", "reader"])
 def test_an_images_lease_waits_for_its_own_array_alone(hosts, filer, path, use):
     filer.start("vm", disk(path, use), key("vm"))
-    eventually(lambda: [held["image_disks"] for held in disk_leases(hosts[0])] == [[1], [1]])
+    eventually(lambda: [held["image_disks"] for held in disk_leases(hosts[0])] == [[1]] * 3)
 
 
 @pytest.mark.parametrize("use", [READ_ONLY, "<transient shareBacking='yes'/>", "backing"])

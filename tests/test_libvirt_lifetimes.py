@@ -57,7 +57,7 @@ def test_a_backups_scratch_file_is_free_once_the_backup_ends(hosts, filer, drive
     scratch = path.with_name("scratch")
     scratch.touch()
     guest.attach(named(scratch))
-    eventually(lambda: lease_count(hosts[0]) == 2)
+    eventually(lambda: lease_count(hosts[0]) == 3)
     if deleted:
         scratch.unlink()
     guest.detach(*guest.resources)

@@ -162,6 +162,15 @@ def test_no_guest_gets_the_second_device_of_a_file_system_here(libvirtd, dev, ki
     assert "in use by this host" in libvirtd.launch("vm", direct(second), lease("vm")).outcome
 
 
+def test_nor_that_of_an_f2fs_which_only_its_superblock_lists(libvirtd, dev):
+    _, other, second = local_drive(libvirtd, dev)
+    paths = b"".join(bytes(path).ljust(68, b"\0") for path in (dev / "first", second))
+    (dev / "first").write_bytes((bytes(1024 + 2201) + paths).ljust(4096, b"\0"))
+    libvirtd.mount("/pool", "f2fs", dev / "first")
+    assert "in use by this host" in libvirtd.launch("vm", direct(second), lease("vm")).outcome
+    assert libvirtd.launch("other", direct(other), lease("other")).outcome == "started"
+
+
 def test_a_guests_link_to_a_drive_may_lie_outside_dev(hosts, libvirtd, dev):
     _, first, _ = local_drive(libvirtd, dev)
     libvirtd.start("vm", direct(link(libvirtd.root / "disk.0", first)), lease("vm"))

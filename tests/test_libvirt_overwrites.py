@@ -12,7 +12,7 @@ from libvirtd_files import (Guard, Libvirtd, automatic, automatic_name, disk, di
                             named)
 from sanlock_driver import Refused, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
-from test_libvirt_guards import network_disk
+from test_libvirt_guards import naming, network_disk
 from test_libvirt_guests import (AUTOMATIC, UNKNOWN_VOLUME, driver, findings, image,  # noqa: F401
                                  libvirtd)
 from test_libvirt_handovers import image_array_stalled
@@ -74,6 +74,9 @@ def test_one_with_no_identity_needs_a_lease_that_names_its_array(libvirtd, drive
     libvirtd.configure_tenure(f'[image_disks]\n"{path}" = [1]')
     with pytest.raises(Refused, match="has no <lease>"):
         driver(libvirtd.start("bare")).attach(named(path))
+    with pytest.raises(Refused, match="it has no identity"):
+        driver(libvirtd.start("keyed", key("keyed"))).attach(named(path))
+    libvirtd.configure(driver="require_lease_for_disks = 0")
     with pytest.raises(Refused, match="do not name its array"):
         driver(libvirtd.start("elsewhere", lease("elsewhere"))).attach(named(path))
     driver(libvirtd.start("vm", key("vm"))).attach(named(path))
@@ -82,7 +85,7 @@ def test_one_with_no_identity_needs_a_lease_that_names_its_array(libvirtd, drive
 def test_and_is_not_overwritten(libvirtd, driver, path):
     libvirtd.mount(path.parent, "fuse", "no-identity")
     path.write_text("data")
-    with pytest.raises(Refused, match="nothing shows whether another guest uses"):
+    with pytest.raises(Refused, match="it has no identity"):
         driver(libvirtd.start("vm", lease("vm"))).attach(named(path))
 
 
@@ -216,6 +219,7 @@ def test_an_old_definition_does_not_vouch_for_a_volume_that_is_reused(hosts, lib
     if removed:
         Guard(hosts[0], "undefine", "old").end()
         (libvirtd.root / "etc/libvirt/qemu/old.xml").unlink()
+    other.configure_tenure('[image_disks]\n"/*" = [0]\n' + naming(path.parent))
     other.start("new", disk(path), lease("new"))
     assert Guard(hosts[0], "volume", path).refusal is not None
 

@@ -39,6 +39,13 @@ std::string lease_of_identity(std::string_view identity) {
   return std::string(kIdentities) + md5_of(identity);
 }
 
+std::vector<std::string> identity_leases(const Storage& storage) {
+  if (storage.identity.empty()) return {};
+  std::vector leases{lease_of_identity(storage.identity)};
+  for (const std::string& alias : storage.aliases) leases.push_back(lease_of_identity(alias));
+  return leases;
+}
+
 bool is_identity(std::string_view lease) { return lease.starts_with(kIdentities); }
 
 std::string mark_of_parts(const std::string& lease) { return lease + std::string(kParts); }
@@ -61,10 +68,11 @@ std::vector<std::string> rivals_of_mark(const std::string& mark) {
 std::string gate_of(const std::string& lease) { return lease + "-gate"; }
 
 std::vector<std::string> shares_beside(const Storage& storage, ImageUse use) {
-  const std::string own = lease_of_identity(storage.identity);
   std::vector<std::string> shares;
-  if (use == ImageUse::kShares) shares.push_back(mark_of_sharers(own));
-  if (use == ImageUse::kReadsDevice) shares.push_back(mark_of_readers(own));
+  for (const std::string& own : identity_leases(storage)) {
+    if (use == ImageUse::kShares) shares.push_back(mark_of_sharers(own));
+    if (use == ImageUse::kReadsDevice) shares.push_back(mark_of_readers(own));
+  }
   for (const std::string& whole : storage.wholes) {
     shares.push_back(lease_of_identity(whole));
     if (use == ImageUse::kWritesAlone) shares.push_back(mark_of_parts(shares.back()));

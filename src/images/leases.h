@@ -34,6 +34,8 @@ inline constexpr std::string_view kHasNoIdentity =
 std::string md5_of(std::string_view text);
 
 std::string lease_of_identity(std::string_view identity);
+// That of its identity, and then those of its aliases. Empty if it has no identity.
+std::vector<std::string> identity_leases(const Storage& storage);
 // Marks and gates count too.
 bool is_identity(std::string_view lease);
 

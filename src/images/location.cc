@@ -1,5 +1,6 @@
 #include "images/location.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <mntent.h>
 #include <sys/stat.h>
@@ -9,6 +10,7 @@
 #include <cstdlib>
 #include <fstream>
 #include <memory>
+#include <span>
 #include <sstream>
 
 #include "base/unescaped.h"
@@ -38,6 +40,24 @@ std::string source_of_bound_part(const Mount& mount, const fs::path& root) {
   if (is_smb && folder != std::string::npos && part.starts_with(mount.source.substr(folder)))
     return mount.source.substr(0, folder) + part;
   return mount.source + part;
+}
+
+// The server's own handle has its file system's ID, and the inode's number and generation.
+std::string handle_on_nfs(const std::string& file) {
+  alignas(file_handle) std::array<unsigned char, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
+  auto* const handle = reinterpret_cast<file_handle*>(room.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  if (int mount = 0; name_to_handle_at(AT_FDCWD, file.c_str(), handle, &mount, 0) != 0) return "";
+  const auto bytes = std::span(room).subspan(sizeof(file_handle), handle->handle_bytes);
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+// Ceph's has only the inode's number, and each of its file systems counts from the same one.
+std::string handle_on_ceph(const std::string& file) {
+  struct statx status{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return "";
+  return fmt::format("{} born {}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 }  // namespace
@@ -106,6 +126,8 @@ Location locate(const std::string& path, const fs::path& root) {
   if (missing) found.file = path;
   found.mount = mount_of(found.file, root);
   found.mount.source = source_of_bound_part(found.mount, root);
+  if (found.mount.kind.starts_with("nfs")) found.handle = handle_on_nfs(found.file);
+  if (found.mount.kind == "ceph") found.handle = handle_on_ceph(found.file);
   if (is_cluster_file_system(found.mount) && stat(found.mount.source.c_str(), &status) == 0)
     found.device = BlockDevice::with_number(status.st_rdev);
   return found;

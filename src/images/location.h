@@ -42,6 +42,8 @@ struct Location {
   std::string file;    // With no links. It and the rest are not for a device or an address.
   uint64_t inode = 0;  // 0 if it is missing.
   Mount mount;
+  // On NFS or CephFS: what tells the file from any other on any server, whatever its path.
+  std::string handle;
 };
 
 // Where /proc and /sys are looked for: "/", unless $TENURE_LIBVIRT_ROOT is set.

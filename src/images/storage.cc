@@ -5,11 +5,14 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <array>
+#include <fstream>
 #include <map>
 #include <optional>
 #include <regex>
 
 #include "config/image_map.h"
+#include "images/network_disks.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
 
@@ -157,6 +160,21 @@ std::vector<std::vector<fs::path>> devices_of_each_btrfs(const fs::path& root) {
   return found;
 }
 
+// Linux lists them nowhere. The superblock has the paths that the mount opened, its own first.
+std::vector<std::string> rest_of_f2fs(const std::string& source) {
+  constexpr int kList = 1024 + 2201;
+  constexpr int kEntryBytes = 68;
+  constexpr int kMostDevices = 8;
+  std::vector<std::string> paths;
+  std::ifstream device(source);
+  for (int number = 1; number < kMostDevices; ++number) {
+    std::array<char, 64 + 1> path{};
+    device.seekg(kList + number * kEntryBytes).read(path.data(), path.size() - 1);
+    if (std::string_view(path.data()).starts_with("/dev/")) paths.emplace_back(path.data());
+  }
+  return paths;
+}
+
 // The name of an internal journal ends with its inode, and so is no device's.
 std::vector<fs::path> second_devices(const fs::path& root) {
   std::vector<fs::path> found;
@@ -166,6 +184,10 @@ std::vector<fs::path> second_devices(const fs::path& root) {
     found.push_back(root / "sys/class/block" / journal.filename());
   const std::regex option(",(?:log|rt)dev=(/dev/[^,]+)");
   for (const Mount& mount : all_mounts(root)) {
+    if (mount.kind == "f2fs" && mount.source.starts_with("/dev/")) {
+      for (const std::string& path : rest_of_f2fs(mount.source))
+        found.push_back(folder_of_device(path, root));
+    }
     if (mount.kind != "xfs") continue;
     for (std::sregex_iterator next(mount.options.begin(), mount.options.end(), option), end;
          next != end; ++next)
@@ -184,17 +206,33 @@ std::pair<std::string, std::string> split_source(const std::string& source) {
   return {source.substr(2, slash - 2), source.substr(slash)};
 }
 
-// A server can have many names and addresses, so the identity has none of them.
-Storage storage_on_server(const Mount& mount, const std::string& file, ino_t inode) {
+// It outlasts links and renames, which cannot leave a share. Empty if the client found no handle.
+std::string identity_on_server(const Location& location, const fs::path& folder) {
+  const std::string kind = location.mount.kind;
+  if (kind.starts_with("nfs") || kind == "ceph")
+    return location.handle.empty() ? "" : "handle " + location.handle;
+  const fs::path inside = folder.relative_path();
+  return fmt::format("share {} inode {}", inside.empty() ? "" : inside.begin()->native(),
+                     location.inode);
+}
+
+// A server can have many names and addresses, so the identity has none of them. It may give a file
+// one handle for each version of NFS, so the file's path on the server counts too.
+Storage storage_on_server(const Location& location) {
+  const auto& [mount, file] = std::tie(location.mount, location.file);
   const auto [server, folder] = split_source(mount.source);
   Storage storage{.dated = mount.kind.starts_with("nfs"),
                   .arrays = {{server.empty() ? mount.folder : server, mount.address}}};
   storage.arrays.front().erase("");
-  if (server.empty() || inode == 0 || !file.starts_with(mount.folder)) return storage;
+  if (server.empty() || location.inode == 0 || !file.starts_with(mount.folder)) return storage;
   // The mount may be of the file itself.
   const fs::path on_server =
       file == mount.folder ? folder : folder + "/" + file.substr(mount.folder.size());
-  storage.identity = fmt::format("{} inode {}", on_server.lexically_normal().native(), inode);
+  const std::string by_path =
+      fmt::format("{} inode {}", on_server.lexically_normal().native(), location.inode);
+  storage.identity = identity_on_server(location, folder);
+  if (storage.identity.empty()) storage.identity = by_path;
+  storage.add_alias(by_path);
   return storage;
 }
 
@@ -205,13 +243,25 @@ Storage as_a_file_in(Storage device, ino_t inode) {
   return device;
 }
 
-// The innermost folder comes last, and counts.
-void apply_names(const fs::path& file, const ImageNames& names, Storage& storage) {
+// Unset if the path is not in that folder.
+std::optional<std::string> path_within(const fs::path& path, const std::string& folder) {
+  const fs::path rest = path.lexically_relative(folder);
+  return rest.empty() || *rest.begin() == ".." ? std::nullopt : std::optional(rest.native());
+}
+
+// The innermost folder comes last, and counts. Each mount in it numbers its own inodes. Hosts may
+// be shown different numbers, so the file's path in the folder counts too.
+void apply_names(const Location& location, const ImageNames& names, Storage& storage) {
   for (const auto& [folder, name] : names) {
-    const fs::path rest = file.lexically_relative(folder);
-    if (rest.empty() || *rest.begin() == "..") continue;
+    const std::optional<std::string> rest = path_within(location.file, folder);
+    if (!rest) continue;
     storage.local = name == ImageMap::kLocal;
-    storage.identity = storage.local ? "" : identity_by_name(name + "/" + rest.native());
+    storage.identity = storage.local ? "" : identity_by_name(name + "/" + *rest);
+    storage.aliases.clear();
+    if (storage.local || location.inode == 0 || *rest == ".") continue;
+    storage.aliases = {storage.identity};
+    storage.identity = fmt::format("inode {} of {}/{}", location.inode, identity_by_name(name),
+                                   path_within(location.mount.folder, folder).value_or("."));
   }
 }
 
@@ -242,7 +292,8 @@ std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& r
   std::optional<fs::path> next = fs::path(path).lexically_normal();
   for (int links = 0; next && links < kMostLinks; ++links, next = follow_first_link(*next)) {
     const Mount mount = mount_of(*next, root);
-    if (is_from_server(mount.kind)) return storage_on_server(mount, *next, 0).arrays;
+    if (is_from_server(mount.kind))
+      return storage_on_server({.file = *next, .mount = mount}).arrays;
   }
   return storage_of(path, root, {}).arrays;
 }
@@ -316,23 +367,23 @@ bool overlaps_a_second_device(const std::string& device, const fs::path& root) {
 }
 
 Storage storage_at(const Location& location, const fs::path& root, const ImageNames& names) {
-  if (location.kind == Location::Kind::kAddress) return {.identity = location.path};
+  if (location.kind == Location::Kind::kAddress) return storage_at_address_or_url(location.path);
   const fs::path device = folder_of_number(location.device.number, root);
   if (location.kind == Location::Kind::kDevice)
     return storage_of_device(device, named_drives(names, root));
 
   Storage storage{.local = true, .dated = true};
   if (is_from_server(location.mount.kind)) {
-    storage = storage_on_server(location.mount, location.file, location.inode);
+    storage = storage_on_server(location);
   } else if (is_cluster_file_system(location.mount)) {
     storage = as_a_file_in(storage_of_device(device, named_drives(names, root)), location.inode);
   }
-  if (storage.identity.empty()) apply_names(location.file, names, storage);
+  if (storage.identity.empty()) apply_names(location, names, storage);
   return storage;
 }
 
 Storage storage_of(const std::string& path, const fs::path& root, const ImageNames& names) {
-  return storage_at(locate(path, root), root, names);
+  return is_address(path) ? storage_at_address(path) : storage_at(locate(path, root), root, names);
 }
 
 }  // namespace tenure

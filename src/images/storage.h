@@ -24,11 +24,18 @@ struct Storage {
   bool dated = false;
   // The same on every host and by every path, such as a WWID. Empty if it has nothing of the kind.
   std::string identity;
+  // Its other names, which a host may know it by though it finds another identity. Its user takes
+  // their leases as it takes the identity's.
+  std::set<std::string> aliases;
   // The identities of what it is a part of, such as a volume's LUNs, and its names as a network
   // disk.
   std::set<std::string> wholes;
   // One for each part that lies across a network.
   std::vector<Array> arrays;
+
+  void add_alias(const std::string& name) {
+    if (name != identity) aliases.insert(name);
+  }
 };
 
 // As in ImageMap, and the same for drives, by their folders in sysfs.
@@ -39,7 +46,7 @@ NamedDrives named_drives(const ImageNames& names, const std::filesystem::path& r
 // /proc and /sys are looked for under `root`. An address shows only its identity.
 Storage storage_of(const std::string& path, const std::filesystem::path& root,
                    const ImageNames& names = {});
-// The same. It follows no path of the location's.
+// The same, for what a client has found. It follows no path, and takes a URL too.
 Storage storage_at(const Location& location, const std::filesystem::path& root,
                    const ImageNames& names);
 // Only its arrays. It asks nothing of a file server, which may be down.
@@ -53,7 +60,7 @@ std::vector<Mount> mounts_on(const std::string& device, const std::filesystem::p
 std::vector<std::filesystem::path> rest_of_btrfs(const std::string& device,
                                                  const std::filesystem::path& root);
 // Whether it overlaps a device that a mount writes, and that need not be its source: one of a Btrfs
-// on several, ext4's external journal, or XFS's log or real-time device.
+// or an F2FS on several, ext4's external journal, or XFS's log or real-time device.
 bool overlaps_a_second_device(const std::string& device, const std::filesystem::path& root);
 // All such devices, by their numbers.
 FileSystems second_devices_of_host();

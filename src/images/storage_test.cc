@@ -122,10 +122,15 @@ TEST_F(StorageTest, AFileOnAServerIsOneImageHoweverItIsMounted) {
     return storage_of(sys_ / "mnt/a b/vm.img", folder_.path());
   };
   const Storage whole = mounted("filer:/vms", "mnt", "nfs4");
-  EXPECT_TRUE(whole.identity.starts_with("/vms/a b/vm.img inode "));
+  ASSERT_EQ(whole.aliases.size(), 1U);
+  EXPECT_TRUE(whole.aliases.begin()->starts_with("/vms/a b/vm.img inode "));
   EXPECT_EQ(whole.arrays, (Arrays{{"filer", "10.0.1.1"}}));
-  EXPECT_EQ(mounted(R"(10.0.2.1:/vms/a\040b/)", R"(mnt/a\040b)", "nfs").identity, whole.identity);
-  EXPECT_NE(mounted("filer:/clone", "mnt", "nfs4").identity, whole.identity);
+  const Storage part = mounted(R"(10.0.2.1:/vms/a\040b/)", R"(mnt/a\040b)", "nfs");
+  EXPECT_EQ(part.identity, whole.identity);
+  EXPECT_EQ(part.aliases, whole.aliases);
+  EXPECT_NE(mounted("filer:/clone", "mnt", "nfs4").aliases, whole.aliases);
+  EXPECT_NE(mounted("//filer/clone", "mnt", "cifs").identity,
+            mounted("//filer/vms", "mnt", "cifs").identity);
   EXPECT_TRUE(mounted("filer:/vms", "mnt/a", "nfs4").local);
   EXPECT_FALSE(mounted("//filer/vms", "mnt", "cifs").dated);
 }

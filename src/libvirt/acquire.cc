@@ -78,12 +78,7 @@ bool is_one_too_many(const GuestStatus& guest, const Settings& settings,
 
 // Asks for the identity lease of each automatic one's image too.
 void add_identities(const Settings& settings, std::vector<LeaseRequest>& leases) {
-  for (size_t i = 0, asked = leases.size(); i < asked; ++i) {
-    LeaseRequest twin = leases[i];
-    const auto identity = twin.image.empty() ? std::nullopt : identity_lease(twin.image, settings);
-    twin.name = identity.value_or(twin.name);
-    if (std::ranges::count(leases, twin.name, &LeaseRequest::name) == 0) leases.push_back(twin);
-  }
+  for (const LeaseRequest& asked : std::vector(leases)) add_twins(asked, settings, leases);
 }
 
 // The guest may have another part of the same whole, on other arrays.
@@ -169,19 +164,6 @@ Expected<> check_target(const GuestStatus& guest, const Settings& settings,
   return check_data_file({.local = true, .path = named.path}, settings).map_error(as_refusal);
 }
 
-// A plug is the operator's word that the image is this guest's, as a definition is. Any other
-// command would overwrite it.
-Result<> check_unidentified(const GuestStatus& guest, const GuestStatus::Disk& disk,
-                            const Settings& settings) {
-  if (settings.requires_leases && has_data(disk.path) && !is_plugging_a_device()) {
-    return failure(
-        "nothing shows whether another guest uses {}, as it has no identity. Name it under "
-        "[image_names] in tenure.toml, or let libvirt make a new file",
-        in_quotes(disk.path));
-  }
-  return guest.leases.empty() ? Result<>() : check_drained_by_leases(guest, disk, settings);
-}
-
 // With no automatic leases, the driver asks for nothing. The image then gets what it would at a
 // start.
 Expected<> add_named(const GuestStatus& guest, const Settings& settings, const NamedImage& named,
@@ -192,14 +174,15 @@ Expected<> add_named(const GuestStatus& guest, const Settings& settings, const N
   const GuestStatus writer{.leases = guest.leases, .disks = {disk}};
   Result<> sound = settings.requires_leases ? check_guarded(writer, settings) : Result<>();
   if (sound) sound = check_drained(writer, settings);
-  if (sound && lacks_identity(disk.path, settings))
-    sound = check_unidentified(guest, disk, settings);
-  if (const auto identity = identity_lease(disk.path, settings)) {
-    leases.push_back({.name = *identity,
+  if (sound && !guest.leases.empty() && lacks_identity(disk.path, settings))
+    sound = check_drained_by_leases(guest, disk, settings);
+  for (const std::string& identity : identity_leases(disk.path, settings)) {
+    leases.push_back({.name = identity,
                       .image_disks = disks_to_write(guest, disk, settings),
                       .shared = disk.shared,
                       .image = disk.path});
-  } else if (lacks_identity(disk.path, settings)) {
+  }
+  if (lacks_identity(disk.path, settings)) {
     // This shows the daemon that the guest's <lease>s now guard more than its block devices.
     leases.push_back({.name = automatic_lease(disk.path),
                       .image_disks = disks_to_write(guest, disk, settings),

@@ -102,13 +102,12 @@ ImageDisks disks_for_element(const GuestStatus& guest, const LeaseRequest& lease
   return named;
 }
 
-// A path says nothing to a host that has the image by another. Only a file may go by its guest's
-// <lease>, if that is how the operator guards images.
+// Neither a path nor a <lease> says anything to a host that has the image by another.
 Result<> check_identified(const std::string& path, const Settings& settings) {
   std::error_code missing;
-  const bool needs_one = std::filesystem::is_block_file(path, missing) ||
-                         (settings.automatic && std::filesystem::exists(path, missing));
-  if (!needs_one || !settings.requires_leases || !lacks_identity(path, settings)) return {};
+  if (!std::filesystem::exists(path, missing) || !settings.requires_leases ||
+      !lacks_identity(path, settings))
+    return {};
   return failure("disk {}: {}", in_quotes(path), kHasNoIdentity);
 }
 

@@ -44,22 +44,17 @@ void add_unknown_volumes(const GuestStatus& guest, const State& state, const Set
         .image = search_for_image(guest, name)};
     lease.image_disks = disks_for(guest, lease, settings);
     leases.push_back(lease);
-    const auto identity =
-        lease.image.empty() ? std::nullopt : identity_lease(lease.image, settings);
-    lease.name = identity.value_or(name);
-    if (!lists(leases, lease.name)) leases.push_back(std::move(lease));
+    add_twins(lease, settings, leases);
   }
 }
 
 void add_identities(const GuestStatus& guest, const Settings& settings,
                     std::vector<LeaseRequest>& leases) {
   for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
-    const auto name = disk.image().empty() ? std::nullopt : identity_lease(disk.image(), settings);
-    if (!name || lists(leases, *name)) continue;
-    leases.push_back({.name = *name,
-                      .image_disks = disks_to_write(guest, disk, settings),
-                      .shared = disk.shared,
-                      .image = disk.image()});
+    add_twins({.image_disks = disks_to_write(guest, disk, settings),
+               .shared = disk.shared,
+               .image = disk.image()},
+              settings, leases);
   }
 }
 
@@ -135,6 +130,14 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
   add_wholes(guest, settings, leases);
   describe(guest, settings, leases);
   return leases;
+}
+
+void add_twins(LeaseRequest lease, const Settings& settings, std::vector<LeaseRequest>& leases) {
+  if (lease.image.empty()) return;
+  for (const std::string& identity : identity_leases(lease.image, settings)) {
+    lease.name = identity;
+    if (!lists(leases, identity)) leases.push_back(lease);
+  }
 }
 
 void add_wholes(const GuestStatus& guest, const Settings& settings,

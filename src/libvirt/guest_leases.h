@@ -32,6 +32,8 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
 // marks: see overlaps.h.
 void add_wholes(const GuestStatus& guest, const Settings& settings,
                 std::vector<LeaseRequest>& leases);
+// Adds a request like that one for each identity lease of its image that the list lacks.
+void add_twins(LeaseRequest lease, const Settings& settings, std::vector<LeaseRequest>& leases);
 // Gives them the labels that status shows. If it can, it also says that a lease with no image
 // guards only those that the guest's other leases name.
 void describe(const GuestStatus& guest, const Settings& settings,

@@ -7,6 +7,8 @@
 #include "base/in_quotes.h"
 #include "libvirt/comeback/metadata.h"
 
+#include "images/network_disks.h"
+
 namespace tenure::libvirt {
 namespace {
 
@@ -25,16 +27,10 @@ std::vector<std::string> attributes_at(const pugi::xml_node& top, const char* qu
   return values;
 }
 
-// A server can have many names and addresses, so they count only if the image has no name.
-std::string network_address(const pugi::xml_node& source) {
-  const std::string protocol = source.attribute("protocol").value();
-  std::string name = source.attribute("name").value();
-  if (protocol == "iscsi" && name.find('/') == std::string::npos) name += "/0";
-  if (name.empty()) {
-    const std::string port = text_at(source, "host/@port");
-    name = text_at(source, "host/@name | host/@socket") + ":" + (port.empty() ? "10809" : port);
-  }
-  return protocol + "://" + fs::path(name).lexically_normal().native();
+std::string address_at(const pugi::xml_node& source) {
+  return network_address(text_at(source, "@protocol"), text_at(source, "@name"),
+                         text_at(source, "host/@name | host/@socket"),
+                         text_at(source, "host/@port"));
 }
 
 std::string percent_encoded(std::string_view text) {
@@ -94,7 +90,7 @@ GuestStatus::Disk volume_at(const pugi::xml_node& source, const fs::path& pools)
     disk.local = false;
     const std::string name =
         text_at(pool, "source/device/@path") + "/" + volume.substr(volume.rfind(':') + 1);
-    disk.address = "iscsi://" + name;
+    disk.address = network_address("iscsi", name);
     disk.url = url_at(pool.child("source"), "iscsi", name);
     disk.detour = detour_in(pool.child("source"));
   }
@@ -107,7 +103,7 @@ GuestStatus::Disk disk_at(const pugi::xml_node& source, const fs::path& pools) {
   if (source.attribute("pool")) {
     disk = volume_at(source, pools);
   } else if (source.attribute("protocol")) {
-    disk = {.address = network_address(source),
+    disk = {.address = address_at(source),
             .url = url_at(source, text_at(source, "@protocol"), text_at(source, "@name")),
             .servers = attributes_at(source, "host/@name | host/@socket")};
   } else {
@@ -201,7 +197,7 @@ std::vector<std::string> images_at(const pugi::xml_node& top, const char* source
 }
 
 std::string scsi_device_at(const pugi::xml_node& source) {
-  if (text_at(source, "@protocol") == "iscsi") return network_address(source);
+  if (text_at(source, "@protocol") == "iscsi") return address_at(source);
   const pugi::xml_node address = source.child("address");
   return fmt::format("{}:{}:{}:{}", text_at(source, "substring-after(adapter/@name, 'scsi_host')"),
                      address.attribute("bus").as_uint(), address.attribute("target").as_uint(),

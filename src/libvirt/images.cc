@@ -38,6 +38,10 @@ bool has_cached_pages(int device) {
 
 }  // namespace
 
+std::vector<std::string> identity_leases(const std::string& path, const Settings& settings) {
+  return identity_leases(settings.storage_of(path));
+}
+
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings) {
   const std::string identity = settings.storage_of(path).identity;
   return identity.empty() ? std::nullopt : std::optional(lease_of_identity(identity));
@@ -62,14 +66,14 @@ bool can_have_parts(const std::string& image) {
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings) {
   std::vector<std::string> names;
   if (settings.automatic && !is_address(path)) names.push_back(automatic_lease(path));
-  if (const auto identity = identity_lease(path, settings)) names.push_back(*identity);
+  std::ranges::move(identity_leases(path, settings), std::back_inserter(names));
   return names;
 }
 
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings) {
   std::vector<std::string> names = leases_of_image(image, settings);
-  if (const auto identity = identity_lease(image, settings))
-    names.insert(names.end(), {mark_of_sharers(*identity), mark_of_readers(*identity)});
+  for (const std::string& identity : identity_leases(image, settings))
+    names.insert(names.end(), {mark_of_sharers(identity), mark_of_readers(identity)});
   for (const std::string& whole : leases_of_wholes(image, settings))
     names.insert(names.end(), {whole, mark_of_parts(whole)});
   return names;

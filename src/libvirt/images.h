@@ -12,7 +12,10 @@
 
 namespace tenure::libvirt {
 
-// The lease that every path to this image leads to. Unset if it is local, or has no identity.
+// The leases that every path to this image leads to: its identity's, and then its aliases'. Empty
+// if it is local, or has no identity.
+std::vector<std::string> identity_leases(const std::string& path, const Settings& settings);
+// The first of those. A block device has no other.
 std::optional<std::string> identity_lease(const std::string& path, const Settings& settings);
 // Whether other hosts may reach it, and it has no such lease.
 bool lacks_identity(const std::string& path, const Settings& settings);
@@ -21,7 +24,7 @@ bool lacks_identity(const std::string& path, const Settings& settings);
 std::vector<std::string> leases_of_wholes(const std::string& path, const Settings& settings);
 // No file is such a whole.
 bool can_have_parts(const std::string& image);
-// Its identity lease, after its automatic one. A writer needs them all, so any one keeps it out.
+// Its identity leases, after its automatic one. A writer needs them all, so any one keeps it out.
 std::vector<std::string> leases_of_image(const std::string& path, const Settings& settings);
 // Those, the leases of its wholes, and the marks of overlaps.h.
 std::vector<std::string> every_lease_of(const std::string& image, const Settings& settings);

@@ -59,13 +59,15 @@ Result<std::vector<LeaseRequest>> leases_to_mount(const SharedMount& mount,
   const std::string& device = mount.device;
   if (!mount.writable && !mount.is_clustered) return leases_of({.read_only = {device}}, settings);
   return leases_of({.disks = {{.local = true, .path = device}}}, settings).map([&](auto leases) {
-    const auto own = std::ranges::find(leases, identity_lease(device, settings).value_or(""),
-                                       &LeaseRequest::name);
-    if (!mount.is_clustered || own == leases.end()) return leases;
-    own->shared = true;
-    LeaseRequest mark = *own;
-    mark.name = mark_of_parts(mark.name);
-    leases.push_back(std::move(mark));
+    if (!mount.is_clustered) return leases;
+    for (const std::string& identity : identity_leases(device, settings)) {
+      const auto own = std::ranges::find(leases, identity, &LeaseRequest::name);
+      if (own == leases.end()) continue;
+      own->shared = true;
+      LeaseRequest mark = *own;
+      mark.name = mark_of_parts(mark.name);
+      leases.push_back(std::move(mark));
+    }
     return leases;
   });
 }

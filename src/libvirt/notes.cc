@@ -25,11 +25,11 @@ FileDescriptor lock_coming(const Libvirtd& libvirtd, const std::string& guest) {
 }  // namespace
 
 void note_identity(const Libvirtd& libvirtd, const GuestStatus& guest, const std::string& image) {
-  const std::optional<std::string> lease = identity_lease(image, libvirtd.settings());
+  const std::vector<std::string> leases = identity_leases(image, libvirtd.settings());
   struct stat file{};
-  if (!lease || stat(image.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
+  if (leases.empty() || stat(image.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
   std::ofstream(note_of(libvirtd, guest, image))
-      << file.st_dev << ' ' << file.st_ino << ' ' << *lease << '\n';
+      << fmt::format("{} {} {}\n", file.st_dev, file.st_ino, fmt::join(leases, " "));
 }
 
 std::vector<std::string> leases_of_deleted(const Libvirtd& libvirtd, const GuestStatus& guest,
@@ -37,13 +37,15 @@ std::vector<std::string> leases_of_deleted(const Libvirtd& libvirtd, const Guest
   const fs::path note = note_of(libvirtd, guest, image);
   dev_t device = 0;
   ino_t inode = 0;
-  std::string lease;
-  if (!(std::ifstream(note) >> device >> inode >> lease) || has_open(guest, device, inode))
-    return {};
+  std::ifstream words(note);
+  if (!(words >> device >> inode) || has_open(guest, device, inode)) return {};
+  std::vector<std::string> leases;
+  for (std::string lease; words >> lease;)
+    leases.insert(leases.end(), {lease, mark_of_sharers(lease)});
   std::error_code unseen;
   fs::remove(note, unseen);
   if (fs::exists(image, unseen) || unseen) return {};
-  return {lease, mark_of_sharers(lease)};
+  return leases;
 }
 
 void note_coming(const Libvirtd& libvirtd, const std::string& guest,

@@ -68,7 +68,9 @@ Expected<> start_sharing(const std::string& image, const Settings& settings,
   for (const std::string& name : names)
     shares.insert(shares.begin(), to_read(name, image, settings));
   const std::vector<LeaseRequest> gates = gates_of(shares);
-  const std::vector marks{to_read(mark_of_readers(names.back()), image, settings)};
+  std::vector<LeaseRequest> marks;
+  for (const std::string& identity : identity_leases(image, settings))
+    marks.push_back(to_read(mark_of_readers(identity), image, settings));
   // Without its mark, or with a writer at the gate, the leases stay exclusive.
   if (can_have_parts(image) && !proxy.admitted().hold(marks, kWaitForStart)) return {};
   return shut_gates(gates, proxy.admitted()) ? share_behind(gates, shares, proxy) : Expected<>();
@@ -180,11 +182,8 @@ Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings
     return tl::make_unexpected(Error{ErrorCode::kRefused, drained.error()});
   std::vector<LeaseRequest> leases;
   for (const GuestStatus::Disk& base : writer.disks) {
-    if (const auto name = identity_lease(base.image(), settings)) {
-      leases.push_back({.name = *name,
-                        .image_disks = disks_to_write(guest, base, settings),
-                        .image = base.image()});
-    }
+    add_twins({.image_disks = disks_to_write(guest, base, settings), .image = base.image()},
+              settings, leases);
   }
   return stop_sharing(leases, settings, proxy);
 }

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <optional>
 
+#include "base/unescaped.h"
+
 namespace tenure::libvirt {
 namespace {
 
@@ -26,30 +28,17 @@ void append_escaped(std::string_view name, std::string& text) {
   }
 }
 
-template <typename Number>
-std::optional<Number> parse_number(std::string_view digits, int base) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, base);
+std::optional<uint64_t> parse_number(std::string_view digits) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
   return error == std::errc() && end == digits.end() ? std::optional(number) : std::nullopt;
-}
-
-std::optional<std::string> unescape(std::string_view text) {
-  for (std::string name;;) {
-    const size_t percent = text.find('%');
-    name += text.substr(0, percent);
-    if (percent == std::string_view::npos) return name;
-    const auto byte = parse_number<uint8_t>(text.substr(percent + 1, 2), 16);
-    if (!byte || percent + 3 > text.size()) return std::nullopt;
-    name += static_cast<char>(*byte);
-    text.remove_prefix(percent + 3);
-  }
 }
 
 bool parse_lease(std::string_view word, State& state) {
   const size_t equals = word.find('=');
   if (equals == 0 || equals == std::string_view::npos) return false;
-  auto name = unescape(word.substr(0, equals));
-  const auto generation = parse_number<uint64_t>(word.substr(equals + 1), 10);
+  auto name = percent_decoded(word.substr(0, equals));
+  const auto generation = parse_number(word.substr(equals + 1));
   if (generation <= 0 && word.substr(equals + 1) != kSharedWord) return false;
   if (!name || (!state.empty() && *name <= state.back().first)) return false;
   state.emplace_back(std::move(*name), generation.value_or(kShared));

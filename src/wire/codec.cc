@@ -50,7 +50,7 @@ auto fields(OneOf<Hello> auto& v) {
 auto fields(OneOf<Located> auto& v) {
   auto& at = v.location;
   return std::tie(v.index, at.kind, at.path, at.device.number, at.device.serial, at.file, at.inode,
-                  at.mount.source, at.mount.folder, at.mount.kind, at.mount.address);
+                  at.mount.source, at.mount.folder, at.mount.kind, at.mount.address, at.handle);
 }
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images);
@@ -132,6 +132,8 @@ template <typename T>
 constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 3;
+template <>
+constexpr size_t kOptionalFields<Located> = 1;
 template <>
 constexpr size_t kOptionalFields<Offer> = 2;
 template <>

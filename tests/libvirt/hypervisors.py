@@ -83,9 +83,9 @@ class Hypervisor:
         self.hook.symlink_to(self._bin_dir / "tenure-libvirt-hook")
         # Only the library reads this one. It cannot see which array is behind a FUSE mount.
         (etc / "tenure").mkdir()
-        # Its files have no identity either, which only a <lease> can do without.
+        # Its files have no identity either.
         named = ", ".join(f'"{image.path}" = "{image.name}"' for image in self._images)
-        self._image_names = f"image_names = {{{named}}}\n" if automatic else ""
+        self._image_names = f"image_names = {{{named}}}\n"
         self.configure_tenure(MAP)
         (etc / "hosts").write_text("127.0.0.1 localhost\n127.0.0.2 alpha\n127.0.0.3 beta\n"
                                    "127.0.0.4 gamma\n")

@@ -242,12 +242,14 @@ std::string holding(const Status::Lease& lease, const StatusStyle& style) {
   return lease.is_free() ? "free" : fmt::to_string(fmt::join(parts, "; "));
 }
 
-// An image goes by its path, on one row. Its marks, and libvirt's lease of the path, say no more.
+// An image goes by its path, on one row. Its marks, its aliases and libvirt's lease of the path say
+// no more.
 std::vector<Status::Lease> by_images(std::vector<Status::Lease> leases) {
   std::set<std::pair<std::string, uint32_t>> shown;  // Paths, and their holders' hosts.
-  for (const Status::Lease& lease : leases) {
-    if (lease.holder && is_identity(lease.name)) shown.emplace(lease.image, lease.holder->host_id);
-  }
+  std::erase_if(leases, [&](const Status::Lease& lease) {
+    return lease.holder && is_identity(lease.name) && !lease.image.empty() &&
+           !shown.emplace(lease.image, lease.holder->host_id).second && lease.state == "held";
+  });
   std::erase_if(leases, [&](const Status::Lease& lease) {
     if (is_mark(lease.name)) return lease.state == "shared";
     return !is_identity(lease.name) && !lease.image.empty() && lease.state == "held" &&

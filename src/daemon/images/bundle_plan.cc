@@ -19,9 +19,11 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
   // An array that is seen to have the image counts, whatever else the request or the map names.
   if (image.disks && request.image_disks != DiskSet())
     request.image_disks = request.image_disks.value_or(DiskSet()) | *image.disks;
-  if (lease.naming == Naming::kBoth) return request;
-
   const Storage& storage = image.storage;
+  const bool is_misspelt =
+      lease.location.kind == Location::Kind::kAddress && storage.identity.empty();
+  if (lease.naming == Naming::kBoth && !is_misspelt) return request;
+
   if (storage.identity.empty()) return failure("{}", explain_no_identity(lease.location, storage));
   if (image.is_mounted && !request.shared) return failure("this host has it mounted");
   if (!request.image_disks && !request.shared && !storage.arrays.empty()) {
@@ -48,7 +50,9 @@ std::vector<AcquireRequest> companions_of(const WantedLease& lease, const Acquir
                           .user = first.user,
                           .pid = first.pid});
   };
-  if (lease.naming != Naming::kImage) add(lease_of_identity(storage.identity), first.shared);
+  for (std::string& name : identity_leases(storage)) {
+    if (lease.naming != Naming::kImage || name != first.lease) add(std::move(name), first.shared);
+  }
   // Nothing stops a client that has a share from writing.
   for (std::string& name :
        shares_beside(storage, first.shared ? ImageUse::kShares : ImageUse::kWritesAlone))

@@ -48,6 +48,9 @@ std::string explain_no_identity(const Location& location, const Storage& storage
   if (location.kind == Location::Kind::kOther)
     return "this process finds no block device or file there. If it is a logical volume, activate "
            "it first";
+  if (location.kind == Location::Kind::kAddress)
+    return "that does not show which network disk is meant. Write it as in nbd://SERVER/EXPORT, "
+           "nbd://SERVER:PORT, iscsi://SERVER/IQN/LUN or rbd://POOL/IMAGE";
   if (storage.local)
     return "only this host can reach it, so it has no identity lease. If other hosts can after "
            "all, name it under [image_names] in tenure.toml";

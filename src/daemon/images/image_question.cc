@@ -10,7 +10,7 @@ void ImageQuestion::add(std::string name, const std::string& lease, const Storag
   Subject subject{std::move(name)};
   if (!lease.empty()) subject.rivals.push_back(place_of(lease));
   if (!storage.identity.empty()) {
-    subject.rivals.push_back(place_of(lease_of_identity(storage.identity)));
+    for (const std::string& own : identity_leases(storage)) subject.rivals.push_back(place_of(own));
     for (const std::string& share : shares_beside(storage, ImageUse::kWritesAlone)) {
       if (!is_mark(share)) {
         subject.wholes.push_back(place_of(share));

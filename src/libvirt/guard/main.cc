@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/in_quotes.h"
+#include "images/network_disks.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/guard/changes.h"
 #include "libvirt/guard/departures.h"
@@ -38,10 +39,8 @@ std::string image_of_volume(const std::string& path) {
   std::smatch found;
   if (path.starts_with('/')) return path;
   if (std::regex_match(path, found, std::regex(R"(ip-.*?-iscsi-(.+)-lun-(\d+))")))
-    return "iscsi://" + found.str(1) + "/" + found.str(2);
-  if (std::regex_match(path, found, std::regex(R"((\w+)[^/]*://[^/]*/([^?]+).*)")))
-    return found.str(1) + "://" + found.str(2);
-  return "rbd://" + path;
+    return network_address("iscsi", found.str(1) + "/" + found.str(2));
+  return is_address(path) ? address_in_url(path).value_or(path) : network_address("rbd", path);
 }
 
 Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
