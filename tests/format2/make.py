@@ -41,7 +41,7 @@ def write_disks(cluster: Cluster, name: str, *options: str) -> int:
         blank(file, size)
     cluster.format("--renew", "1", "--fence", "16", *options)
     assert cluster.tenure("maintain", "--renew", "2", "--fence", "16", *files).returncode == 0
-    holder, leaver, victim = cluster.join("holder", "leaver", "victim", until="joined")
+    holder, leaver, victim = cluster.join("holder", "leaver", "victim")
     victim.hold("db")
     if not options:  # A repair lays a file out for small sectors.
         blank(files[2], size)
