@@ -399,3 +399,6 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 - A file on a server has one more lease ([K206](bugs/K206.md)), so four tests of libvirt count one more.
 - A guest's file with no identity is refused ([K112](bugs/K112.md)). Six tests that started such a guest now name its folder, expect the refusal, do without that guest, or set `require_lease_for_disks = 0`. The libvirt suite names its images with or without automatic leases.
 - The fixtures wait until a host votes ([K102](bugs/K102.md)).
+## An upgrade's floor
+
+`Upgrade.KeepsTheClusterAndItsTimersAndGenerationsStillRise` demanded a floor of 2<sup>45</sup> above the old disks' generations, which is the cause of [K212](bugs/K212.md). It now demands exactly the floor that a format of that date has.

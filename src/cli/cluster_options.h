@@ -36,7 +36,10 @@ inline CLI::Option* add_ids_option(CLI::App& command, HostId& ids) {
 // ever shown to a host. See journal/bugs/L25.md.
 template <typename Flag>
 void add_wwid_flag(CLI::App& command, Flag& allowed, const std::string& names) {
-  command.add_flag(names, allowed, "Accept disks that cannot be told from their snapshots");
+  // CLI11 would take an optional for a count, and set it to 0.
+  command.add_flag_function(
+      names, [&allowed](int64_t count) { allowed = count > 0; },
+      "Accept disks that cannot be told from their snapshots");
 }
 
 // `otherwise` ends its help.

@@ -70,7 +70,7 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
     Cluster cluster;
     doctor::Findings findings =
         doctor::examine(doctor::Machine::real(), *arguments,
-                        arguments->state_dir.value_or("/var/lib/tenure"), &cluster);
+                        arguments->state_dir.value_or(kPackagedStateDir), &cluster);
     check_cluster(*arguments, cluster.layout.host_ids, findings);
     const bool printed =
         print(speaks_json() ? doctor::as_json(findings) : doctor::as_text(findings));

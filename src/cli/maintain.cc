@@ -8,6 +8,8 @@
 #include "cli/kill_timer.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
+#include "platform/disks/seen_clusters.h"
+#include "watchdog/resets/option.h"
 #include "wire/setback_error.h"
 
 namespace tenure::cli {
@@ -25,6 +27,7 @@ struct Arguments {
   bool add_disks = false;
   std::vector<size_t> without;
   bool take_over = false;
+  std::optional<std::string> state_dir;
 };
 
 std::string describe(const Maintained& done, const std::vector<size_t>& without) {
@@ -74,6 +77,8 @@ int maintain_disks(const Arguments& arguments) {
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
+  options.newest_seen = std::bind_front(
+      &SeenClusters::newest, SeenClusters(arguments.state_dir.value_or(kPackagedStateDir)));
   for (const size_t disk : arguments.without) {
     if (disk >= listed) {
       return report(
@@ -138,6 +143,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   // powered off. See journal/bugs/G6d.md.
   command.add_flag("--take-over", arguments->take_over,
                    "An unfinished run on another machine has exited, or that is powered off");
+  add_state_dir_option(command, arguments->state_dir);
   add_json_flag(command);
   command.footer(
       "It takes a fence time, in which no host can join. What is not given stays as it is, and "

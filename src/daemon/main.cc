@@ -17,6 +17,7 @@
 #include "daemon/sessions/client_socket.h"
 #include "daemon/set_up.h"
 #include "platform/deputy.h"
+#include "platform/disks/seen_clusters.h"
 #include "platform/residence.h"
 #include "watchdog/resets/option.h"
 
@@ -175,6 +176,13 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   node.host_id = options.host_id;
   node.follows_cordons = true;
   node.keeps_events = true;
+  if (options.state_dir) {
+    node.newest_seen = [&loop, files = SeenClusters(*options.state_dir)](const Cluster& seen) {
+      if (const Result<> kept = files.remember(seen); !kept)
+        loop.log(LogLevel::kWarning, kept.error());
+      return files.newest(seen);
+    };
+  }
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;

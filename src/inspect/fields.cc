@@ -20,7 +20,7 @@ using Json = nlohmann::ordered_json;
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
-  const auto [kind, cluster, place, copy, state, keeper, wwid] = decode_headers(alone);
+  const auto [kind, cluster, place, copy, state, keeper, wwid, seal] = decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
                queue_bound, level] = cluster;
   return {{"origin", cluster_name(origin)},
@@ -68,7 +68,7 @@ Json setting(const TimerSetting& setting) {
 
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, spare, timers, order, auditor] = marks;
+               checker, spare, luns, timers, order, auditor] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();

@@ -220,7 +220,8 @@ class Node::Impl {
     if (auto counted = check_disk_count(disks_.size()); !counted) co_return counted;
     if (config_.demands_identities && scheduler_.defends("disks-need-an-identity"))
       disks_.demand_identities();
-    if (auto identified = co_await identify(disks_); !identified) co_return identified;
+    if (auto identified = co_await identify(disks_, config_.newest_seen); !identified)
+      co_return identified;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);

@@ -12,6 +12,7 @@
 #include "protocol/api.h"
 #include "protocol/disk.h"
 #include "protocol/events/event_page.h"
+#include "protocol/io/cluster_memory.h"
 #include "protocol/notebook.h"
 #include "protocol/vitals.h"
 #include "protocol/watchdog.h"
@@ -30,6 +31,8 @@ struct NodeConfig {
   // The host guards real images, so it uses no disk that could be a snapshot, unless the cluster
   // allows those.
   bool demands_identities = false;
+  // It may block, and is asked only before the watchdog is armed.
+  ClusterMemory newest_seen = std::identity();
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.

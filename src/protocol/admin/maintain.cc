@@ -48,21 +48,22 @@ std::vector<Extent> encode_duty_to_drain(const Cluster& cluster, DiskSet drained
   return {door.finish(), note.finish(), notices.finish(), record.finish()};
 }
 
-// A disk that was replaced stays so, and an array that is gone stays gone. A run that starts from
-// sealed disks knows only of those that it has, and then the operator must say so again.
-Marks carry_copies(const Cluster& cluster, std::span<const Remains> disks) {
-  Marks old;
-  for (const Remains& disk : disks) {
-    const Label& label = disk.label;
-    if (label.kind != Label::Kind::kVersion1 && label.cluster.revision + 1 == cluster.revision)
-      old.merge(disk.marks);
-  }
+// A disk that was replaced stays so, and an array that is gone stays gone.
+Marks carry_copies(std::span<const Remains> disks) {
+  // In format 1, an odd number did not mean that an array was gone.
+  const auto has_format1 = [](const Remains& disk) {
+    return disk.label.kind == Label::Kind::kVersion1;
+  };
+  std::vector<Remains> later;
+  std::ranges::remove_copy_if(disks, std::back_inserter(later), has_format1);
+  Marks old = newest_marks(later);
   for (const Remains& disk : disks) {
     uint32_t& copy = old.copies[disk.label.place];
     copy = std::max(copy, disk.label.copy);
     copy += copy % 2;
+    old.name_lun(disk.label.place, disk.lun);
   }
-  return {.copies = old.copies, .admitted = old.copies};
+  return {.copies = old.copies, .admitted = old.copies, .luns = old.luns};
 }
 
 // An upgrade needs about 5% more room for each ID. Half of the spare IDs may go to make it.
@@ -106,6 +107,8 @@ class Maintenance {
     if (done) done = co_await drain();
     if (done) done = co_await convert();
     if (done) done = co_await add_disks();
+    // From here on every run goes by the seals alone, as one that follows an interruption must.
+    if (done) done = co_await read_disks();
     if (done) done = co_await rebuild();
     if (done) done = co_await record_event();
     if (done) done = co_await open();
@@ -136,14 +139,7 @@ class Maintenance {
   }
 
   // The wills stay as they are, unless they would have to move.
-  bool keeps_wills() const {
-    const Cluster& next = result_.cluster;
-    for (size_t index = 0; index < bench_.size(); ++index) {
-      const Cluster& last = bench_.label(index).cluster;
-      if (last.revision + 1 == next.revision && last.layout != next.layout) return false;
-    }
-    return true;
-  }
+  bool keeps_wills() const { return bench_.last_cluster().layout == result_.cluster.layout; }
 
   Task<Chore<>> check_no_guest_is_forgotten() {
     if (keeps_wills() || options_.forget_lost) co_return {};
@@ -173,14 +169,14 @@ class Maintenance {
   }
 
   Result<> plan() {
-    const Label& newest = bench_.newest();
-    Cluster& next = result_.cluster = newest.cluster;
+    const Cluster last = bench_.last_cluster();
+    Cluster& next = result_.cluster = last;
     next.id = scheduler_.random();
     ++next.revision;
     if (Result<> counted = plan_disks(); !counted) return counted;
     next.allows_no_wwid = options_.allows_no_wwid.value_or(next.allows_no_wwid);
     Result<Timers> timers = next.timers;
-    if (newest.is_old()) timers = carry_over(next.timers);
+    if (bench_.newest().is_old()) timers = carry_over(next.timers);
     if (options_.timers) timers = *options_.timers;
     if (!timers) return tl::make_unexpected(timers.error());
     timers->drain = options_.drain.value_or(next.timers.drain);
@@ -193,13 +189,12 @@ class Maintenance {
       next.layout = layout_of_ids(*options_.hosts, 0, next.layout.grouping);
     } else if (result_.upgraded) {
       next.layout = trim_to_fit(next.layout, bench_.least_size());
-      result_.ids_given_up = newest.cluster.layout.host_ids - next.layout.host_ids;
+      result_.ids_given_up = last.layout.host_ids - next.layout.host_ids;
     }
     if (options_.hosts || next.layout.will_sectors == 0)
-      next.layout =
-          with_wills(next.layout, bench_.least_size(), newest.cluster.layout.will_sectors);
+      next.layout = with_wills(next.layout, bench_.least_size(), last.layout.will_sectors);
     next.layout.will_sectors = options_.will_sectors.value_or(next.layout.will_sectors);
-    if (options_.hosts || options_.will_sectors) plan_spare_ids(newest.cluster.layout);
+    if (options_.hosts || options_.will_sectors) plan_spare_ids(last.layout);
     // Disks that must grow anyway should get room for wills too.
     if (next.layout.will_sectors == 0 && next.layout.sectors() > bench_.least_size())
       next.layout = with_wills(next.layout, ~SectorNo{0});
@@ -218,6 +213,8 @@ class Maintenance {
   }
 
   Result<> plan_disks() {
+    if (Result<> all = check_all_listed(options_.newest_seen(bench_.last_cluster()), listed_); !all)
+      return all;
     if (bench_.has_blank_disks() && !options_.add_disks) {
       return failure(
           "the cluster has {}, but {} are listed. To add the blank ones, give --add-disks",
@@ -238,10 +235,8 @@ class Maintenance {
     const bool counts_own = result_.upgraded || bench_.has_new_disks();
     bound = options_.queue_bound.value_or(counts_own ? std::max(old, own_bound_) : old);
     // Hosts would drain the other arrays later, and go by the new bound.
-    const auto is_behind = [&](const Remains& disk) {
-      return disk.label.cluster.revision + 1 != result_.cluster.revision;
-    };
-    if (bound >= old || (options_.without.none() && std::ranges::none_of(remains_, is_behind)))
+    const auto lags = std::bind_front(&Maintenance::is_behind, this);
+    if (bound >= old || (options_.without.none() && std::ranges::none_of(remains_, lags)))
       return {};
     return failure("--queue can go below {} only while no disk is left out, or was the last time",
                    old);
@@ -268,16 +263,6 @@ class Maintenance {
         fence = std::max<Duration>(fence, disk.marks.setting.awaited);
     }
     return fence;
-  }
-
-  // The timers that were set while hosts ran become the header's, unless others are given.
-  void keep_timers() {
-    TimerSetting setting;
-    for (const Remains& disk : remains_) {
-      if (disk.label.cluster.revision + 1 == result_.cluster.revision)
-        setting = std::max(setting, disk.marks.setting);
-    }
-    if (!options_.timers) result_.cluster.timers = setting.applied_to(result_.cluster.timers);
   }
 
   // This spares a running cluster from being closed, even for a moment.
@@ -364,24 +349,56 @@ class Maintenance {
     co_return setback(Setback::kBusy, host + " is running. Every host must leave first");
   }
 
-  // The floor is on every disk before any record is overwritten.
+  // It may be a retired LUN, on another array than the images.
+  bool is_behind(const Remains& disk) const {
+    const Label& label = disk.label;
+    return label.seal.was_behind || label.cluster.revision + 1 != result_.cluster.revision ||
+           disk.missed_a_repair(newest_marks(remains_));
+  }
+
+  // That label of format 3, with all that the disks show and the next revision must keep.
+  Label with_seal(Label label, uint32_t will_sectors) const {
+    const auto place_of = [](const Remains& disk) { return disk.label.place; };
+    const Marks marks = carry_copies(remains_);
+    label.seal = {marks.copies, marks.luns, newest_marks(remains_).setting, will_sectors,
+                  is_behind(*std::ranges::find(remains_, label.place, place_of))};
+    label.copy = marks.copies[label.place];
+    label.cluster.dated = result_.cluster.dated;
+    return label;
+  }
+
+  // All that outlives the maintenance is in every label before any record is overwritten.
   Task<Chore<>> seal() {
-    keep_timers();
-    result_.cluster.floor = floor_of(remains_);
-    result_.cluster.dated = plausible(scheduler_.wall_time());
+    Cluster& next = result_.cluster;
+    next.dated = plausible(scheduler_.wall_time());
+    next.floor = floor_of(remains_, next.dated);
+    // This machine has seen a revision that the disks have forgotten.
+    if (const Cluster seen = options_.newest_seen(bench_.last_cluster());
+        seen.floor > bench_.last_cluster().floor) {
+      const Remains forgotten{.label = {.kind = Label::Kind::kTenure, .cluster = seen}};
+      next.floor = std::max(next.floor, floor_of(std::vector(seen.disks, forgotten), next.dated));
+    }
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
-    return relabel_each([this, keeps = keeps_wills()](Label& label) {
-      // From here on its label says whether its wills count, so a later run cannot be misled.
-      if (!keeps || label.cluster.layout != result_.cluster.layout ||
-          (label.state != State::kSealed && label.cluster.revision + 1 != result_.cluster.revision))
-        label.cluster.layout.will_sectors = 0;
-      // The run that sealed it may have opened a disk, which a later run must not fall behind.
-      if (label.state == State::kSealed && label.kind != Label::Kind::kVersion1)
-        label.cluster.revision = result_.cluster.revision - 1;
+    return relabel_each([this, &next, keeps = keeps_wills(), last = bench_.last_cluster(),
+                         last_is_old = bench_.newest().is_old()](Label& label) {
+      Cluster& own = label.cluster;
+      const bool has_wills = keeps && own.layout == next.layout &&
+                             (label.state == State::kSealed || own.revision == last.revision);
       label.state = State::kSealed;
-      label.cluster.floor = result_.cluster.floor;
-      if (label.kind != Label::Kind::kVersion1) label.cluster.queue_bound = depth_of(remains_);
+      own.floor = next.floor;
+      if (label.kind != Label::Kind::kVersion1) own.queue_bound = depth_of(remains_);
+      if (label.is_old()) return;
+      // A later run may go by this label alone, and must not fall behind a disk that this one
+      // opens.
+      own.revision = last.revision;
+      if (!last_is_old) {
+        own.timers = last.timers;
+        own.layout = last.layout;
+        own.allows_no_wwid = last.allows_no_wwid;
+      }
+      if (!has_wills) own.layout.will_sectors = 0;
+      label = with_seal(label, last.layout.will_sectors);
     });
   }
 
@@ -394,7 +411,7 @@ class Maintenance {
       label.cluster.layout = result_.cluster.layout.without_wills();
       label.cluster.allows_no_wwid = result_.cluster.allows_no_wwid;
       label.cluster.queue_bound = std::max(label.cluster.queue_bound, result_.cluster.queue_bound);
-      if (Chore<> converted = co_await bench_.convert(index, label); !converted)
+      if (Chore<> converted = co_await bench_.convert(index, with_seal(label, 0)); !converted)
         co_return converted;
     }
     co_return {};
@@ -403,12 +420,14 @@ class Maintenance {
   Task<Chore<>> add_disks() {
     if (!bench_.has_new_disks()) co_return {};
     options_.on_step("copying the lost leases, cordons and events to the new disks");
-    if (Chore<> added = co_await bench_.take_in_newcomers(); !added) co_return added;
-    co_return co_await read_disks();
+    co_return co_await bench_.take_in_newcomers();
   }
 
   Task<Chore<>> rebuild() {
     Cluster& cluster = result_.cluster;
+    // The timers that were set while hosts ran become the header's, unless others are given.
+    if (!options_.timers)
+      cluster.timers = newest_marks(remains_).setting.applied_to(cluster.timers);
     // The wills behind a gate must stay in sight.
     for (size_t index = 0; index < bench_.size(); ++index) {
       if (bench_.label(index).cluster.layout != cluster.layout ||
@@ -419,15 +438,13 @@ class Maintenance {
       if (!read) co_return as(Setback::kUnavailable, read);
     }
     std::vector<Extent> extents{encode_fresh_hosts(cluster)};
-    // A disk that missed the last revision may be a retired LUN, on another array than the images.
     DiskSet drained;
-    for (const Remains& disk : remains_)
-      drained[disk.label.place] = disk.label.cluster.revision + 1 == cluster.revision;
+    for (const Remains& disk : remains_) drained[disk.label.place] = !is_behind(disk);
     if (drained.count() < cluster.disks) {
       std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
     }
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
-    encode_marks(carry_copies(cluster, remains_), marks);
+    encode_marks(carry_copies(remains_), marks);
     extents.push_back(marks.finish());
     for (size_t index = 0; index < bench_.size(); ++index) {
       const bool keeps_wills = bench_.label(index).cluster.layout == cluster.layout;
@@ -475,7 +492,7 @@ class Maintenance {
   }
 
   Task<Chore<>> open() {
-    return relabel_each([this, marks = carry_copies(result_.cluster, remains_)](Label& label) {
+    return relabel_each([this, marks = carry_copies(remains_)](Label& label) {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
     });
   }

@@ -6,6 +6,7 @@
 
 #include "base/scheduler.h"
 #include "protocol/admin/chore.h"
+#include "protocol/io/cluster_memory.h"
 #include "protocol/layout/header.h"
 
 namespace tenure {
@@ -29,6 +30,7 @@ struct MaintenanceOptions {
   uint32_t machine = 0;
   // The operator's word that any unfinished run on another machine has ended.
   bool take_over = false;
+  ClusterMemory newest_seen = std::identity();
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};

@@ -93,7 +93,9 @@ Task<Chore<>> Workbench::take_in_newcomers() {
   }
   for (size_t index = 0; index < listed_; ++index) {
     Label label = labels_[index];
-    label.cluster = labels_[model_of(label)].cluster;
+    const Label& model = labels_[model_of(label)];
+    label.cluster = model.cluster;
+    label.seal = model.seal;
     label.cluster.id = labels_.back().cluster.id;
     label.cluster.disks = listed_;
     if (Chore<> written = co_await relabel(index, label); !written) co_return written;

@@ -24,6 +24,19 @@ uint32_t newest_revision(std::span<const Remains> disks) {
   return revision;
 }
 
+Generation step_without_a_clock(std::span<const Remains> disks) {
+  const size_t majority = majority_of(disks.front().label.cluster.disks);
+  const uint32_t revision = newest_revision(disks);
+  for (HostId id = 1; id <= kMaxHostIds; ++id) {
+    // A disk from an earlier revision may have been restored, and have lost this one's records.
+    const auto shows = [&](const Remains& disk) {
+      return disk.label.cluster.revision == revision && !disk.hides_record(id);
+    };
+    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return kLeap;
+  }
+  return kStep;
+}
+
 }  // namespace
 
 void Remains::Host::add_renewal(SectorNo address, SectorView sector) {
@@ -66,6 +79,20 @@ Remains decode_remains(const Label& label, const Bytes& front) {
   return remains;
 }
 
+Remains remains_of_sealed(const Label& label) {
+  const Seal& seal = label.seal;
+  return {.label = label,
+          .marks = {.copies = seal.copies,
+                    .admitted = seal.copies,
+                    .luns = seal.luns,
+                    .setting = seal.setting}};
+}
+
+// An upgrade rounds the copy numbers of format 1 up, and may have done so on the other disks.
+bool Remains::missed_a_repair(const Marks& newest) const {
+  return label.copy + (sealed() ? label.copy % 2 : 0) < newest.copies[label.place];
+}
+
 bool Remains::may_have_hosts() const { return std::ranges::any_of(hosts, &Host::may_live); }
 
 std::optional<std::string> Remains::writer_since(const Remains& earlier) const {
@@ -102,35 +129,48 @@ size_t Remains::bad_sectors() const {
   return bad;
 }
 
+Marks newest_marks(std::span<const Remains> disks) {
+  const uint32_t revision = newest_revision(disks);
+  Marks newest;
+  for (const Remains& disk : disks) {
+    if (disk.label.cluster.revision == revision) newest.merge(disk.marks);
+  }
+  return newest;
+}
+
 // A disk that is known to have forgotten cannot stand in for one that is left out. Nor can one
 // whose table does not match its header, which is what a run that wakes late can leave.
 Result<> check_enough(std::span<const Remains> disks) {
   const uint32_t revision = newest_revision(disks);
+  const Cluster& any = disks.front().label.cluster;
+  const Marks newest = newest_marks(disks);
   std::map<ClusterId, Marks> marks;
   for (const Remains& disk : disks) marks[disk.label.cluster.id].merge(disk.marks);
-  const auto replaced = [](size_t place) {
-    return failure(
-        "disk {0} has been replaced or declared gone: list the new one, or add --without {0}",
-        place);
-  };
   size_t sound = 0;
-  Marks newest;
+  size_t behind = 0;
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
     const Marks& own = marks[label.cluster.id];
     if (own.level > kFeatureLevel) return failure("{}", kNeedsLaterRelease);
-    const bool current = label.cluster.revision == revision && !disk.hides_every_record();
-    if (current && label.copy < own.copies[label.place]) return replaced(label.place);
-    if (current) newest.merge(own);
-    sound += disk.sealed() || (current && !own.stale(label.place));
+    const bool current = label.cluster.revision == revision && !disk.missed_a_repair(newest);
+    sound += disk.sealed() || (current && !disk.hides_every_record() && !own.stale(label.place));
+    behind += label.seal.was_behind || disk.missed_a_repair(newest) || (!current && !disk.sealed());
   }
-  const Cluster& any = disks.front().label.cluster;
-  // An older disk may also be a restored one, which the others may not be able to do without.
+  // Only a WWID tells a retired LUN from one that has been restored to before its repair. Failing
+  // that, it is taken as restored only if the others cannot do without it.
+  const bool most_are_restored = disks.size() == any.disks && behind >= majority_of(any.disks);
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
-    if (label.cluster.revision < revision && !disk.sealed() &&
-        label.copy < newest.copies[label.place] && sound >= majority_of(any.disks))
-      return replaced(label.place);
+    const bool is_needed =
+        most_are_restored || (label.cluster.revision != revision && sound < majority_of(any.disks));
+    if (disk.missed_a_repair(newest) &&
+        (!is_needed || newest.names_another_lun(label.place, disk.lun))) {
+      return failure(
+          "disk {0} has been replaced or declared gone: list the new one, or add --without {0}{1}",
+          label.place,
+          most_are_restored ? ". If most disks are clones from a backup, leave out the others"
+                            : "");
+    }
   }
   if (sound >= (disks.size() == any.disks ? 1 : majority_of(any.disks))) return {};
   return failure(
@@ -152,19 +192,30 @@ std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<cons
   return std::nullopt;
 }
 
-Generation floor_of(std::span<const Remains> disks) {
-  const size_t majority = majority_of(disks.front().label.cluster.disks);
+// A step of any fixed size would put this revision ahead of one that is later made from an older
+// backup. So while the wall clock agrees with the disks, the floors of all revisions lie on one
+// line, which rises faster than any host's clock.
+Generation floor_of(std::span<const Remains> disks, WallTime now) {
   Generation highest = 0;
   for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
-  const uint32_t revision = newest_revision(disks);
-  for (HostId id = 1; id <= kMaxHostIds; ++id) {
-    // A disk from an earlier revision may have been restored, and have lost this one's records.
-    const auto shows = [&](const Remains& disk) {
-      return disk.label.cluster.revision == revision && !disk.hides_record(id);
-    };
-    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return highest + kLeap;
+  Generation reach = 0;
+  Generation line = 0;
+  for (const Remains& disk : disks) {
+    const Cluster& cluster = disk.label.cluster;
+    if (disk.label.is_old()) {
+      line = std::max(line, first_floor(now));
+      continue;
+    }
+    // A clock that is centuries ahead must not use up the generations.
+    const Generation elapsed = std::min<Generation>(
+        std::max(now - plausible(cluster.dated), 0us).count(), highest - cluster.floor + kLeap);
+    reach = std::max(reach, wall_floor(cluster, plausible(cluster.dated) + Duration(elapsed)));
+    line = std::max(line, cluster.floor + kPaceOfFloors * elapsed);
   }
-  return highest + kStep;
+  if (reach <= highest) return std::max(line, highest + step_without_a_clock(disks));
+  // A disk that is left out may be the only one to show that a host followed a wrong wall clock.
+  const bool leaves_some_out = disks.size() < disks.front().label.cluster.disks;
+  return std::max(line, leaves_some_out ? reach + kLongestWallLeap : 0);
 }
 
 size_t depth_of(std::span<const Remains> disks) {

@@ -33,6 +33,7 @@ struct Remains {
 
   bool sealed() const { return label.state == Label::State::kSealed; }
 
+  bool missed_a_repair(const Marks& newest) const;
   bool may_have_hosts() const;
   // A host that has written between the two readings of this disk.
   std::optional<std::string> writer_since(const Remains& earlier) const;
@@ -44,7 +45,8 @@ struct Remains {
   size_t bad_sectors() const;
 
   Label label;
-  // A sealed disk has none of these.
+  std::string lun;  // Its WWID, which a copy's label does not have.
+  // Of these, a sealed disk has only the marks that its Seal keeps.
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;
   size_t depth = 0;  // The deepest queue that any host has told of.
@@ -65,12 +67,16 @@ struct SurveyedSectors {
 // From open_front_of the label's layout.
 Remains decode_remains(const Label& label, const Bytes& front);
 
+Remains remains_of_sealed(const Label& label);
+
 // What all the disks that were read show together.
+Marks newest_marks(std::span<const Remains> disks);
 Result<> check_enough(std::span<const Remains> disks);
 // An ID whose host could have renewed on a majority, between the two readings, with neither
 // showing it.
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
-Generation floor_of(std::span<const Remains> disks);
+// Above every generation so far, even if the disks are from a backup. See journal/bugs/K212.md.
+Generation floor_of(std::span<const Remains> disks, WallTime now);
 size_t depth_of(std::span<const Remains> disks);
 
 }  // namespace tenure

@@ -78,6 +78,7 @@ Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
   Marks marks = roster.board().marks();
   marks.lost[place] = std::max(marks.lost[place], marks.healed[place]) + 1;
   marks.copies[place] = label.copy;
+  marks.name_lun(place, label.wwid);
   roster.board().post(marks);
   if (co_await await_mark(disks, roster, place, label.copy)) co_return {};
   co_return setback(Setback::kUnavailable, "the other disks did not take the news of the repair");
@@ -126,8 +127,8 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
     disk.on_write([&] { return disks[place].note_raw_write(); });
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
-  if (done) done = co_await post_marks(disks, roster, label);
   label.wwid = disk.wwid();
+  if (done) done = co_await post_marks(disks, roster, label);
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());
   disks[place].ping();
   co_return done;

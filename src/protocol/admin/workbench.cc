@@ -149,6 +149,12 @@ const Label& Workbench::newest() const {
   return *std::ranges::max_element(std::span(labels_).first(size()), {}, progress);
 }
 
+Cluster Workbench::last_cluster() const {
+  Cluster last = newest().cluster;
+  last.layout.will_sectors = std::max(last.layout.will_sectors, newest().seal.will_sectors);
+  return last;
+}
+
 bool Workbench::has_old_format() const { return std::ranges::any_of(labels_, &Label::is_old); }
 
 SectorNo Workbench::least_size() const {
@@ -170,11 +176,13 @@ Result<> Workbench::check_size(const Layout& layout) const {
 }
 
 Task<Result<std::optional<std::string>>> Workbench::find_lost_guest() {
+  const Cluster last = last_cluster();
   std::vector<RawDisk*> disks;
   for (size_t index = 0; index < size(); ++index) {
-    if (labels_[index].cluster.layout == newest().cluster.layout) disks.push_back(&disks_[index]);
+    if (labels_[index].cluster.layout == last.layout) disks.push_back(&disks_[index]);
   }
-  return wills::find_lost_guest(std::move(disks), newest().cluster);
+  if (disks.empty()) co_return std::nullopt;
+  co_return co_await wills::find_lost_guest(std::move(disks), last);
 }
 
 Task<Chore<>> Workbench::check_labels_unchanged() {
@@ -190,13 +198,17 @@ Task<Chore<>> Workbench::check_labels_unchanged() {
 
 Task<Result<Remains>> Workbench::read_remains(size_t index) {
   const Label& label = labels_[index];
-  if (label.state == Label::State::kSealed) co_return Remains{label};
+  const bool sealed = label.state == Label::State::kSealed;
   if (label.is_old()) {
     const Result<Buffer> read = co_await disks_[index].read_past_errors(
         format_of(label).survey(label.cluster.layout.host_ids));
-    co_return read.map(
-        [&](const Buffer& found) { return format_of(label).decode_remains(label, *found); });
+    co_return read.map([&](const Buffer& found) {
+      const Remains remains = format_of(label).decode_remains(label, *found);
+      // Its label has no room for a Seal, but its marks stay until it has been converted.
+      return sealed ? Remains{.label = label, .marks = remains.marks} : remains;
+    });
   }
+  if (sealed) co_return remains_of_sealed(label);
   Label opened = label;
   Layout& layout = opened.cluster.layout;
   for (size_t other = 0; other < size() && scheduler_.defends("maintenance-looks-behind-gates");
@@ -235,6 +247,7 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
     if (!remains) co_return setback(Setback::kUnavailable, remains.error());
     // Majorities are of the disks on which hosts can have run, whatever each label counts.
     remains->label.cluster.disks = has_new_disks() ? size() : listed_;
+    remains->lun = disks_[index].wwid();
     found.push_back(std::move(*remains));
   }
   const Chore<> unchanged = co_await check_labels_unchanged();

@@ -30,6 +30,8 @@ class Workbench {
   const Label& label(size_t index) const { return labels_[index]; }
   // Of the revision that is furthest on.
   const Label& newest() const;
+  // Its cluster, with the size of wills that it had before any seal.
+  Cluster last_cluster() const;
   // Of the runs that had announced themselves, and not finished, when the labels were read.
   const std::vector<uint64_t>& keepers() const { return keepers_; }
   bool has_old_format() const;

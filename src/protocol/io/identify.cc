@@ -53,9 +53,31 @@ Result<> check_labels(const Disks& disks) {
   return {};
 }
 
+// Hosts that run close such disks at once. While none ran, one with the old list may have joined.
+Result<> check_no_smaller_cluster(const Disks& disks, const Cluster& cluster) {
+  const DiskSet old =
+      disks.where([&](size_t d) { return disks[d].label().serves_fewer_disks(cluster); });
+  for (const size_t place : places_in(old)) {
+    if (old.count() < majority_of(disks[place].label().cluster.disks)) continue;
+    return failure(
+        "disk {} ({}) is from before disks were added, so a host with the old list may be using "
+        "it: stop every host, and run `tenure maintain` with every disk",
+        place, disks[place].disk().address());
+  }
+  return {};
+}
+
+Result<> check_is_newest(const Cluster& cluster, const Cluster& newest) {
+  if (Result<> all = check_all_listed(newest, cluster.disks); !all) return all;
+  if (!is_newer(newest, cluster)) return {};
+  return failure(
+      "the disks have forgotten a maintenance that this host has seen, so generations could fall: "
+      "stop every host, and run `tenure maintain` on this one");
+}
+
 }  // namespace
 
-Task<Result<>> identify(Disks& disks) {
+Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen) {
   Scheduler& scheduler = disks.scheduler();
   Signal& changed = disks.changed();
   const auto read = [&] {
@@ -72,8 +94,15 @@ Task<Result<>> identify(Disks& disks) {
       co_await scheduler.sleep(2 * kLabelPatience);
       continue;
     }
+    // A host whose list is too short is refused, and must remember all the same.
+    for (const size_t place : places_in(disks.all())) {
+      const Label& label = disks[place].label();
+      if (label.cluster.disks > disks.size()) newest_seen(label.cluster);
+    }
     if (auto checked = check_labels(disks); !checked) co_return checked;
     if (const auto cluster = majority_cluster(disks)) {
+      if (auto newest = check_is_newest(*cluster, newest_seen(*cluster)); !newest) co_return newest;
+      if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
       disks.expect(*cluster);
       co_return {};
     }
@@ -81,7 +110,10 @@ Task<Result<>> identify(Disks& disks) {
 }
 
 bool awaits_maintenance(const Disks& disks) {
-  return !disks.identified() && disks.closed().any() && !majority_cluster(disks);
+  // No maintenance would let in a host whose list is too short.
+  const auto counts_more = [&](size_t d) { return disks[d].label().cluster.disks > disks.size(); };
+  return !disks.identified() && disks.closed().any() && !majority_cluster(disks) &&
+         !disks.is_majority(disks.where(counts_more));
 }
 
 Result<> check_revision(const Disks& disks) {
@@ -136,14 +168,14 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
   }
   if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
   if (label.place == place && disks[place].replaced()) return was_replaced(place);
+  if (cluster.disks != disks.size() && label.cluster == cluster) {
+    return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
+                       disks.size());
+  }
   if (label.predates(cluster)) {
     return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);
   }
   if (label.cluster != cluster) return std::string(kLater);
-  if (cluster.disks != disks.size()) {
-    return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
-                       disks.size());
-  }
   if (label.place != place) {
     const Label& other = disks[label.place].label();
     if (other == label) return fmt::format("is disk {} listed twice", label.place);

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/io/cluster_memory.h"
 #include "protocol/io/disks.h"
 
 namespace tenure {
@@ -14,8 +15,9 @@ inline constexpr std::string_view kClosedForMaintenance =
     "the cluster is closed for maintenance. If `tenure maintain` is not running, run it again";
 
 // Learns the cluster from a majority of labels, and has the disks expect it. It fails if they are
-// listed wrongly, and waits while the cluster is closed for maintenance.
-Task<Result<>> identify(Disks& disks);
+// listed wrongly or are older than this machine remembers, and waits while the cluster is closed
+// for maintenance.
+Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen = std::identity());
 bool awaits_maintenance(const Disks& disks);
 // Fails if a disk has since shown that the others are from before a maintenance.
 Result<> check_revision(const Disks& disks);

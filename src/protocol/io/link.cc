@@ -389,6 +389,7 @@ Task<bool> Link::ask_for_label() {
   label_read_ = sent;
   if (reading->label.kind == Label::Kind::kTenure) gate_.note_ours();
   if (reading->mend) mend_header(*reading->mend);
+  if (armed_ && cluster_ && label_.serves_fewer_disks(*cluster_)) close_to_the_old_list();
   co_return true;
 }
 
@@ -397,6 +398,15 @@ void Link::mend_header(const Extent& headers) {
   if (!armed_ || !may_write(Layout::kHeaders)) return;
   scheduler_.reached("link: mended a header");
   send_write(headers, Lane::kPulse, [](bool) {});
+}
+
+// With the present count in its label, no maintenance with the old list can open it either.
+void Link::close_to_the_old_list() {
+  if (label_.place != place_ || *raw_writes_ > 0 || channel_.is_writing(Layout::kHeaders)) return;
+  Label closed = label_;
+  closed.state = Label::State::kClosed;
+  closed.cluster.disks = cluster_->disks;
+  send_write(encode_headers(closed), Lane::kPulse, [](bool) {});
 }
 
 void Link::set_label(const Label& label) {

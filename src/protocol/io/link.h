@@ -186,6 +186,7 @@ class Link {
   Task<bool> insist_on_label();
   Task<bool> ask_for_label();
   void mend_header(const Extent& headers);
+  void close_to_the_old_list();
   void set_label(const Label& label);
   void update_session();
 

@@ -33,6 +33,23 @@ std::optional<FieldReader> after_magic(SectorView sector, SectorNo address) {
   return fields;
 }
 
+void encode_seal(const Seal& seal, ExtentBuilder& out) {
+  for (const uint32_t copy : seal.copies) out.put(copy);
+  for (const uint64_t lun : seal.luns) out.put(lun);
+  encode_setting(seal.setting, out);
+  out.put(seal.will_sectors).put<uint8_t>(seal.was_behind);
+}
+
+Seal decode_seal(FieldReader& fields) {
+  Seal seal;
+  for (uint32_t& copy : seal.copies) copy = fields.get<uint32_t>();
+  for (uint64_t& lun : seal.luns) lun = fields.get<uint64_t>();
+  seal.setting = decode_setting(fields);
+  seal.will_sectors = std::min(fields.get<uint32_t>(), Layout::kMostWillSectors);
+  seal.was_behind = fields.get<uint8_t>() != 0;
+  return seal;
+}
+
 Label decode_header(const Bytes& sectors, size_t copy) {
   auto found = after_magic(sector_at(sectors, copy), Layout::kHeaders.first + copy);
   if (!found) return {Label::Kind::kOtherData};
@@ -69,6 +86,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   cluster.layout.grouping = {fields.get<uint16_t>(), fields.get<uint16_t>(),
                              fields.get<uint16_t>()};
   label.wwid = fields.get_text();
+  if (label.state == Label::State::kSealed) label.seal = decode_seal(fields);
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -112,6 +130,7 @@ Extent encode_headers(const Label& label) {
     const auto& [group_size, gate_span, cache_above] = cluster.layout.grouping;
     out.put(group_size).put(gate_span).put(cache_above);
     out.put_text(label.wwid);
+    if (label.state == Label::State::kSealed) encode_seal(label.seal, out);
   }
   return out.finish();
 }

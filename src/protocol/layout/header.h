@@ -1,11 +1,13 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/timer_setting.h"
 #include "protocol/timers.h"
 
 namespace tenure {
@@ -37,6 +39,21 @@ struct Cluster {
   bool operator==(const Cluster&) const = default;
 };
 
+// What outlives a maintenance, besides the Cluster. A sealed label has it, as the rest of that disk
+// may have been overwritten.
+struct Seal {
+  // These three are from the marks of all the disks.
+  std::array<uint32_t, kMaxDisks> copies{};
+  std::array<uint64_t, kMaxDisks> luns{};
+  TimerSetting setting;
+  // The cluster's. The label's layout has none if the wills on this disk do not count.
+  uint32_t will_sectors = 0;
+  // It had missed a maintenance or a repair, so it may be a retired LUN.
+  bool was_behind = false;
+
+  bool operator==(const Seal&) const = default;
+};
+
 // What a disk says that it is.
 struct Label {
   enum class Kind { kUnread, kBlank, kOtherData, kVersion1, kVersion2, kOtherVersion, kTenure };
@@ -50,6 +67,11 @@ struct Label {
   bool is_old() const { return kind == Kind::kVersion1 || kind == Kind::kVersion2; }
   // Whether it is a disk of that cluster that maintenance has left behind.
   bool predates(const Cluster& current) const;
+  // Whether it is from before disks were added to that cluster, and would let in a host that still
+  // has the old list.
+  bool serves_fewer_disks(const Cluster& current) const {
+    return predates(current) && state == State::kOpen && cluster.disks < current.disks;
+  }
   // Whether it was written to another LUN than this, which is then a snapshot or a clone.
   bool was_copied_to(std::string_view lun) const;
   // Whether nothing shows that this is the LUN that it was written to, though the cluster wants
@@ -66,6 +88,7 @@ struct Label {
   State state = State::kOpen;
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
   std::string wwid;     // Of the LUN that it was written to, or empty: see Disk::wwid.
+  Seal seal;            // Empty unless it is sealed.
 
   bool operator==(const Label&) const = default;
 };

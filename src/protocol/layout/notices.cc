@@ -1,5 +1,7 @@
 #include "protocol/layout/notices.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <numeric>
 #include <tuple>
@@ -54,6 +56,19 @@ bool Marks::is_behind(uint8_t heard) const {
   return lead > 0 && lead < 16;
 }
 
+static uint64_t lun_name(uint32_t copy, std::string_view wwid) {
+  return uint64_t{copy} << 32 | static_cast<uint32_t>(XXH3_64bits(wwid.data(), wwid.size()));
+}
+
+void Marks::name_lun(size_t place, std::string_view wwid) {
+  luns[place] = wwid.empty() ? 0 : lun_name(copies[place], wwid);
+}
+
+bool Marks::names_another_lun(size_t place, std::string_view wwid) const {
+  return luns[place] != 0 && luns[place] >> 32 == copies[place] &&
+         luns[place] != lun_name(copies[place], wwid);
+}
+
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
@@ -68,6 +83,7 @@ void Marks::merge(const Marks& other) {
     healed[place] = std::max(healed[place], other.healed[place]);
     copies[place] = std::max(copies[place], other.copies[place]);
     admitted[place] = std::max(admitted[place], other.admitted[place]);
+    luns[place] = std::max(luns[place], other.luns[place]);
     skipped[place] = std::max(skipped[place], other.skipped[place]);
   }
   for (size_t set = 0; set < compared.size(); ++set)
@@ -86,6 +102,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const Generation date : marks.skipped) out.put(date);
   out.put(marks.checker.date).put_disks(marks.checker.disks);
   for (const uint64_t word : marks.spare) out.put(word);
+  for (const uint64_t lun : marks.luns) out.put(lun);
   encode_setting(marks.setting, out);
   const auto& [lapses, id, host] = marks.order;
   out.put(lapses).put(id).put(host.epoch).put(host.salt);
@@ -110,6 +127,7 @@ Marks decode_marks(SectorView sector) {
   for (Generation& date : marks.skipped) date = fields.get<Generation>();
   marks.checker = {fields.get<Generation>(), fields.get_disks()};
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
+  for (uint64_t& lun : marks.luns) lun = fields.get<uint64_t>();
   marks.setting = decode_setting(fields);
   marks.order = {fields.get<Generation>(),
                  fields.get<HostId>(),

@@ -90,7 +90,9 @@ struct Marks {
     bool operator==(const Checker&) const = default;
   } checker;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
-  std::array<uint64_t, 16> spare{};
+  std::array<uint64_t, 11> spare{};
+  // For each place, a copy number above a hash of the WWID of the LUN that was given it, or 0.
+  std::array<uint64_t, kMaxDisks> luns{};
   TimerSetting setting;
   ResetOrder order;
   // A hint: as of that generation clock, that host audits the pages.
@@ -111,6 +113,9 @@ struct Marks {
     return copy < copies[place] && !gone(place);
   }
   uint32_t next_copy(size_t place) const { return (copies[place] | 1) + 1; }
+  // Both are about the newest copy in that place. Without WWIDs, no LUN is known to be another.
+  void name_lun(size_t place, std::string_view wwid);
+  bool names_another_lun(size_t place, std::string_view wwid) const;
   // Nothing is written to no disk, so it need not be admitted or catch up.
   void set_gone(size_t place) {
     admitted[place] = copies[place] |= 1;

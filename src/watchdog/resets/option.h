@@ -6,9 +6,12 @@
 
 namespace tenure {
 
+inline constexpr const char* kPackagedStateDir = "/var/lib/tenure";
+
 // The variable is the one that systemd sets for a unit's StateDirectory.
 inline void add_state_dir_option(CLI::App& command, std::optional<std::string>& folder) {
-  command.add_option("--state-dir", folder, "A local folder for the notes that explain a reset")
+  command
+      .add_option("--state-dir", folder, "A local folder for notes on resets and on the cluster")
       ->type_name("PATH")
       ->envname("STATE_DIRECTORY");
 }

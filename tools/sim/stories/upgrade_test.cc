@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/admin/old_formats.h"
+#include "protocol/core/wall_floor.h"
 #include "protocol/layout/reseal.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
@@ -82,8 +83,8 @@ TEST_P(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   EXPECT_EQ(done.cluster.origin, old.origin);
   EXPECT_EQ(done.cluster.layout.host_ids, kOldIds);
   EXPECT_EQ(done.bad_sectors, 0);
-  // The records were read, so there is only the usual step, and no leap.
-  EXPECT_THAT(done.cluster.floor - cluster.before - (Generation{1} << 45), testing::Lt(10'000'000));
+  // A second upgrade of the same disks, from a backup, thus starts higher.
+  EXPECT_EQ(done.cluster.floor, first_floor(done.cluster.dated));
   EXPECT_EQ(cluster.first_blank_sector(kB, done.cluster.layout), std::nullopt);
   cluster.expect_upgraded();
 }

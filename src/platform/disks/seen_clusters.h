@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/io/cluster_memory.h"
+
+namespace tenure {
+
+// The files behind a ClusterMemory: for each cluster, a copy of the newest header seen.
+class SeenClusters {
+ public:
+  explicit SeenClusters(const std::filesystem::path& state_dir) : folder_(state_dir) {}
+
+  // That revision, or a newer one that is on file. A file that is damaged counts as none.
+  Cluster newest(const Cluster& seen) const;
+  // Puts it on file, unless one as new is there.
+  Result<> remember(const Cluster& seen) const;
+
+ private:
+  std::filesystem::path file_of(const Cluster& cluster) const;
+  Cluster recall(const Cluster& cluster) const;
+
+  std::filesystem::path folder_;
+};
+
+}  // namespace tenure

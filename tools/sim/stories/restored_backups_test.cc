@@ -1,0 +1,119 @@
+// The runbook's restore: every host stops, most disks go back to a backup, and a maintenance runs.
+
+#include "sim/stories/stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+using std::chrono::years;
+
+class Backups : public Stage {
+ public:
+  using Stage::Stage;
+
+  void back_up() { copies_ = {contents(kA), contents(kB), contents(kC)}; }
+  void restore(const Disks& disks) {
+    stop_all();
+    for (const DiskNumber disk : disks) swap_disk(disk, copies_[disk]);
+    wait(1s);
+  }
+  void show_backup(const Disks& disks) {
+    for (const DiskNumber disk : disks) divert({kWitness}, disk, copies_[disk], kForGood);
+  }
+  void replace(DiskNumber disk) {
+    swap_disk(disk, world.blank_disk());
+    wait(5s);
+    ASSERT_TRUE(repair(kRival, disk, true));
+    wait(2min);
+  }
+
+  Chore<Maintained> maintain(DiskSet without = {}) {
+    stop_all();
+    Maintainer run(world, kWitness, {.without = without});
+    run.await();
+    return run.result().value();
+  }
+  Generation maintain_and_grant(Duration later = 0s) {
+    EXPECT_TRUE(maintain());
+    EXPECT_TRUE(start_all());
+    wait(later);
+    return acquire(kHolder, image_on(kA), 2min).generation;
+  }
+
+ private:
+  void stop_all() {
+    for (const HostNumber host : world.all_hosts()) kill_host(host);
+    wait(5s);
+  }
+
+  std::vector<Storage> copies_;
+};
+
+// K212.
+TEST(RestoredBackups, LetNoGenerationFallHoweverManyMaintenancesTheyMissed) {
+  for (const int missed : {1, 2, 5}) {
+    SCOPED_TRACE(missed);
+    Backups cluster;
+    cluster.back_up();
+    Generation last = 0;
+    for (int count = 0; count < missed; ++count) last = cluster.maintain_and_grant(10min);
+    for (int restores = 0; restores < 2; ++restores) {
+      cluster.restore({kA, kB, kC});
+      const Generation next = cluster.maintain_and_grant();
+      EXPECT_GT(next, std::exchange(last, next));
+    }
+  }
+}
+
+TEST(RestoredBackups, LetNoneFallThoughTheWallClockIsUnset) {
+  for (const bool missed_one : {false, true}) {
+    SCOPED_TRACE(missed_one);
+    Backups cluster;
+    cluster.world.context().wall_errors[kWitness] = -years(50);
+    cluster.back_up();
+    if (missed_one) cluster.maintain_and_grant();
+    cluster.cut(cluster.world.all_hosts(), {kC}, Cut::kLoseRequests, 11min);
+    cluster.wait(10min);
+    const Generation last = cluster.acquire(kHolder, image_on(kB), 30s).generation;
+    ASSERT_GT(last, 0);
+    cluster.restore({kA, kB});
+    cluster.wait(2min);
+    EXPECT_GT(cluster.maintain().value().cluster.floor, last);
+  }
+}
+
+TEST(RestoredBackups, AClockThatIsCenturiesAheadUsesUpFewGenerations) {
+  Backups cluster;
+  const Generation before = cluster.acquire(kHolder, "vm").generation;
+  cluster.world.context().wall_errors[kWitness] = years(150);
+  EXPECT_LT(cluster.maintain().value().cluster.floor - before, Generation{1} << 51);
+}
+
+// K431.
+TEST(RestoredBackups, AreTakenThoughMostAreFromBeforeTheirRepairs) {
+  for (const bool names_luns : {false, true}) {
+    Backups cluster({.hostility = {.names_luns = names_luns}});
+    cluster.back_up();
+    for (const DiskNumber disk : {kB, kC}) cluster.replace(disk);
+    const Generation last = cluster.acquire(kHolder, image_on(kA)).generation;
+    cluster.restore({kB, kC});
+    EXPECT_GT(cluster.maintain_and_grant(), last);
+    for (const DiskNumber disk : {kB, kC})
+      EXPECT_EQ(cluster.state_of(disk, kRival), DiskState::kOk);
+  }
+}
+
+TEST(RestoredBackups, AreToldFromRetiredLunsByTheirWwids) {
+  Backups cluster({.hostility = {.names_luns = true}});
+  cluster.back_up();
+  for (const DiskNumber disk : {kB, kC}) cluster.replace(disk);
+  ASSERT_TRUE(cluster.maintain());
+  cluster.show_backup({kB, kC});
+  const Chore<Maintained> done = cluster.maintain();
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().reason, HasSubstr("disk 1 has been replaced"));
+}
+
+}  // namespace
+}  // namespace tenure::sim
