@@ -29,9 +29,10 @@ class Guest:
         assert libvirtd.hook("vm", "started").returncode == 0
         self.await_published("first")
 
-    def becomes(self, title, options=""):
-        self._xml.write_text(f"<domain><name>vm</name><title>{title}</title><metadata>"
-                             f"<ha xmlns='urn:tenure:ha:1' {options}/></metadata></domain>")
+    def becomes(self, title, options="", name="vm", devices=""):
+        self._xml.write_text(f"<domain><name>{name}</name><title>{title}</title><metadata>"
+                             f"<ha xmlns='urn:tenure:ha:1' {options}/></metadata>"
+                             f"<devices>{devices}</devices></domain>")
 
     def change(self, call):
         guard = Guard(self.host, "change", "vm", xml=call)
@@ -128,3 +129,35 @@ def test_only_an_end_on_purpose_takes_it_off_before_the_lease_ends(vm, reason, l
     log.write_text(f"2027-01-08 12:00:00.000+0000: shutting down, reason={reason}\n")
     assert vm.libvirtd.hook("vm", "stopped").returncode == 0
     assert vm.state() == left
+
+
+def test_a_guest_that_came_paused_has_none_until_it_runs(vm):
+    qemu = vm.libvirtd.launch("other", DRIVE)
+    qemu.save("paused")
+    vm.becomes("paused", name="other")
+    assert vm.libvirtd.hook("other", "started").returncode == 0
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert "other" not in definitions_at(vm.host.socket)
+    qemu.save()
+    eventually(lambda: definitions_at(vm.host.socket).get("other") == "ready")
+
+
+def test_it_is_published_while_memory_still_arrives(vm):
+    vm.qemu.save("running", "migration in", reason="post-copy")
+    vm.becomes("second")
+    assert vm.libvirtd.hook("vm", "adopted").returncode == 0
+    vm.await_published("second")
+
+
+@pytest.mark.parametrize("device", [
+    "<os><nvram>{}</nvram></os>",
+    "<memory model='nvdimm' access='shared'><source><path>{}</path></source></memory>",
+    "<tpm><backend type='emulator'><source type='file' path='{}'/></backend></tpm>",
+    "<disk type='nvme'><target dev='vdb'/></disk>"], ids=["NVRAM", "NVDIMM", "TPM", "NVMe"])
+def test_a_guest_with_local_state_has_none(vm, device):
+    (state := vm.libvirtd.root / "state").touch()
+    vm.qemu.devices.append(device.format(state))
+    vm.qemu.save()
+    vm.becomes("second", devices=device.format(state))
+    vm.change("settings ").end()
+    eventually(lambda: vm.state() is None)

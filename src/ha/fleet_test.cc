@@ -108,6 +108,34 @@ TEST(Fleet, ImportantGuestsGetTheLastRoom) {
     EXPECT_EQ(guest.state == Guest::kRunning, guest.lease.guest.priority >= 3) << guest.lease.name;
 }
 
+// K418.
+TEST(Fleet, AHostThatFillsUpAfterItsClaimsStartsNoMoreThanFit) {
+  TestFleet fleet(2);
+  fleet.add_guests(1, 9);
+  fleet.host(2).memory = 9 * kGiB;
+  fleet.start_time = 8s;
+  fleet.kill(1);
+  fleet.env.run_for(5s);
+  ASSERT_EQ(fleet.host(2).guests.size(), 9);
+  fleet.add_guest(2);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(fleet.count(Guest::kRunning), 9);
+  EXPECT_EQ(fleet.count(Guest::kLost), 1);
+}
+
+// K359.
+TEST(View, NoHostLacksAnArrayThatWasDeclaredGone) {
+  Status status{.host_id = 1};
+  status.timers = {1, 34, 36, 2};
+  status.disks = {{.state = "ok"},
+                  {.state = "unreachable"},
+                  {.state = "unreachable", .detail = "it was declared gone"}};
+  status.hosts = {{.id = 2, .state = "live", .lacks = {1, 2}}};
+  const View view = View::of(status);
+  EXPECT_EQ(view.self.lacks, set_of({1}));
+  EXPECT_EQ(view.others.at(0).lacks, set_of({1}));
+}
+
 TEST(Fleet, GuestsThatWaitForAnArrayHoldUpNoOthers) {
   TestFleet fleet(2);
   for (int guest = 0; guest < 40; ++guest) fleet.add_guest(1, 9).lease.image_disks = {2};

@@ -139,6 +139,7 @@ Task<Result<>> Rescues::start(Rescue& rescue, uint64_t generation) {
   const std::string& lease = rescue.guest.name;
   Expected<Definition> definition = co_await daemon_.definition(lease, generation);
   if (!definition) co_return failure("{}", printable(definition.error().message));
+  if (!co_await has_room_for(rescue.guest)) co_return failure("this host has filled up meanwhile");
   scheduler_.log(LogLevel::kInfo, "starting {}, which was lost on host {}", title_of(rescue.guest),
                  in_quotes(rescue.guest.host_name));
   const std::optional<Result<>> started = co_await with_deadline(
@@ -148,6 +149,23 @@ Task<Result<>> Rescues::start(Rescue& rescue, uint64_t generation) {
   if (*started && !co_await await_taker(lease, generation))
     co_return failure("its command succeeded, but nothing took its lease");
   co_return *started;
+}
+
+// It had at the claim, but other guests may have come since. Those behind this one do not count.
+Task<bool> Rescues::has_room_for(const LostLease& guest) {
+  uint64_t promised = 0;
+  for (const LostLease& other : co_await guests_here()) {
+    const auto rescue = rescues_.find(other.name);
+    const bool is_behind = rescue != rescues_.end() && !rescue->second.has_room;
+    if (!is_behind) promised += other.guest.memory_bytes;
+  }
+  co_return rescues_.at(guest.name).has_room =
+      guest.guest.memory_bytes <= hypervisor_.room(promised, 0);
+}
+
+Task<std::vector<LostLease>> Rescues::guests_here() {
+  co_return co_await insist(scheduler_, "list this host's guests",
+                            [&] { return daemon_.guests_here(); });
 }
 
 Task<std::optional<OpenRescue>> Rescues::find_open(std::string lease, uint64_t generation) {
@@ -183,8 +201,7 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Duration do
     co_await scheduler_.sleep(kLongestPoll);
   }
   // The guest has ended, or has settled it with a definition of its own.
-  const std::vector<LostLease> here =
-      co_await insist(scheduler_, "list this host's guests", [&] { return daemon_.guests_here(); });
+  const std::vector<LostLease> here = co_await guests_here();
   co_return std::ranges::count(here, lease, &LostLease::name) > 0;
 }
 

@@ -22,7 +22,8 @@ class Rescues {
   void begin(LostLease guest);
   // Adds to `tenure events` that it runs here, or is given up. Nothing waits for that.
   void record(LostLease guest, bool runs);
-  // `here` are the guests whose leases this host has.
+  // Those whose leases this host has.
+  Task<std::vector<LostLease>> guests_here();
   Means means(const std::vector<LostLease>& here) const;
   // Whether the daemon has refused a lease since the last call, as it does once it is cordoned.
   bool was_refused() { return std::exchange(was_refused_, false); }
@@ -31,13 +32,15 @@ class Rescues {
   struct Rescue {
     LostLease guest;
     bool won = false;
-    bool is_late = false;  // To be won.
+    bool is_late = false;   // To be won.
+    bool has_room = false;  // As of its start.
     Time started = kNever;
   };
 
   Task<> rescue(LostLease guest);
   Task<Expected<uint64_t>> win(Rescue& rescue);
   Task<Result<>> start(Rescue& rescue, uint64_t generation);
+  Task<bool> has_room_for(const LostLease& guest);
   Task<bool> await_taker(std::string lease, uint64_t generation);
   Task<bool> conclude(std::string lease, uint64_t generation, Duration doubt);
   Task<> adopt_open_rescues();

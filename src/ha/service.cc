@@ -42,7 +42,7 @@ Task<> Service::serve() {
   tasks_.spawn(watch_estates());
   co_await changed_.until([this] { return woken_; });
   // A host that has guests already has not just booted.
-  const bool has_booted = (co_await guests_here()).empty();
+  const bool has_booted = (co_await rescues_.guests_here()).empty();
   if (has_booted) placer_.note_boot();
   if (!has_booted || !co_await guess_at_an_outage())
     co_await insist(scheduler_, "see the hosts", [this] { return look_around(); });
@@ -86,7 +86,7 @@ Task<Time> Service::take_a_step(bool is_needed) {
     co_await ask(std::move(list));
   }
 
-  const std::vector<LostLease> here = co_await guests_here();
+  const std::vector<LostLease> here = co_await rescues_.guests_here();
   const Time now = scheduler_.now();
   Plan plan = placer_.plan(rescues_.means(here), now);
   for (const std::string& warning : plan.warnings)
@@ -98,11 +98,6 @@ Task<Time> Service::take_a_step(bool is_needed) {
     co_return std::min(plan.next, now + std::min(view_lasts_, kLongestRest));
   co_await ask(std::move(plan.check));
   co_return now;
-}
-
-Task<std::vector<LostLease>> Service::guests_here() {
-  co_return co_await insist(scheduler_, "list this host's guests",
-                            [&] { return daemon_.guests_here(); });
 }
 
 Task<Expected<Time>> Service::look_around() {

@@ -15,7 +15,6 @@ class Service {
   Task<> watch_estates();
   Task<> serve();
   Task<Time> take_a_step(bool is_needed);
-  Task<std::vector<LostLease>> guests_here();
   Task<bool> guess_at_an_outage();
   Task<Expected<Time>> look_around();
   Task<> ask(LostQuery query);

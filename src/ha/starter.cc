@@ -20,13 +20,26 @@ constexpr uint64_t kPercentKeptBack = 10;
 
 uint64_t less(uint64_t whole, uint64_t part) { return whole - std::min(whole, part); }
 
-uint64_t meminfo(std::string_view key) {
+uint64_t meminfo_count(std::string_view key) {
   std::ifstream file("/proc/meminfo");
   for (std::string word; file >> word && word != key;) {
   }
-  uint64_t kib = 0;
-  file >> kib;
-  return kib << 10;
+  uint64_t count = 0;
+  file >> count;
+  return count;
+}
+
+uint64_t meminfo(std::string_view key) { return meminfo_count(key) << 10; }
+
+uint64_t free_in_huge_pages() {
+  return less(meminfo_count("HugePages_Free:"), meminfo_count("HugePages_Rsvd:")) *
+         meminfo("Hugepagesize:");
+}
+
+bool uses_huge_pages(const std::string& xml) {
+  pugi::xml_document document;
+  return document.load_string(xml.c_str()) &&
+         !document.select_nodes("domain/memoryBacking/hugepages").empty();
 }
 
 bool is_program(const std::filesystem::path& path) {
@@ -84,20 +97,27 @@ bool Starter::can_start(const std::string& kind) const { return !command_for(kin
 // What is available counts too, since other programs, and guests with no definition, use memory.
 uint64_t Starter::room(uint64_t promised, uint64_t unclaimed) const {
   if (config_.memory) return less(*config_.memory, promised);
-  return std::min(less(meminfo("MemTotal:") / 100 * (100 - kPercentKeptBack), promised),
-                  less(meminfo("MemAvailable:"), unclaimed));
+  // Linux counts no huge page as available, and the host itself can use none.
+  const uint64_t most =
+      std::max(meminfo("MemTotal:") / 100 * (100 - kPercentKeptBack), meminfo("Hugetlb:"));
+  return std::min(less(most, promised),
+                  less(meminfo("MemAvailable:") + free_in_huge_pages(), unclaimed));
 }
 
 Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {
   const GuestFacts& guest = definition.guest;
+  if (guest.kind == kLibvirt && !config_.memory && !uses_huge_pages(definition.body) &&
+      guest.memory_bytes > meminfo("MemAvailable:"))
+    co_return failure("there is no room here outside huge pages, which it does not use");
   if (guest.kind == kLibvirt) definition.body = with_rescue(definition.body, generation);
-  return run_program(loop_, {.words = command_for(guest.kind),
-                             .variables = {{"TENURE_SOCKET", socket_},
-                                           {"TENURE_LEASE", lease},
-                                           {"TENURE_RESCUE", std::to_string(generation)},
-                                           {"TENURE_GUEST", guest.name},
-                                           {"TENURE_KIND", guest.kind}},
-                             .input = std::move(definition.body)});
+  Program program{.words = command_for(guest.kind),
+                  .variables = {{"TENURE_SOCKET", socket_},
+                                {"TENURE_LEASE", lease},
+                                {"TENURE_RESCUE", std::to_string(generation)},
+                                {"TENURE_GUEST", guest.name},
+                                {"TENURE_KIND", guest.kind}},
+                  .input = std::move(definition.body)};
+  co_return co_await run_program(loop_, std::move(program));
 }
 
 }  // namespace tenure::ha

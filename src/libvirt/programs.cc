@@ -19,8 +19,6 @@
 namespace tenure::libvirt {
 namespace {
 
-constexpr Duration kPatienceWithPrograms = 30s;
-
 std::string contents_of(const FileDescriptor& file) {
   std::ostringstream text;
   text << std::ifstream(fmt::format("/proc/self/fd/{}", file.get())).rdbuf();
@@ -29,7 +27,7 @@ std::string contents_of(const FileDescriptor& file) {
 
 }  // namespace
 
-Result<std::string> output_of(std::vector<std::string> words) {
+Result<std::string> output_of(std::vector<std::string> words, Duration patience) {
   const FileDescriptor output(memfd_create("output", MFD_CLOEXEC));
   const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
   posix_spawn_file_actions_t files;
@@ -46,11 +44,11 @@ Result<std::string> output_of(std::vector<std::string> words) {
 
   const FileDescriptor process(open_pidfd(pid));
   pollfd ended{.fd = process.get(), .events = POLLIN};
-  const bool in_time = TEMP_FAILURE_RETRY(poll(&ended, 1, kPatienceWithPrograms / 1ms)) == 1;
+  const bool in_time = TEMP_FAILURE_RETRY(poll(&ended, 1, patience / 1ms)) == 1;
   if (!in_time) kill(pid, SIGKILL);
   int status = -1;
   TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
-  if (!in_time) return failure("no answer in {} s", kPatienceWithPrograms / 1s);
+  if (!in_time) return failure("no answer in {} s", patience / 1s);
   if (status == 0) return contents_of(output);
   const std::string said = contents_of(errors);
   return failure("{}", in_quotes(said.substr(0, said.find('\n'))));

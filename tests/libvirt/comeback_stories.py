@@ -258,6 +258,29 @@ def test_nor_is_one_that_powered_off_while_libvirtd_was_down(defined_site):
 
 
 @with_leases
+def test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    second_monitor = ("<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>"
+                      "<arg value='-qmp'/><arg value='unix:/tmp/vm.qmp,server,nowait'/>"
+                      "</commandline></domain>")
+    start(site, alpha, site.vm.replace("</domain>", second_monitor))
+    await_definition(alpha, "ready")
+    path = f"/proc/{alpha.qemu_pid('vm')}/root/tmp/vm.qmp"
+    libvirtd = int(alpha.file("/run/libvirtd.pid").read_text())
+    os.kill(libvirtd, signal.SIGSTOP)
+    with socket.socket(socket.AF_UNIX) as monitor:
+        try:
+            monitor.connect(f"/proc/self/fd/{os.open(path, os.O_PATH)}")
+            monitor.sendall(b'{"execute": "qmp_capabilities"}{"execute": "stop"}')
+            await_definition(alpha, None)
+            monitor.sendall(b'{"execute": "cont"}')
+        finally:
+            os.kill(libvirtd, signal.SIGCONT)
+        await_definition(alpha, "ready")
+
+
+@with_leases
 def test_a_guest_that_has_arrived_comes_back_too(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts

@@ -33,17 +33,29 @@ std::vector<uint32_t> arrays_needed_by(const GuestStatus& guest, const Settings&
   return {all.begin(), all.end()};
 }
 
+// Another host may have an old copy at the same path, or another drive at the same address.
+Result<> check_nothing_local(const GuestStatus& guest, const Settings& settings,
+                             const std::string& xml) {
+  if (has_nvme_disk(xml)) return failure("no other host can reach its NVMe drive");
+  std::vector<std::string> written = tpm_states_in(xml);
+  std::ranges::copy(guest.memories, std::back_inserter(written));
+  for (const auto* disks : {&guest.disks, &guest.firmware})
+    std::ranges::transform(*disks, std::back_inserter(written), &GuestStatus::Disk::path);
+  for (const std::string& path : written) {
+    if (!path.empty() && settings.storage_of(path).local)
+      return failure("no other host can reach {}", in_quotes(path));
+  }
+  return {};
+}
+
 // Unset if the guest is not to be restarted.
 Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const Settings& settings,
                                                 std::string xml) {
   Result<std::optional<GuestFacts>> facts = facts_in(xml);
   if (!facts) return failure("{}", facts.error());
   if (!*facts) return std::nullopt;
-  // Another host may have an old copy at that path.
-  for (const GuestStatus::Disk& disk : guest.disks) {
-    if (!disk.path.empty() && settings.storage_of(disk.path).local)
-      return failure("no other host can reach {}", in_quotes(disk.path));
-  }
+  if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
+    return failure("{}", shared.error());
   (*facts)->image_disks = arrays_needed_by(guest, settings);
   return Definition{std::move(**facts), std::move(xml)};
 }
@@ -88,9 +100,13 @@ class Publisher {
     if (!is_settled(*guest)) return std::nullopt;
     // A call that waited for us would keep a thread of libvirtd's, and virsh needs one.
     changes_.let_in();
-    const Expected<bool> held = holds_own_lease(*guest);
-    if (!held) return std::nullopt;
-    if (!*held) return failure("it lacks its own lease. See tenure doctor");
+    const Expected<std::vector<Holding>> holdings = Proxy(guest->pid).list();
+    if (!holdings) return std::nullopt;
+    const auto own = std::ranges::find(*holdings, guest_lease(*guest), &Holding::name);
+    if (own == holdings->end()) return failure("it lacks its own lease. See tenure doctor");
+    // A pause offers the lease, which keeps it off the list. A guest that came paused has made
+    // none.
+    if (guest->state == "paused" && !own->offered) return std::nullopt;
     // A later start from a saved image or a copy of the XML is no rescue.
     if (guest->rescue != 0) {
       std::ignore = output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system",
@@ -130,16 +146,11 @@ class Publisher {
   bool is_settled(const GuestStatus& guest) const {
     const DiskActivity disks = read_disk_activity(libvirtd_.status_file(name_));
     const auto is_there = [&](const std::string& target) { return disks.aliases.contains(target); };
-    return !guest.is_starting() && !guest.is_arriving() && !guest.is_leaving() &&
-           !guest.is_being_saved() && !guest.is_in_limbo && !disks.has_unsettled_job &&
+    // In post-copy it runs, on its final disks, while the rest of its memory arrives.
+    const bool has_come = !guest.is_arriving() || guest.state == "running";
+    return !guest.is_starting() && has_come && !guest.is_leaving() && !guest.is_being_saved() &&
+           !guest.is_in_limbo && !disks.has_unsettled_job &&
            std::ranges::none_of(changes_.unplugs(), is_there);
-  }
-
-  Expected<bool> holds_own_lease(const GuestStatus& guest) const {
-    const Proxy proxy(guest.pid);
-    return proxy.list().map([&](const std::vector<Holding>& holdings) {
-      return std::ranges::count(holdings, guest_lease(guest), &Holding::name) != 0;
-    });
   }
 
   const Libvirtd& libvirtd_;

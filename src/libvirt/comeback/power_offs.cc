@@ -19,6 +19,8 @@ using Qemu = Libvirtd::Qemu;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr int kStillLooks = 4;
+constexpr int kLooksPerQuestion = 20;
+constexpr Duration kPatienceWithLibvirtd = 3s;
 constexpr std::string_view kMayComeBack = "may be restarted although it has powered off";
 
 bool is_in(const std::filesystem::path& thread, size_t call) {
@@ -49,27 +51,61 @@ bool has_guests(const Libvirtd& libvirtd) {
   return std::ranges::any_of(libvirtd.pid_files(), &Qemu::runs);
 }
 
-void stand_in(const Libvirtd& libvirtd) {
-  std::map<Qemu, std::pair<std::string, int>> seen;
-  for (; !is_up(libvirtd) && has_guests(libvirtd); std::this_thread::sleep_for(kLookEvery)) {
-    for (const Qemu& qemu : libvirtd.qemus()) {
-      auto& [last, looks] = seen[qemu];
-      const std::string now = parked_at(qemu);
-      looks = std::exchange(last, now) == now && !now.empty() ? looks + 1 : 0;
-      if (looks != kStillLooks) continue;
-      if (const Result<> noted = note_power_off(libvirtd, qemu.guest); !noted) {
-        report(qemu.guest, kMayComeBack, noted.error());
-        looks = 0;
-      }
+// One that answers has heard QEMU's news too.
+bool answers_for(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  return is_up(libvirtd) && output_of({system_root() / "usr/bin/virsh", "--connect",
+                                       "qemu:///system", "domstate", "--domain", guest.uuid},
+                                      kPatienceWithLibvirtd);
+}
+
+// Follows the processors of the guests that libvirtd believes to run.
+class StandIn {
+ public:
+  explicit StandIn(const Libvirtd& libvirtd) : libvirtd_(libvirtd) {}
+
+  void look() {
+    answers_.reset();
+    std::map<Qemu, Seen> before = std::exchange(seen_, {});
+    for (const Qemu& qemu : libvirtd_.qemus()) look_at(qemu, seen_[qemu] = before[qemu]);
+  }
+
+ private:
+  struct Seen {
+    std::string parked;
+    int still_looks = 0;
+    bool is_withdrawn = false;
+  };
+
+  void look_at(const Qemu& qemu, Seen& seen) {
+    const std::string now = parked_at(qemu);
+    const bool is_still = std::exchange(seen.parked, now) == now && !now.empty();
+    seen.still_looks = is_still ? seen.still_looks + 1 : 0;
+    const bool is_due =
+        seen.is_withdrawn ? !is_still : seen.still_looks % kLooksPerQuestion == kStillLooks;
+    const std::optional<GuestStatus> guest = is_due ? libvirtd_.status(qemu.guest) : std::nullopt;
+    if (!guest || guest->state != "running") return;
+    if (!answers_) answers_ = answers_for(libvirtd_, *guest);
+    if (*answers_) {
+      if (std::exchange(seen.is_withdrawn, false))
+        std::ignore = output_of({libvirtd_.hook(), qemu.guest, "adopted", "begin", "-"});
+    } else if (!seen.is_withdrawn) {
+      const Result<> noted = note_power_off(libvirtd_, qemu.guest);
+      if (!noted) report(qemu.guest, kMayComeBack, noted.error());
+      seen = {.parked = now, .is_withdrawn = noted.has_value()};
     }
   }
-}
+
+  const Libvirtd& libvirtd_;
+  std::map<Qemu, Seen> seen_;
+  std::optional<bool> answers_;  // It is asked at most once in each look.
+};
 
 Result<> watch(const Libvirtd& libvirtd) {
   const FileDescriptor lock(open(libvirtd.notes("power-offs").c_str(), O_RDONLY | O_CLOEXEC));
   // A guest may start just before the lock is free.
   while (has_guests(libvirtd) && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
-    for (; has_guests(libvirtd); std::this_thread::sleep_for(kLookEvery)) stand_in(libvirtd);
+    for (StandIn stand_in(libvirtd); has_guests(libvirtd); std::this_thread::sleep_for(kLookEvery))
+      stand_in.look();
     flock(lock.get(), LOCK_UN);
   }
   return {};

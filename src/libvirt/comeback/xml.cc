@@ -34,6 +34,24 @@ Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
   return facts;
 }
 
+std::vector<std::string> tpm_states_in(const std::string& definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str());
+  const std::string usual =
+      fmt::format("/var/lib/libvirt/swtpm/{}", document.child("domain").child_value("uuid"));
+  std::vector<std::string> paths;
+  for (const pugi::xpath_node& tpm :
+       document.select_nodes("domain/devices/tpm/backend[@type = 'emulator']"))
+    paths.emplace_back(tpm.node().child("source").attribute("path").as_string(usual.c_str()));
+  return paths;
+}
+
+bool has_nvme_disk(const std::string& definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str());
+  return !document.select_nodes("domain/devices/disk[@type = 'nvme' and not(readonly)]").empty();
+}
+
 // A copy and an active commit wait for their pivot, which is a call.
 DiskActivity read_disk_activity(const std::filesystem::path& status_file) {
   pugi::xml_document status;

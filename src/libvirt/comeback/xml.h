@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "tenure/lost.h"
@@ -14,6 +15,11 @@ namespace tenure::libvirt {
 
 // Its name, priority and memory. Unset if its metadata says that it is not to be restarted.
 Result<std::optional<GuestFacts>> facts_in(const std::string& definition);
+
+// Where its emulated TPMs keep their state.
+std::vector<std::string> tpm_states_in(const std::string& definition);
+// Whether it writes a drive that QEMU reaches by its PCI address.
+bool has_nvme_disk(const std::string& definition);
 
 struct DiskActivity {
   std::map<std::string, std::string> aliases;  // Of every disk, by its target.
