@@ -9,6 +9,7 @@ from conftest import ROOT
 from small_cluster import PATIENCE, eventually, running
 from test_escapes import needs_cgroups
 from test_holders import assert_held_until_killed
+from test_users import paused
 
 # Each writer runs until its input closes. `kept` looks from the other host, and then ends it.
 PRELUDE = """
@@ -262,3 +263,48 @@ def test_a_scope_in_cpp_ends_likewise(cluster, hosts, bin_dir, how):
     program.stdin.flush()
     eventually(lambda: hosts[1].gets("vm"))
     assert program.poll() is None
+
+
+@pytest.mark.parametrize("how", ["cancel", "return", "finish"])
+def test_a_guard_drains_unless_it_is_told_that_the_writes_have_ended(cluster, hosts, bin_dir, how):
+    assert all(host.gets("first", wait=PATIENCE) for host in hosts)
+    program = cluster.start(bin_dir.parent / "tests/scope_client", how, env=hosts[0].environment,
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert program.stdout.readline() == "held\n"
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=program.stdin, flush=True)
+        state = "free" if how == "finish" else "draining"
+        eventually(lambda: hosts[1].status("vm")["leases"][0]["state"] == state)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_process_from_another_threads_fork_server_keeps_the_lease(python, hosts):
+    check(python, hosts, """
+        import multiprocessing
+        context = multiprocessing.get_context("forkserver")
+        def work():
+            with client.acquire("other"):
+                context.Process(target=int).start()
+                started.set()
+                threading.Event().wait()
+        started = threading.Event()
+        threading.Thread(target=work, daemon=True).start()
+        started.wait()
+        with client.acquire("vm"):
+            process = context.Process(target=signal.pause, daemon=True)
+            process.start()
+        assert not free("vm")
+        process.kill()
+        other.acquire("vm", wait=60)
+        """)
+
+
+def test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own(python, hosts):
+    check(python, hosts, """
+        from concurrent.futures import ThreadPoolExecutor
+        pool = ThreadPoolExecutor(1)
+        with client.acquire("vm"):
+            process = pool.submit(writer).result()
+            scope = pool.submit(lambda: client.acquire("other").__enter__()).result()
+        kept("vm", process)
+        """)

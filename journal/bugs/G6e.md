@@ -22,8 +22,8 @@ So does a time in which no daemon was looking.
 The tests fail under the mutations `a-broken-path-needs-a-drain` and `any-connections-break-counts`. On real iSCSI, NVMe and NFS, with a `drain` of 20 s, a release took 9 s with no break and 26 to 71 s after one, on a busy machine.
 Fibre Channel and SMB were tried only on made-up files.
 
-The first copy can still land on a later write of the same holder's, as it would on a host with no Tenure. A holder that has its own connection to the array, outside the kernel, is not watched,
-and neither is a host whose disks are all on NBD.
+The first copy can still land on a later write of the same holder's, as it would on a host with no Tenure. A holder that has its own connection to the array, outside the kernel, is not watched.
+A host whose disks are all on NBD was not either: see [K114](K114.md).
 
 ## Cost
 

@@ -16,7 +16,7 @@ Guard::~Guard() {
   scopes::leave(thread_);
   const Picks picks{
       .names = {lease_}, .generations = std::span(&generation_, 1), .ends_a_scope = true};
-  static_cast<void>(batches::release(client_, picks, Writes::kEnded, Ends::kGrantFirst, nullptr));
+  static_cast<void>(batches::release(client_, picks, writes_, Ends::kGrantFirst, nullptr));
 }
 
 }  // namespace tenure

@@ -1,10 +1,13 @@
-// For tests/test_scopes.py: leaves a lease's scope while a child waits for a line of input.
+// For tests/test_scopes.py: leaves a lease's scope while a child waits for a line of input, or
+// in a way that says nothing of its writes.
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <stdexcept>
 #include <string_view>
+#include <thread>
 
 #include "base/on_exit.h"
 #include "tenure/guard.h"
@@ -23,6 +26,16 @@ int main(int /*count*/, char** words) {
   if (std::string_view(words[1]) == "guard") {
     const tenure::Guard guard(client, "vm", generation);
     start_child();
+  } else if (std::string_view(words[1]) != "throw") {
+    std::puts("held");
+    std::fflush(stdout);
+    std::getchar();
+    std::thread([&, how = std::string_view(words[1])] {
+      tenure::Guard guard(client, "vm", generation);
+      if (how == "finish") guard.writes_have_ended();
+      if (how == "cancel") pthread_cancel(pthread_self());
+      pthread_testcancel();
+    }).join();
   } else {
     try {
       const tenure::OnExit own_guard([&] { static_cast<void>(client.release({"vm"})); });

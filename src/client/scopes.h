@@ -11,7 +11,8 @@ namespace tenure::scopes {
 // Returns the calling thread's ID. Any thread may pass that to leave().
 int32_t enter();
 void leave(int32_t thread);
-// Neither the calling thread, nor the one whose scope it left last.
+// Neither the calling thread, nor the one whose scope it left last, nor any that had children
+// before its scope.
 std::vector<int32_t> of_other_threads();
 
 bool adopts_orphans();

@@ -17,7 +17,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   images/bundle_taker.cc images/bundles.cc images/image_finder.cc images/image_question.cc
   main.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
-  restart/vetting.cc sessions/lost_requests.cc sessions/places.cc
+  restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
   sessions/session_images.cc sessions/session_notes.cc sessions/session_offspring.cc
   sessions/session_release.cc sessions/session_reports.cc
@@ -27,5 +27,5 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
-  holders/device_arrays_test.cc holders/late_writes_test.cc
+  holders/borrowers_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc
   holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)

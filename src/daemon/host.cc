@@ -1,8 +1,7 @@
 #include "daemon/host.h"
 
-#include <unordered_set>
+#include <fmt/format.h>
 
-#include "base/in_quotes.h"
 #include "images/leases.h"
 #include "monitor/event_wording.h"
 #include "wire/translate.h"
@@ -123,27 +122,46 @@ Result<> Host::open_report() {
 }
 
 Result<> Host::status(std::vector<std::string> leases, std::function<void(Status)> done,
-                      StatusScope scope) {
-  std::unordered_set<std::string_view> seen;
-  for (const std::string& lease : leases) {
-    if (Result<> checked = check_lease_name(lease); !checked) return checked;
-    // Each repeat would copy all of the lease's readers.
-    if (!seen.insert(lease).second) return failure("{} is listed twice", in_quotes(lease));
+                      StatusScope scope, bool privileged) {
+  return open_report().map([&] {
+    auto close = [this, done = std::move(done)](Status status) {
+      --open_reports_;
+      done(std::move(status));
+    };
+    if (!leases.empty() || scope.only_holders)
+      return read_status(std::move(leases), scope, std::move(close));
+    statuses_.ask(std::to_string(scope.most_listed), privileged,
+                  std::bind_front(&Host::read_status, this, leases, scope), std::move(close));
+  });
+}
+
+void Host::read_status(std::vector<std::string> leases, StatusScope scope,
+                       std::function<void(Status)> done) {
+  if (leases.empty()) monitor_.check_sectors();
+  auto finish = [this, done = std::move(done)](ClusterStatus cluster) {
+    Status status = to_client(std::move(cluster));
+    status.host_name = name_;
+    status.state = state();
+    status.last_reset = last_reset_;
+    status.unapplied = unapplied_;
+    monitor_.complete(std::move(status), done);
+  };
+  node_.status(std::move(leases), std::move(finish), scope);
+}
+
+Result<> Host::list_lost(const LostQuery& query, bool privileged, LostCalls::Done<LostList> done) {
+  const auto read = std::bind_front(&LostCalls::list, &lost(), query);
+  if (!query.names.empty() || query.estates.size() == 1) {
+    read(std::move(done));
+    return {};
   }
   return open_report().map([&] {
-    if (leases.empty()) monitor_.check_sectors();
-    auto finish = [this, done = std::move(done)](ClusterStatus cluster) {
-      Status status = to_client(std::move(cluster));
-      status.host_name = name_;
-      status.state = state();
-      status.last_reset = last_reset_;
-      status.unapplied = unapplied_;
-      monitor_.complete(std::move(status), [this, done](Status complete) {
-        --open_reports_;
-        done(std::move(complete));
-      });
-    };
-    node_.status(std::move(leases), std::move(finish), scope);
+    lost_lists_.ask(
+        fmt::format("{} {} {}", fmt::join(query.estates, ","), query.only_defined, query.unchecked),
+        privileged, read, [this, done = std::move(done)](Answered<LostList> list) {
+          --open_reports_;
+          done(std::move(list));
+        });
   });
 }
 

@@ -11,6 +11,7 @@
 #include "daemon/event_file.h"
 #include "daemon/images/bundle_taker.h"
 #include "daemon/sessions/watched_names.h"
+#include "daemon/surveys.h"
 #include "monitor/monitor.h"
 #include "platform/event_loop.h"
 #include "protocol/node.h"
@@ -71,13 +72,20 @@ class Host {
     return node_.release(lease, writes,
                          monitor_.leases().log_release_before(lease, std::move(done)));
   }
+  // The same, unless the lease has passed to another grant.
+  Result<> release_grant(const std::string& lease, Generation generation, ImageWrites writes,
+                         std::function<void()> done) {
+    if (!node_.holds(lease, generation)) return failure("this host does not hold that lease");
+    return release(lease, writes, std::move(done));
+  }
+  size_t spent_room() const { return node_.spent_room(); }
   // As in Node: says in status why a lease whose holder has ended is still held.
   void keep_until(const std::string& lease, Generation generation, std::string what) {
     node_.keep_until(lease, generation, std::move(what));
   }
-  Result<Generation> offer(const std::string& lease, std::function<void()> done,
-                           uint32_t user = 0) {
-    return node_.offer(lease, std::move(done), user);
+  Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0,
+                           Tie tie = 0) {
+    return node_.offer(lease, std::move(done), user, tie);
   }
   DiskSet drain_for_clean_offer(Time watched, DiskSet image_disks) {
     return node_.drain_for_clean_offer(watched, image_disks);
@@ -143,7 +151,8 @@ class Host {
 
   Result<> leave(std::function<void()> done);
   Result<> status(std::vector<std::string> leases, std::function<void(Status)> done,
-                  StatusScope scope = {});
+                  StatusScope scope = {}, bool privileged = true);
+  Result<> list_lost(const LostQuery& query, bool privileged, LostCalls::Done<LostList> done);
   Result<> read_events(const wire::AskEvents& question, monitor::Monitor::OnEvents done);
   // As in AsyncClient.
   Result<> record_rescue(const LostLease& guest, bool runs);
@@ -156,6 +165,8 @@ class Host {
   NodeEvents node_events();
   const char* state() const;
   Result<> open_report();
+  void read_status(std::vector<std::string> leases, StatusScope scope,
+                   std::function<void(Status)> done);
 
   EventLoop& loop_;
   const EventFile& events_;
@@ -177,6 +188,8 @@ class Host {
   monitor::Monitor monitor_;
   WatchedNames watched_names_;
   Together together_{loop_.scheduler(), node_};
+  Surveys<Status> statuses_{loop_.scheduler()};
+  Surveys<Answered<LostList>> lost_lists_{loop_.scheduler()};
   ImageFinder image_finder_;
   BundleTaker bundle_taker_{loop_.scheduler(), node_, together_, image_finder_};
 };

@@ -180,7 +180,7 @@ Json pulse(const Pulse& pulse) {
 
 Json entry(const Entry& entry) {
   const auto& [lease, state, generation, ticket, taken, has_value, value, offered_by, drained,
-               phase, image_disks, pid, undrained, connected, covers, clean] = entry;
+               phase, image_disks, pid, undrained, connected, covers, clean, tie, disputed] = entry;
   if (entry.is_bequest())
     return {{"lease", lease}, {"state", "bequest"}, {"image_disks", places_in(image_disks)}};
   Json json{{"lease", lease},
@@ -191,6 +191,8 @@ Json entry(const Entry& entry) {
   if (offered_by != 0) json["offered_by"] = offered_by;
   if (drained.any()) json["drained"] = places_in(drained);
   if (clean) json["clean"] = true;
+  if (tie != 0) json["tie"] = tie;
+  if (disputed.any()) json["disputed"] = places_in(disputed);
   if (phase != Phase::kGranted) json["phase"] = tenure::name_of(phase);
   if (covers != Covers::kNothing) json["covers_offer"] = true;
   if (generation != 0 && state != EntryState::kValue) json["image_disks"] = places_in(image_disks);

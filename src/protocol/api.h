@@ -21,6 +21,10 @@ inline constexpr Generation kAnyGeneration = ~Generation{0};
 inline constexpr std::string_view kNoRoomForWills =
     "the disks have no room for the list of lost leases. Grow them, and run `tenure maintain`";
 
+// What a writer's offer carries to show which other offer was made with it, or 0 if none was.
+using Tie = uint16_t;
+inline constexpr Tie kMaxTie = 0x7fff;
+
 struct AcquireRequest {
   std::string lease;
   // How long to keep trying, the join included. Zero makes one attempt.
@@ -40,6 +44,11 @@ struct AcquireRequest {
   // An unprivileged user can take only an offer that was made in its name. 0 can take any.
   uint32_t user = 0;
   uint32_t pid = 0;  // Of the process that is to hold it. Only status uses it.
+  // Its caller made the very offer that it presents, and may have been another user then.
+  bool takes_back = false;
+  // For a share that goes with a handover. Like a presenter, it yields to no writer that waits,
+  // since that writer may be waiting for the giver.
+  bool overtakes = false;
   // For a rescue: takes the lease only if it is lost at this generation. With kAnyGeneration it
   // need only be lost, and the grant is an ordinary one.
   Generation if_lost = 0;
@@ -178,6 +187,8 @@ struct LeaseStatus {
   std::optional<Holder> last_holder;  // Whose writes those are, if that is known.
   DiskSet undrained;
   DiskSet image_disks;  // Of its holder, or of its readers.
+  // Of its offer. Unset while no other host can take that, as when it is being taken back.
+  std::optional<Tie> tie;
 
   bool operator==(const LeaseStatus&) const = default;
 };

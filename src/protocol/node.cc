@@ -556,10 +556,16 @@ void Node::keep_until(const std::string& lease, Generation generation, std::stri
   impl_->leases().keep_until(lease, generation, std::move(what));
 }
 
-Result<Generation> Node::offer(const std::string& lease, std::function<void()> done,
-                               uint32_t user) {
-  return impl_->leases().offer(lease, std::move(done), user);
+Result<Generation> Node::offer(const std::string& lease, std::function<void()> done, uint32_t user,
+                               Tie tie) {
+  return impl_->leases().offer(lease, std::move(done), user, false, tie);
 }
+
+bool Node::holds(const std::string& lease, Generation generation) {
+  return impl_->leases().holds(lease, generation);
+}
+
+size_t Node::spent_room() const { return impl_->leases().spent_room(); }
 
 DiskSet Node::drain_for_clean_offer(Time watched, DiskSet image_disks) {
   return impl_->leases().drain_for_clean_offer(watched, image_disks);

@@ -88,6 +88,11 @@ class Node {
   // `done` runs once other hosts can take the lease. That may be never, if the disks stay away.
   // Each shared grant is one share, and needs a release or an offer of its own.
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
+  // Whether that is the generation that a release would end.
+  bool holds(const std::string& lease, Generation generation);
+  // A lease that came by a handover takes up room for some seconds after its release. This is how
+  // much all those take, in leases with short names.
+  size_t spent_room() const;
 
   // The holder has ended, and the caller keeps its lease for now. Until the release, status says
   // that it waits for `what`, as in "process 12's direct writes to end". Call again to change that.
@@ -97,8 +102,9 @@ class Node {
   // Keeps a held lease for whoever presents its generation. The holder's writes must have ended.
   // Returns that generation. `done` runs once other hosts can see the offer.
   // An offered share keeps out only writers, and stays open however often it is presented.
-  // `user` is as in AcquireRequest.
-  Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0);
+  // `user` is as in AcquireRequest. The node only shows `tie` in the status.
+  Result<Generation> offer(const std::string& lease, std::function<void()> done, uint32_t user = 0,
+                           Tie tie = 0);
   // A guest cannot say that its writes have ended, so both ends of its handover drain, unless the
   // offer is *clean*. The caller may make it so if the guest has no write in flight, none has
   // failed since `watched`, and the first call, which starts the drain checks, returns no disk.

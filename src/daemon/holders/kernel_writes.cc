@@ -1,6 +1,7 @@
 #include "daemon/holders/kernel_writes.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace tenure {
 namespace {
@@ -33,7 +34,9 @@ void widen(LateWrites::Scope& scope, const LateWrites::Scope& other) {
 
 void KernelWrites::await(const LateWrites::Scope& scope, std::weak_ptr<void> owner, Ended ended,
                          Delay delay) {
-  std::erase_if(next_.waiters, [](const Waiter& waiter) { return waiter.owner.expired(); });
+  // Only as the list doubles, since thousands can come at once.
+  if (std::has_single_bit(next_.waiters.size()))
+    std::erase_if(next_.waiters, [](const Waiter& waiter) { return waiter.owner.expired(); });
   next_.waiters.empty() ? void(next_.scope = scope) : widen(next_.scope, scope);
   next_.waiters.push_back({std::move(owner), std::move(ended), std::move(delay)});
   if (running_.waiters.empty()) next_round_.set(kLongAgo);

@@ -23,18 +23,19 @@ bool Offspring::include(pid_t holder, pid_t descendant) const {
   if (descendant == holder) return false;
   // A holder in a container may adopt orphans, and numbers its threads differently.
   const bool shows_ancestry = procfs::pid_namespace(holder) == procfs::pid_namespace(getpid());
-  bool began_meanwhile = false;
   for (pid_t pid = descendant;;) {
     const std::optional<uint64_t> started = procfs::started(pid);
     const std::optional<pid_t> parent = procfs::parent(pid);
     if (!started || !parent) return true;
     const Birth birth{*started, pid};
     if (pid == descendant && !granted.is_before(birth)) return false;
-    began_meanwhile |= granted.is_before(birth) && !given_up.is_before(birth);
+    const bool began_meanwhile = granted.is_before(birth) && !given_up.is_before(birth);
     // Nothing says who started an orphan.
     if (*parent == 0 || !shows_ancestry) return true;
     if (*parent == holder)
       return began_meanwhile && !procfs::was_started_by(pid, holder, other_threads);
+    // Its parent may be a fork server, which starts processes for every thread.
+    if (began_meanwhile) return true;
     pid = *parent;
   }
 }

@@ -29,8 +29,7 @@ struct Offspring {
 
   Birth granted;
   Birth given_up;
-  // What these threads of the holder have started, and are still the ancestors of, is left out:
-  // they work under other leases.
+  // The children of these threads of the holder are left out: they work under other leases.
   std::set<pid_t> other_threads{};
 };
 

@@ -11,7 +11,7 @@ bool is_privileged(uid_t uid) {
   return uid == 0 || uid == own;
 }
 
-Result<> User::check_room(Users::Resource resource, size_t more) const {
+Result<> User::check_room(Users::Resource resource, size_t more, size_t unowned) const {
   constexpr std::array kNames{"connections", "places for leases", "open status requests",
                               "bytes of requests and unread replies",
                               "names watched now or lately"};
@@ -23,7 +23,7 @@ Result<> User::check_room(Users::Resource resource, size_t more) const {
   if ((own != users_->by_user_.end() ? own->second[resource] : 0) + more > whole / 2) {
     return failure("user {} may have at most {} {}", uid_, whole / 2, kNames[resource]);
   }
-  if (users_->taken_[resource] + more > whole * 3 / 4) {
+  if (users_->taken_[resource] + unowned + more > whole * 3 / 4) {
     return failure("unprivileged users may have at most {} {} between them", whole * 3 / 4,
                    kNames[resource]);
   }

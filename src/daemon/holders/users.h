@@ -40,7 +40,8 @@ class User {
   bool privileged() const { return privileged_; }
   // As in AcquireRequest::user.
   uint32_t for_offers() const { return privileged_ ? 0 : uid_; }
-  Result<> check_room(Users::Resource resource, size_t more) const;
+  // `unowned` is in use too, and may be any user's.
+  Result<> check_room(Users::Resource resource, size_t more, size_t unowned = 0) const;
 
  private:
   friend class Charge;

@@ -109,6 +109,11 @@ tl::expected<BundlePlan, Together::Refusal> plan_bundles(
       plan.bundles[index].push_back(place->second);
     }
   }
+  const auto is_listed = [&](const std::string& lease) { return places.contains(lease); };
+  for (const auto& [request, wanted_by, generation] : plan.parts) {
+    if (is_mark(request.lease) && std::ranges::any_of(rivals_of_mark(request.lease), is_listed))
+      return refuse(wanted_by, "the call would share a disk and have a part of it alone");
+  }
   add_gates(plan);
   return plan;
 }

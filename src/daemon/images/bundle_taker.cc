@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "daemon/images/ties.h"
 #include "images/leases.h"
+#include "protocol/requests/refusal.h"
 
 namespace tenure {
 namespace {
@@ -15,6 +17,34 @@ using Part = BundlePlan::Part;
 // How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
 constexpr Duration kLongestPause = 250ms;
+
+// The generation of `image` that is on offer with the one that `first` presents, or 0 if it came
+// without that image.
+Answered<Generation> offered_with(const AcquireRequest& first, const LeaseStatus& named,
+                                  const LeaseStatus& image) {
+  using enum Outcome::Kind;
+  const auto refuse = [&](Outcome::Kind kind, const std::optional<Holder>& host) {
+    return tl::make_unexpected(explain({kind, host.value_or(Holder())}, first));
+  };
+  const auto claimant = std::ranges::find(named.claimants, first.presents, &Holder::generation);
+  if (claimant != named.claimants.end()) return refuse(kContended, *claimant);
+  if (!named.holder || named.holder->generation != first.presents)
+    return refuse(kOutdated, named.holder);
+  if (!named.tie) return refuse(named.offered ? kOffered : kHeld, named.holder);
+  if (named.tie == 0) return 0;
+
+  const bool must_be_offered = named.tie == tie_to_image(image.lease);
+  if (image.holder && image.holder->id == named.holder->id) {
+    if (!image.tie) return refuse(kHeld, image.holder);
+    // A presenter of an image may also take it from a giver that had a name too.
+    if (image.tie == tie_to_offer(first.lease, first.presents) ||
+        (is_identity(first.lease) && image.tie == named.tie))
+      return image.holder->generation;
+  }
+  if (!must_be_offered) return 0;
+  if (!image.holder && !image.claimants.empty()) return refuse(kContended, image.claimants.front());
+  return refuse(kOutdated, image.holder);
+}
 
 }  // namespace
 
@@ -88,7 +118,7 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
 // since it decides between presenters that name the image in different ways.
 Task<BundleTaker::Refused> BundleTaker::take_all(Shared call) {
   const std::vector<Part>& parts = call->plan.parts;
-  Refused refusal = co_await find_companions_offer(call);
+  Refused refusal = co_await follow_offer(call);
   if (!refusal && !call->cancelled) refusal = co_await take_afresh(call);
   for (size_t place = parts.size(); place-- > 0 && !refusal && !call->cancelled;) {
     if (parts[place].request.presents != 0) refusal = co_await present(call, place);
@@ -154,6 +184,10 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     }
     if (!refusal || call->cancelled || call->order.wait == 0s) co_return refusal;
     give_back_all(call);
+    if (scheduler_.now() >= call->deadline) {
+      if (refusal->result.outcome == Ending::kBusy) refusal->result.outcome = Ending::kTimeout;
+      co_return refusal;
+    }
     refusal =
         co_await pass_through(call, {marks[next]}, rivals[next], call->wait_left(scheduler_.now()));
     if (refusal || call->cancelled) co_return refusal;
@@ -178,40 +212,69 @@ Task<BundleTaker::Refused> BundleTaker::pass_through(Shared call, Together::Refu
   co_return mark;
 }
 
-// The giver of a named lease offers its identity lease with it, under a generation that only the
-// disks tell. If it has none, as when it could not see the image, that lease is taken afresh.
-Task<BundleTaker::Refused> BundleTaker::find_companions_offer(Shared call) {
+// Works out how a presenter is to ask for the rest of its bundle. It takes from the giver what was
+// offered with its generation, and nothing else.
+Task<BundleTaker::Refused> BundleTaker::follow_offer(Shared call) {
   std::vector<Part>& parts = call->plan.parts;
   const AcquireRequest& first = parts.front().request;
-  if (first.presents == 0 || parts.size() == 1 || first.shared || is_identity(first.lease))
-    co_return std::nullopt;
-  AcquireRequest& companion = parts[1].request;
-  if (const auto own = call->order.own_offers.find(companion.lease);
-      own != call->order.own_offers.end()) {
-    companion.presents = own->second;
-    co_return std::nullopt;
+  if (first.presents == 0) co_return std::nullopt;
+  const std::map<std::string, Generation>& own = call->order.own_offers;
+  for (Part& part : parts) {
+    part.request.takes_back = own.contains(first.lease) && own.contains(part.request.lease);
+    if (part.request.takes_back) part.request.presents = own.at(part.request.lease);
   }
-  const auto is_presented = [&](const Holder& host) { return host.generation == first.presents; };
-  for (Duration pause = 10ms;; pause = std::min(2 * pause, kLongestPause)) {
+  if (parts.size() == 1) co_return std::nullopt;
+
+  const auto is_presented = [&](const OpenRescue& rescue) {
+    return rescue.name == first.lease && rescue.generation == first.presents && !rescue.taken;
+  };
+  if (!first.shared && !first.takes_back &&
+      std::ranges::none_of(node_.lost().rescues(), is_presented)) {
+    if (Refused refusal = co_await find_companions_offers(call)) co_return refusal;
+  }
+  bool giver_has_image = is_identity(first.lease) || parts[1].request.presents != 0;
+  if (!giver_has_image && first.shared) giver_has_image = co_await giver_shares_image(call);
+  for (Part& part : parts)
+    part.request.overtakes = giver_has_image && part.request.shared && part.request.presents == 0;
+  co_return std::nullopt;
+}
+
+// It keeps that share until its offer is closed, so no writer can come between.
+Task<bool> BundleTaker::giver_shares_image(Shared call) {
+  const AcquireRequest& first = call->plan.parts[0].request;
+  const std::vector<std::string> both{first.lease, call->plan.parts[1].request.lease};
+  const std::vector<LeaseStatus> seen = co_await look_at(call, both);
+  co_return !seen.empty() && std::ranges::any_of(seen[0].readers, [&](const Holder& giver) {
+    return giver.generation == first.presents &&
+           std::ranges::count(seen[1].readers, giver.id, &Holder::id) != 0;
+  });
+}
+
+// A writer's identity leases are on offer under generations that only the disks tell. One that the
+// giver did not have, as when it could not see the image, is taken afresh.
+Task<BundleTaker::Refused> BundleTaker::find_companions_offers(Shared call) {
+  std::vector<Part>& parts = call->plan.parts;
+  AcquireRequest first = parts[0].request;
+  first.wait = call->order.wait;
+  Duration pause = 10ms;
+  for (size_t place = 1; place < parts.size() - call->plan.gates.size();) {
+    AcquireRequest& companion = parts[place].request;
+    if (companion.shared) break;
     const std::vector<std::string> both{first.lease, companion.lease};
     const std::vector<LeaseStatus> seen = co_await look_at(call, both);
-    if (!seen.empty()) {
-      const LeaseStatus& named = seen[0];
-      const LeaseStatus& image = seen[1];
-      const bool is_held = named.holder && is_presented(*named.holder);
-      if (!is_held && std::ranges::none_of(named.claimants, is_presented)) {
-        co_return Together::Refusal{
-            0,
-            {Ending::kOutdated, 0, named.holder,
-             fmt::format("generation {} is not on offer: the lease has moved on", first.presents)}};
-      }
-      const bool has_both = is_held && image.holder && image.holder->id == named.holder->id;
-      if (has_both && named.offered && image.offered) companion.presents = image.holder->generation;
-      if (is_held && named.offered && (image.offered || !has_both)) break;
+    Answered<Generation> offered =
+        tl::make_unexpected(unavailable("too few disks could be read to find the offer"));
+    if (!seen.empty()) offered = offered_with(first, seen[0], seen[1]);
+    if (offered) {
+      companion.presents = *offered;
+      ++place;
+      continue;
     }
-    if (scheduler_.now() >= call->deadline) break;
+    if (offered.error().outcome == Ending::kOutdated || call->cancelled ||
+        scheduler_.now() >= call->deadline)
+      co_return Together::Refusal{0, std::move(offered.error())};
     co_await scheduler_.sleep_until(std::min(scheduler_.now() + pause, call->deadline));
-    if (call->cancelled) break;
+    pause = std::min(2 * pause, kLongestPause);
   }
   co_return std::nullopt;
 }

@@ -17,7 +17,7 @@ class BundleTaker {
     std::vector<WantedLease> leases;  // Only one, if it presents a generation.
     Duration wait{};
     bool privileged = false;
-    // For a client that takes its own offer back: the generations of its offered companions.
+    // For a client that takes its own offer back: the generation of each lease that it offered.
     std::map<std::string, Generation> own_offers;
   };
   using Outcome = tl::expected<BundlePlan, Together::Refusal>;
@@ -37,7 +37,9 @@ class BundleTaker {
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
   Task<Refused> confirm(Shared call);
-  Task<Refused> find_companions_offer(Shared call);
+  Task<Refused> follow_offer(Shared call);
+  Task<bool> giver_shares_image(Shared call);
+  Task<Refused> find_companions_offers(Shared call);
   Task<Refused> present(Shared call, size_t place);
   Task<Refused> pass_through(Shared call, Together::Refusal mark, std::string rival, Duration wait);
   Task<std::vector<LeaseStatus>> look_at(Shared call, std::vector<std::string> leases);

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/countdown.h"
+#include "daemon/images/ties.h"
 
 namespace tenure {
 namespace {
@@ -60,14 +61,16 @@ void Bundles::add_plain(const std::string& name) {
     end(name, [] {});
 }
 
-Result<> Bundles::release(const std::string& name, ImageWrites writes, std::function<void()> done) {
+Result<> Bundles::release(const std::string& name, Generation generation, ImageWrites writes,
+                          std::function<void()> done) {
   const auto found = bundles_.find(name);
-  if (found == bundles_.end()) return host_.release(name, writes, std::move(done));
+  if (found == bundles_.end())
+    return host_.release_grant(name, generation, writes, std::move(done));
   for (const auto& companion : found->second.companions)
     companion->aborted |= writes == ImageWrites::kAborted;
   const auto step_done =
       after(2, host_.monitor().leases().log_release_before(name, std::move(done)));
-  const Result<> released = host_.release(found->second.first, writes, step_done);
+  const Result<> released = host_.release_grant(found->second.first, generation, writes, step_done);
   end_if_unused(name, step_done);
   return released;
 }
@@ -77,11 +80,17 @@ Result<Generation> Bundles::offer(const std::string& name, std::function<void()>
                                   uint32_t user) {
   const auto found = bundles_.find(name);
   if (found == bundles_.end()) return host_.offer(name, std::move(done), user);
-  const auto step_done = after(found->second.companions.size() + 1, std::move(done));
-  const Result<Generation> offered = host_.offer(found->second.first, step_done, user);
-  for (const auto& companion : found->second.companions) {
+  const auto& companions = found->second.companions;
+  const auto step_done = after(companions.size() + 1, std::move(done));
+  const auto image = std::ranges::find_if(companions, [](const auto& companion) {
+    return !companion->shared && companion.use_count() == 1;
+  });
+  const Tie tie = image != companions.end() ? tie_to_image((*image)->lease) : 0;
+  const Result<Generation> offered = host_.offer(found->second.first, step_done, user, tie);
+  for (const auto& companion : companions) {
     const bool is_its_own = offered && !companion->shared && companion.use_count() == 1;
-    companion->offered = is_its_own && host_.offer(companion->lease, step_done, user);
+    companion->offered =
+        is_its_own && host_.offer(companion->lease, step_done, user, tie_to_offer(name, *offered));
     if (!companion->offered) step_done();
   }
   offered ? note(name) : end_if_unused(name, [] {});
@@ -135,9 +144,10 @@ void Bundles::give_up(std::shared_ptr<Companion> companion, const std::function<
     return done();
   }
   const auto writes = companion->aborted ? ImageWrites::kAborted : ImageWrites::kEnded;
-  const bool begun = companion->offered
-                         ? host_.close_offer(companion->lease, companion->generation, done)
-                         : host_.release(companion->lease, writes, done).has_value();
+  const bool begun =
+      companion->offered
+          ? host_.close_offer(companion->lease, companion->generation, done)
+          : host_.release_grant(companion->lease, companion->generation, writes, done).has_value();
   if (!begun) done();
 }
 

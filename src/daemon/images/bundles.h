@@ -28,7 +28,7 @@ class Bundles {
 
   // The node's name for the lease whose generation the client has.
   const std::string& first_of(const std::string& name) const;
-  // As in BundleTaker::Order.
+  // The generations of its companions that are on offer.
   std::map<std::string, Generation> offers_beside(const std::string& name) const;
 
   // Call these before the session hears of the grants. `names` are those of the call.
@@ -36,7 +36,8 @@ class Bundles {
   void add_plain(const std::string& name);
 
   // Call these once the session has taken the grant or the offer off its books.
-  Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
+  Result<> release(const std::string& name, Generation generation, ImageWrites writes,
+                   std::function<void()> done);
   Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user);
   bool close_offer(const std::string& name, Generation generation, std::function<void()> done);
 

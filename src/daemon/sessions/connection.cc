@@ -9,6 +9,17 @@
 #include "platform/clock.h"
 
 namespace tenure {
+namespace {
+
+// No client can read one at once, and to refuse one changes nothing.
+bool is_a_long_list(const wire::Reply& reply, size_t bytes) {
+  constexpr size_t kLong = 1 << 20;
+  return bytes > kLong && (std::holds_alternative<wire::StatusReply>(reply) ||
+                           std::holds_alternative<wire::LostReply>(reply) ||
+                           std::holds_alternative<wire::EventBatch>(reply));
+}
+
+}  // namespace
 
 Connection::Connection(UnixSocket socket, Turns& turns, const User& user, Handlers handlers)
     : socket_(std::move(socket)), turns_(turns), user_(user), handlers_(std::move(handlers)) {
@@ -30,14 +41,27 @@ void Connection::charge_to(const User& user) {
 
 void Connection::count_bytes() { bytes_.set(input_.buffered() + output_.size()); }
 
+// It leaves the user room for its other requests and replies, which cannot be refused.
+Result<> Connection::check_room_for_list(size_t bytes) const {
+  if (unread_lists_ > kMaxUnreadListBytes)
+    return failure("a client may leave at most {} bytes of long lists unread", kMaxUnreadListBytes);
+  return user_.check_room(Users::kBytes, bytes + kMaxUnreadBytes);
+}
+
 void Connection::send(const wire::Reply& reply) {
   if (dismissed_) return;
-  if (output_.size() > kMaxUnreadBytes) {
+  const size_t unread = output_.size() - sent_;
+  unread_lists_ = std::min(unread_lists_, unread);
+  if (unread - unread_lists_ > kMaxUnreadBytes) {
     return dismiss(fmt::format("the client fell over {} bytes behind in reading", kMaxUnreadBytes));
   }
   std::string frame;
   wire::encode(reply, frame);
-  if (const Result<> room = user_.check_room(Users::kBytes, frame.size()); !room) {
+  if (is_a_long_list(reply, frame.size())) {
+    if (const Result<> room = check_room_for_list(frame.size()); !room)
+      return send(wire::Done{id_of(reply), Error{ErrorCode::kRefused, room.error()}});
+    unread_lists_ += frame.size();
+  } else if (const Result<> room = user_.check_room(Users::kBytes, frame.size()); !room) {
     return dismiss(room.error());
   }
   const bool idle = output_.empty();

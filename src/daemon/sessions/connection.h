@@ -16,6 +16,8 @@ class Connection {
  public:
   // A client that leaves more than this unread is dismissed.
   static constexpr size_t kMaxUnreadBytes = 8 << 20;
+  // Long lists, such as a large cluster's status, count apart. Beyond this, they are refused.
+  static constexpr size_t kMaxUnreadListBytes = 64 << 20;
 
   struct Handlers {
     std::function<void(wire::Request&)> request;
@@ -46,6 +48,7 @@ class Connection {
  private:
   void later(std::function<void()> job);
   void count_bytes();
+  Result<> check_room_for_list(size_t bytes) const;
   void step();
   void read();
   void take_in(std::string_view bytes, const ucred& sender);
@@ -62,6 +65,7 @@ class Connection {
   wire::Decoder<wire::Request> input_;
   std::string output_;
   size_t sent_ = 0;
+  size_t unread_lists_ = 0;  // At most so many of the unsent bytes are long lists'.
   bool ended_ = false;
   bool dismissed_ = false;
   Lifetime lifetime_;

@@ -1,5 +1,6 @@
 #include "daemon/sessions/lost_requests.h"
 
+#include "daemon/sessions/request_checks.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -21,10 +22,13 @@ LostCalls::Done<> LostRequests::confirm(wire::Id id) {
 
 // A request that reads the disks counts as a report of its user's until it is answered.
 template <typename T>
-LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field, const User& user) {
+LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field, const User& user,
+                                        size_t kept) {
   const auto report = std::make_shared<Charge>(user, Users::kReports);
-  return [report, send = lifetime_.guard(send_), id, field](Answered<T> found) mutable {
+  const auto bytes = std::make_shared<Charge>(user, Users::kBytes, kept);
+  return [report, bytes, send = lifetime_.guard(send_), id, field](Answered<T> found) mutable {
     report->set(0);
+    bytes->set(0);
     if (!found) return send(wire::Done{id, to_error(std::move(found.error()))});
     wire::LostReply reply{id};
     reply.*field = std::move(*found);
@@ -47,8 +51,9 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
   }
   switch (action) {
     case Action::kList:
-      calls.list(query, answer(id, &wire::LostReply::list, peer.user()));
-      return {};
+      return host_.list_lost(
+          query, peer.privileged(),
+          answer(id, &wire::LostReply::list, peer.user(), bytes_to_keep(query.names)));
     case Action::kWatch:
       if (watches_.size() == kMostWatches)
         return failure("a client may have {} watches of lost leases open", kMostWatches);

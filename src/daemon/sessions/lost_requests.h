@@ -38,7 +38,8 @@ class LostRequests {
   void forget_ended_rescues();
   LostCalls::Done<> confirm(wire::Id id);
   template <typename T>
-  LostCalls::Done<T> answer(wire::Id id, T wire::LostReply::* field, const User& user);
+  LostCalls::Done<T> answer(wire::Id id, T wire::LostReply::* field, const User& user,
+                            size_t kept = 0);
 
   Host& host_;
   std::function<void(const wire::Reply&)> send_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "daemon/sessions/request_checks.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -80,6 +81,9 @@ void Session::on_request(wire::Request& request) {
   const bool only_for_its_answer = std::holds_alternative<wire::Acquire>(request) ||
                                    std::holds_alternative<wire::AskStatus>(request);
   if (only_for_its_answer && connection_.hung_up()) return;
+  if (const Result<> sound = check_request(request); !sound)
+    return refuse_if_failed(id_of(request), sound);
+  if (!peer_->privileged()) shorten_hints(request);
   std::visit([this](auto& message) { handle(message); }, request);
   // The client takes a later answer as proof that this request has been dealt with.
   host_.notebook().commit();
@@ -162,7 +166,7 @@ void Session::abandon_after_writes(const std::vector<Numbered>& grants,
 void Session::release_abandoned(const std::vector<Numbered>& grants) {
   if (grants.empty() || held_.empty() || host_.expired()) return;
   for (const auto& [lease, number] : grants) {
-    if (take_out(lease, number)) release_unasked(lease, ImageWrites::kAborted);
+    release_unasked(lease, number, ImageWrites::kAborted);
   }
   note_client();
   if (held_.empty()) finished_();
@@ -172,9 +176,12 @@ void Session::log_end(const std::string& lease, Ending ending) {
   host_.monitor().leases().ended(lease, peer_->pid(), ending);
 }
 
-void Session::release_unasked(const std::string& lease, ImageWrites writes) {
+void Session::release_unasked(const std::string& lease, uint64_t number, ImageWrites writes) {
+  const std::optional<Grant> grant = take_out(lease, number);
+  if (!grant) return;
   log_end(lease, Ending::kAbandoned);
-  const Result<> released = bundles_.release(lease, writes, with_places(lease, [] {}));
+  const Result<> released =
+      bundles_.release(lease, grant->generation, writes, with_places(lease, [] {}));
   if (!released) loop_.log(LogLevel::kError, released.error());
 }
 

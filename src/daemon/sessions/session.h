@@ -161,6 +161,7 @@ class Session {
   Cancel take_plain(AcquireRequest request, std::function<void(Taken)> done);
   Cancel take_all_plain(std::vector<WantedLease> leases, Duration wait,
                         std::function<void(Taken)> done);
+  std::map<std::string, Generation> own_offers(const AcquireRequest& presenter) const;
   Taken keep_plain(std::vector<Won> won);
   Taken keep(std::vector<WantedLease> leases, const BundlePlan& plan);
   Result<> check_one_meaning(const std::string& name, const std::string& first) const;
@@ -175,13 +176,13 @@ class Session {
   LateWrites::Scope scope_of_all(LateWrites::Scope scope) const;
   std::vector<BlockDevice> only_images() const;
   std::optional<wire::Written> written_or_seen(std::optional<wire::Written> said) const;
-  Grant* next_to_end(const std::string& lease, const std::vector<wire::Origin>& origins,
-                     size_t place);
+  std::vector<Grant*> pick_to_end(const std::vector<std::string>& leases,
+                                  const std::vector<wire::Origin>& origins);
+  void make_shares_alike(const std::string& lease);
   Grant* oldest_in_use(const std::string& lease);
   Grant* yet_to_offer(const std::string& lease);
-  std::optional<Grant> give_up(const std::string& lease);
-  void release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
-                   const std::function<void()>& done);
+  void release_now(const std::string& lease, const Grant& grant, ImageWrites writes,
+                   wire::Done& reply, const std::function<void()>& done);
   void offer_now(const std::string& lease, const Grant& grant, wire::Done& reply,
                  const std::function<void()>& done);
   // Gives the reply an error unless that offer is open, in its user's name.
@@ -201,6 +202,7 @@ class Session {
                            const EndGrant& end, const std::function<void()>& done);
   void resume_releases();
   static std::function<void()> with_closings(const Grant& grant, std::function<void()> done);
+  Grant& add_grant(std::string lease, Grant grant);
   Grants::iterator find_grant(const std::string& lease, uint64_t number);
   std::optional<Grant> take_out(const std::string& lease, uint64_t number);
   void end_undecided(wire::Id id, const Error& error);
@@ -212,7 +214,7 @@ class Session {
   Result<> check_held(const std::vector<std::string>& leases);
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
   void log_end(const std::string& lease, Ending ending);
-  void release_unasked(const std::string& lease, ImageWrites writes);
+  void release_unasked(const std::string& lease, uint64_t number, ImageWrites writes);
   void refuse_if_failed(wire::Id id, const Result<>& result);
   // Returns whether it did.
   bool refuse_if_expired(wire::Id id);
@@ -233,6 +235,7 @@ class Session {
   size_t open_leases_ = 0;
   // Each share is a grant of its own, and the oldest comes first.
   Grants held_;
+  std::map<uint64_t, Grants::iterator> by_number_;
   std::vector<Numbered> unmounted_;  // Abandoned, and next to wait for the holder's writes.
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, OpenOffer> offered_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
 #include "images/leases.h"
 #include "platform/clock.h"
@@ -60,7 +61,7 @@ Result<> Session::check_room(const wire::Acquire& request, const std::vector<boo
   for (const wire::Located& image : request.images)
     places += image.index < settled.size() && settled[image.index] ? 0 : Bundles::kPlaces;
   return host_.check_room(count).and_then(
-      [&] { return peer_->user().check_room(Users::kLeases, places); });
+      [&] { return peer_->user().check_room(Users::kLeases, places, host_.spent_room()); });
 }
 
 void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
@@ -95,9 +96,12 @@ void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases,
   std::vector<std::string> names;
   std::vector<std::string> devices;
   std::vector<Places::Taken> places;
+  std::unordered_set<std::string> distinct;
   for (const LeaseRequest& lease : leases) {
     auto wanted = admit(lease, image_at(images, all.size()), wait);
     if (wanted && lease.presents != 0) wanted = failure("a handover cannot be all or none");
+    // Later calls go by these names, whichever of the host's leases each stands for.
+    if (wanted && !distinct.insert(known_as(lease)).second) wanted = failure("it is listed twice");
     if (!wanted) return refuse_all(id, known_as(lease), {ErrorCode::kRefused, wanted.error()});
     all.push_back(std::move(*wanted));
     names.push_back(known_as(lease));
@@ -172,25 +176,33 @@ void Session::refuse_all(wire::Id id, const std::string& lease, Error error) {
 
 Result<WantedLease> Session::admit(const LeaseRequest& lease, const Location* image,
                                    Duration wait) const {
+  if (const Result<> sound = check_wanted(lease, image); !sound)
+    return failure("{}", sound.error());
   if (lease.name.starts_with(kOwnLeasePrefix) && !peer_->privileged()) {
     return failure("names that start with \"{}\" are Tenure's own", kOwnLeasePrefix);
   }
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return failure("{}", request.error());
   request->lease = known_as(lease);
-  // It may have made the offer before it dropped root.
-  const auto offer = offered_.find(request->lease);
-  const bool takes_back = offer != offered_.end() && offer->second.generation == lease.presents;
-  request->user = takes_back ? 0 : peer_->user().for_offers();
+  request->user = peer_->user().for_offers();
+  request->takes_back = own_offers(*request).contains(request->lease);
 
   using enum WantedLease::Naming;
   const auto naming = lease.image.empty() ? kLease : lease.name.empty() ? kImage : kBoth;
   WantedLease wanted{std::move(*request), naming, image != nullptr ? *image : Location()};
-  if (naming != kImage) return wanted;
   // The map has absolute paths.
-  if (!wanted.request.image_disks)
+  if (naming == kImage && !wanted.request.image_disks)
     wanted.request.image_disks = host_.mapped_disks(wanted.location.path);
-  return check_lease_name(lease.image).map([&] { return std::move(wanted); });
+  return wanted;
+}
+
+// By the node's names. Empty unless the request takes this client's own offer back.
+std::map<std::string, Generation> Session::own_offers(const AcquireRequest& presenter) const {
+  const auto offer = offered_.find(presenter.lease);
+  if (offer == offered_.end() || offer->second.generation != presenter.presents) return {};
+  std::map<std::string, Generation> offers = bundles_.offers_beside(presenter.lease);
+  offers[bundles_.first_of(presenter.lease)] = presenter.presents;
+  return offers;
 }
 
 void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::string& device) {
@@ -210,7 +222,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   made.has_value = !asked.value.empty();
   made.is_answered = host_.note_taker(lease);
   if (made.is_answered) acquires_[id].rescues[index] = made.is_answered;
-  note_grant(lease, held_.emplace(lease, made)->second);
+  note_grant(lease, add_grant(lease, made));
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (const auto open = offered_.find(lease);
       open != offered_.end() && (!open->second.shared || asked.presents != 0)) {
@@ -329,10 +341,7 @@ void Session::handle(wire::Abandon& request) {
                           : grant.request != request.id || decided.contains(grant.index);
     if (!seen) unseen.emplace_back(lease, grant.number);
   }
-  for (const auto& [lease, number] : unseen) {
-    take_out(lease, number);
-    release_unasked(lease, ImageWrites::kEnded);
-  }
+  for (const auto& [lease, number] : unseen) release_unasked(lease, number, ImageWrites::kEnded);
   note_client();
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/in_quotes.h"
 #include "daemon/images/image_question.h"
+#include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
 #include "protocol/requests/refusal.h"
 
@@ -20,15 +21,15 @@ Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
                               std::function<void(Taken)> done) {
   const auto places = std::make_shared<Charge>(peer_->user(), Users::kLeases, 0);
   places->set(Bundles::kPlaces * std::ranges::count_if(leases, &WantedLease::has_image));
-  const AcquireRequest& first = leases.front().request;
-  BundleTaker::Order order{leases, wait, peer_->privileged()};
-  if (const auto own = offered_.find(first.lease);
-      own != offered_.end() && own->second.generation == first.presents)
-    order.own_offers = bundles_.offers_beside(first.lease);
+  size_t kept = 0;
+  for (const WantedLease& lease : leases) kept += bytes_to_keep(lease.location);
+  const auto bytes = std::make_shared<Charge>(peer_->user(), Users::kBytes, kept);
+  BundleTaker::Order order{leases, wait, peer_->privileged(), own_offers(leases.front().request)};
   return host_.bundle_taker().take(
-      std::move(order), [this, leases = std::move(leases), places,
+      std::move(order), [this, leases = std::move(leases), places, bytes,
                          done = std::move(done)](BundleTaker::Outcome plan) mutable {
         places->set(0);
+        bytes->set(0);
         done(std::move(plan).and_then(
             [&](const BundlePlan& held) { return keep(std::move(leases), held); }));
       });

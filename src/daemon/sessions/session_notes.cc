@@ -103,7 +103,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     host_.monitor().leases().began(
         {lease, grant.generation, grant.shared, peer_->pid(), peer_->uid(), true});
     grant.places = places_[lease] = Places::take_again(peer_->user(), lease, grant.has_value);
-    held_.emplace(std::move(lease), grant);
+    add_grant(std::move(lease), grant);
   });
   for_each_under(offers, key, [this](Notebook::Note note) {
     std::string lease;
@@ -159,6 +159,7 @@ void Session::take_over(Session& absent) {
   peer_->count_connection();
   peer_->on_exit(lifetime_.guard([this] { on_exit(); }));
   held_.swap(absent.held_);
+  by_number_.swap(absent.by_number_);
   offered_.swap(absent.offered_);
   std::swap(places_, absent.places_);
   bundles_.swap(absent.bundles_);
@@ -219,12 +220,13 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   if (names_the_forgotten({}, offers)) reply->error = forgotten_error();
   const auto step_done = answer_after(leases.size() + offers.size() + 1, reply);
   // An offer that was closed before it was made ends as a grant does.
-  const auto once_ended = [this](const std::string& lease, const auto& await) {
-    Grant* newest = nullptr;
-    for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {
-      if (held->second.ending) newest = &held->second;
-    }
-    newest != nullptr ? newest->closings.push_back(lifetime_.guard(await)) : await();
+  std::map<std::string_view, Grant*> ending;  // The newest of each lease.
+  for (auto& [lease, grant] : held_) {
+    if (grant.ending) ending[lease] = &grant;
+  }
+  const auto once_ended = [&](const std::string& lease, const auto& await) {
+    const auto newest = ending.find(lease);
+    newest != ending.end() ? newest->second->closings.push_back(lifetime_.guard(await)) : await();
   };
   for (const std::string& lease : leases) {
     once_ended(lease, [this, lease, reply, check, step_done] {

@@ -46,8 +46,9 @@ void Session::handle(wire::Release& request) {
                      done);
   };
   std::vector<Numbered> with_children;
+  const std::vector<Grant*> picked = pick_to_end(request.leases, request.origins);
   for (size_t place = 0; const std::string& lease : request.leases) {
-    Grant* const grant = next_to_end(lease, request.origins, place++);
+    Grant* const grant = picked[place++];
     if (grant == nullptr) {
       step_done();
     } else if (request.children) {
@@ -56,8 +57,7 @@ void Session::handle(wire::Release& request) {
     } else if (grant->claim) {
       end(lease, *grant, false, step_done);
     } else {
-      give_up(lease);
-      release_now(lease, writes, *reply, step_done);
+      release_now(lease, *take_out(lease, grant->number), writes, *reply, step_done);
     }
   }
   if (!with_children.empty()) end_with_children(*request.children, with_children, end, step_done);
@@ -100,17 +100,18 @@ void Session::handle(wire::Offer& request) {
   const auto step_done = answer_after(leases.size() + 1, reply);
   request.written = written_or_seen(std::move(request.written));
   const Scope scope{LateWrites::Holder::kRunning, request.written.value_or(wire::Written())};
+  const std::vector<Grant*> picked = pick_to_end(request.leases, request.origins);
   for (size_t place = 0; place < request.leases.size(); ++place) {
     const std::string& lease = request.leases[place];
     if (leases.erase(lease) == 0) continue;
-    Grant& grant = *next_to_end(lease, request.origins, place);
+    Grant& grant = *picked[place];
     const bool wrote = request.written && grant.has_image && !grant.shared;
     if (grant.claim) {
       grant.offering = true;
       end_after_kernel(lease, grant, wrote ? std::optional(scope) : std::nullopt,
                        ImageWrites::kEnded, reply, step_done);
     } else {
-      offer_now(lease, *give_up(lease), *reply, step_done);
+      offer_now(lease, *take_out(lease, grant.number), *reply, step_done);
     }
   }
   note_client();
@@ -173,10 +174,11 @@ void Session::handle(wire::Flush& request) {
   }));
 }
 
-void Session::release_now(const std::string& lease, ImageWrites writes, wire::Done& reply,
-                          const std::function<void()>& done) {
+void Session::release_now(const std::string& lease, const Grant& grant, ImageWrites writes,
+                          wire::Done& reply, const std::function<void()>& done) {
   log_end(lease, Ending::kReleased);
-  const Result<> started = bundles_.release(lease, writes, with_places(lease, done));
+  const Result<> started =
+      bundles_.release(lease, grant.generation, writes, with_places(lease, done));
   if (started) return;
   reply.error = Error{ErrorCode::kUnavailable, started.error()};
   done();
@@ -242,7 +244,7 @@ void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrite
   const auto all_done = with_closings(grant, done);
   if (grant.offering && !failed && !ended_) return offer_now(lease, grant, reply, all_done);
   if (grant.offering && failed) reply.error = lost_write_error();
-  release_now(lease, failed ? ImageWrites::kAborted : writes, reply, all_done);
+  release_now(lease, grant, failed ? ImageWrites::kAborted : writes, reply, all_done);
 }
 
 // Those that an earlier daemon began. What their holders said of their writes is not kept.
@@ -269,11 +271,48 @@ void Session::end_unvouched(const std::string& lease, Grant& grant,
                    ImageWrites::kAborted, std::make_shared<wire::Done>(), done);
 }
 
-// A caller does not say which share it means, so all count as having each one's image disks, and
-// the oldest ends. If the client has yet to hear of that one, the one that it has given up stands
-// for it.
-Session::Grant* Session::next_to_end(const std::string& lease,
-                                     const std::vector<wire::Origin>& origins, size_t place) {
+// A caller does not say which share it means, so the oldest ends. If the client has yet to hear of
+// that one, the one that it has given up stands for it. Null for a name that comes too often.
+//
+// A call may name one lease thousands of times, so each lease's grants are gone through only once.
+std::vector<Session::Grant*> Session::pick_to_end(const std::vector<std::string>& leases,
+                                                  const std::vector<wire::Origin>& origins) {
+  std::unordered_map<std::string_view, std::vector<size_t>> places;
+  for (size_t place = 0; place < leases.size(); ++place) places[leases[place]].push_back(place);
+  std::vector<Grant*> picked(leases.size());
+  for (const auto& [name, listed] : places) {
+    const std::string& lease = leases[listed.front()];
+    make_shares_alike(lease);
+    std::map<std::pair<wire::Id, uint32_t>, Grant*> meant;  // By origin.
+    for (const size_t place : listed) {
+      if (place < origins.size()) meant[{origins[place].request, origins[place].index}] = nullptr;
+    }
+    const auto note_origin = [&](Grant& grant) {
+      if (const auto found = meant.find({grant.request, grant.index}); found != meant.end())
+        found->second = &grant;
+    };
+    auto next = listed.begin();
+    for (auto [held, end] = held_.equal_range(lease); held != end; ++held) {
+      if (held->second.ending) continue;
+      note_origin(held->second);
+      if (next != listed.end()) picked[*next++] = &held->second;
+    }
+    for (const size_t place : listed) {
+      if (picked[place] == nullptr || place >= origins.size()) break;
+      Grant* const named =
+          std::exchange(meant[{origins[place].request, origins[place].index}], nullptr);
+      if (named == nullptr || named == picked[place]) continue;
+      std::swap(named->request, picked[place]->request);
+      std::swap(named->index, picked[place]->index);
+      note_origin(*named);
+      note_grant(lease, *named);
+    }
+  }
+  return picked;
+}
+
+// Any may stand for any other, so all count as having each one's image disks.
+void Session::make_shares_alike(const std::string& lease) {
   const auto [first, end] = held_.equal_range(lease);
   DiskSet all;
   for (auto held = first; held != end; ++held) {
@@ -291,17 +330,6 @@ Session::Grant* Session::next_to_end(const std::string& lease,
     held->second.has_image = true;
     if (std::exchange(held->second.image_disks, all) != all) note_grant(lease, held->second);
   }
-  Grant* const oldest = oldest_in_use(lease);
-  for (auto held = first; held != end && place < origins.size(); ++held) {
-    Grant& named = held->second;
-    if (named.ending || &named == oldest ||
-        origins[place] != wire::Origin{named.request, named.index})
-      continue;
-    std::swap(named.request, oldest->request);
-    std::swap(named.index, oldest->index);
-    note_grant(lease, named);
-  }
-  return oldest;
 }
 
 Session::Grant* Session::oldest_in_use(const std::string& lease) {
@@ -317,11 +345,15 @@ Session::Grant* Session::yet_to_offer(const std::string& lease) {
   return found == end ? nullptr : &found->second;
 }
 
+Session::Grant& Session::add_grant(std::string lease, Grant grant) {
+  const auto added = held_.emplace(std::move(lease), std::move(grant));
+  by_number_[added->second.number] = added;
+  return added->second;
+}
+
 Session::Grants::iterator Session::find_grant(const std::string& lease, uint64_t number) {
-  const auto [first, end] = held_.equal_range(lease);
-  const auto found =
-      std::find_if(first, end, [&](const auto& held) { return held.second.number == number; });
-  return found == end ? held_.end() : found;
+  const auto found = by_number_.find(number);
+  return found != by_number_.end() && found->second->first == lease ? found->second : held_.end();
 }
 
 std::optional<Session::Grant> Session::take_out(const std::string& lease, uint64_t number) {
@@ -329,11 +361,6 @@ std::optional<Session::Grant> Session::take_out(const std::string& lease, uint64
   if (found == held_.end()) return std::nullopt;
   forget_grant(found->second);
   return held_.extract(found).mapped();
-}
-
-std::optional<Session::Grant> Session::give_up(const std::string& lease) {
-  const Grant* const oldest = oldest_in_use(lease);
-  return oldest == nullptr ? std::nullopt : take_out(lease, oldest->number);
 }
 
 // The lease's room is given back with `done`, unless the client has another grant or offer of it.

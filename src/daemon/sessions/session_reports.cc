@@ -2,20 +2,29 @@
 
 #include <algorithm>
 
+#include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
 #include "wire/setback_error.h"
 
 namespace tenure {
 
 void Session::handle(wire::AskStatus& request) {
-  if (const Result<> room = peer_->user().check_room(Users::kReports, 1); !room) {
-    return refuse_if_failed(request.id, room);
-  }
+  const User& user = peer_->user();
+  size_t kept = bytes_to_keep(request.leases);
+  for (const wire::Located& image : request.images) kept += bytes_to_keep(image.location);
+  if (request.only_images || !request.images.empty())
+    kept += request.leases.size() * bytes_to_keep(Location());
+  const Result<> room = user.check_room(Users::kReports, 1).and_then([&] {
+    return user.check_room(Users::kBytes, kept + Connection::kMaxUnreadBytes);
+  });
+  if (!room) return refuse_if_failed(request.id, room);
+  const auto bytes = std::make_shared<Charge>(user, Users::kBytes, kept);
   auto answer = lifetime_.guard([this, id = request.id](Status status) {
     connection_.send(wire::StatusReply{id, std::move(status)});
   });
   const auto report = std::make_shared<Charge>(peer_->user(), Users::kReports);
-  auto done = [report, answer](Status status) mutable {
+  auto done = [report, bytes, answer](Status status) mutable {
+    bytes->set(0);
     report->set(0);
     answer(std::move(status));
   };
@@ -25,8 +34,9 @@ void Session::handle(wire::AskStatus& request) {
   if (!request.leases.empty() && (request.only_images || !request.images.empty() ||
                                   std::ranges::any_of(request.leases, is_an_images)))
     return report_on_images(std::move(request), done);
-  refuse_if_failed(request.id, host_.status(std::move(request.leases), done,
-                                            {request.most_listed, request.only_holders}));
+  refuse_if_failed(request.id,
+                   host_.status(std::move(request.leases), done,
+                                {request.most_listed, request.only_holders}, user.privileged()));
 }
 
 void Session::handle(wire::AskEvents& request) {

@@ -22,7 +22,6 @@ DirectDisk::DirectDisk(EventLoop& loop, std::string path, const DiskOptions& opt
       options_(options),
       reopen_(loop.io(), [this] { open(); }),
       threads_(loop.io(), kThreads) {
-  if (options.tend_paths) breaks_.emplace(options.sysfs, "/proc");
   open();
 }
 
@@ -134,16 +133,6 @@ void DirectDisk::on_open(Result<std::shared_ptr<const Slots>> opened) {
 // Closing can block too.
 void DirectDisk::close(std::shared_ptr<const Slots> slots) {
   threads_.run(Turn::kFirst, [closing = std::move(slots)] { return nullptr; });
-}
-
-// A holder may release the moment that its resent write is acknowledged, so only a new look will
-// do. One serves a whole batch of releases.
-Time DirectDisk::last_path_break() {
-  if (breaks_ && !last_break_) {
-    last_break_ = breaks_->last_break();
-    asio::post(loop_.io(), lifetime_.guard([this] { last_break_.reset(); }));
-  }
-  return last_break_.value_or(kLongAgo);
 }
 
 Result<size_t> DirectDisk::queue_depth() const {

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "platform/disks/break_watch.h"
 #include "platform/disks/lun_guard.h"
 #include "platform/disks/open_disk.h"
+#include "platform/disks/path_breaks.h"
 #include "platform/disks/path_keeper.h"
 #include "platform/disks/slots.h"
 #include "platform/event_loop.h"
@@ -52,7 +52,7 @@ class DirectDisk final : public Disk {
   std::string wwid() const override { return slots_ ? slots_->file().wwid() : ""; }
   size_t slot_bytes() const override { return slots_ ? slots_->slot_bytes() : kSectorBytes; }
   Duration reconnection_lag() const override { return keeper_ ? keeper_->lag() : Duration(); }
-  Time last_path_break() override;
+  Time last_path_break() override { return breaks_.last(); }
   Result<size_t> queue_depth() const override;
   std::string address() const override { return path_; }
   std::string connection_error() const override { return error_; }
@@ -87,8 +87,7 @@ class DirectDisk final : public Disk {
   uint64_t last_request_when_asked_ = 0;  // By the keeper.
   uint64_t break_logged_after_ = 0;       // One line covers all that was in flight.
 
-  std::optional<BreakWatch> breaks_;
-  std::optional<Time> last_break_;  // As seen in this turn of the loop.
+  PathBreaks breaks_{loop_.io(), options_};
 
   size_t openings_ = 0;  // Those under way.
   uint64_t connections_ = 0;

@@ -38,6 +38,7 @@ NbdDisk::NbdDisk(EventLoop& loop, std::string address, std::vector<std::string> 
       must_be_writable_(!options.read_only || options.check_writable),
       token_(options.token),
       queues_(options.queues),
+      breaks_(loop.io(), options),
       alarm_(loop.io(), [this] { on_alarm(); }) {
   open_anchor();
 }

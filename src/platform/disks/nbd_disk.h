@@ -7,6 +7,7 @@
 
 #include "platform/disks/disk_options.h"
 #include "platform/disks/nbd_link.h"
+#include "platform/disks/path_breaks.h"
 #include "platform/event_loop.h"
 #include "protocol/disk.h"
 
@@ -32,6 +33,8 @@ class NbdDisk final : public Disk {
   }
 
   Result<size_t> queue_depth() const override { return queues_ ? queues_->depth() : 0; }
+
+  Time last_path_break() override { return breaks_.last(); }
 
   uint64_t connection() const override { return connection_; }
   void on_connection_change(std::function<void()> listener) override {
@@ -71,6 +74,7 @@ class NbdDisk final : public Disk {
   const bool must_be_writable_;
   const std::shared_ptr<const WriteToken> token_;
   const std::shared_ptr<const QueueWatch> queues_;
+  PathBreaks breaks_;  // Images may be on a SAN or a file server all the same.
   std::unique_ptr<NbdLink> anchor_;
   std::unique_ptr<NbdLink> carrier_;
   std::list<NbdRequest> waiting_;  // For a trusted carrier.

@@ -6,9 +6,11 @@
 #include <random>
 
 #include "disk/control/control_client.h"
+#include "platform/clock.h"
 #include "platform/disks/open_disk.h"
 #include "platform/disks/test_disk.h"
 #include "platform/disks/test_network.h"
+#include "platform/disks/test_sysfs.h"
 
 namespace tenure {
 namespace {
@@ -58,6 +60,17 @@ TEST_F(NbdDiskTest, ReadsBackManyWritesOfAnySizeMadeAtOnce) {
   for (size_t i = 0; i < written.size(); ++i) EXPECT_TRUE(*found[i] == *written[i]) << i;
   found.clear();
   EXPECT_TRUE(*read(kSectors - 4096, 4096).value() == *sectors(4096, 0)) << "a reused buffer";
+}
+
+TEST_F(NbdDiskTest, TellsOfABreakInAConnectionThatOnlyImagesUse) {
+  const TestSysfs sys(path("sys"));
+  sys.put("class/iscsi_session/session7/state", "LOGGED_IN");
+  use(open_disk(loop_, "nbd+unix:///?socket=" + path("nbd"),
+                {.tend_paths = true, .sysfs = path("sys")})
+          .value());
+  const Time before = host_now();
+  sys.put("class/iscsi_session/session7/state", "FAILED");
+  EXPECT_GT(disk_->last_path_break(), before);
 }
 
 TEST_F(NbdDiskTest, TakesASocketsAddressAsNbdkitPrintsIt) {

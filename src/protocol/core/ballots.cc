@@ -193,7 +193,7 @@ Task<std::optional<Outcome>> Ballots::find_obstacle(Bid& bid) {
     if (auto refusal = co_await offer_check_.check(bid, lone_giver)) co_return refusal;
     // A presenter withdraws while it waits for a drain, so that the giver can take the lease back.
     if (scheduler_.defends("drain-for-a-presenters-other-disks")) co_return duties_.undrained(bid);
-  } else if (bid.shared) {
+  } else if (bid.shared && !bid.overtakes) {
     // New readers go behind a writer that waits, or they could overlap for ever and starve it.
     bid.line = co_await rivals_.line_ahead(bid);
     if (!bid.line.empty() && scheduler_.defends("share-does-not-starve-writers"))
@@ -241,7 +241,8 @@ Task<std::optional<Outcome>> Ballots::clear(Bid& bid, HostId id) {
     const Ledger& ledger = member_.ledger();
     if (rivals_.may_have_held(bid, member_.inherited())) {
       duties_.note_predecessors(
-          bid, id, ledger.lists_bequests() ? ledger.bequeathed(bid.lease) : disks_.all());
+          bid, id,
+          ledger.lists_bequests() ? ledger.bequeathed(bid.lease) : NamedDisks{disks_.all()});
     }
     co_return std::nullopt;
   }

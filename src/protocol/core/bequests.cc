@@ -18,10 +18,10 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   const std::vector<Entry>& entries = area.entries;
   if (inherited && !lists_bequests(entries)) co_return std::nullopt;
   // No lease has an empty name. With this one, a list of no leases differs from no list.
-  Bequests bequests{{"", DiskSet()}};
+  Bequests bequests{{"", NamedDisks()}};
   for (const Entry& entry : entries) {
     if (entry.is_bequest() || entry.unended_writes().any())
-      bequests[std::string(entry.lease)] |= entry.image_disks & disks.all();
+      bequests[std::string(entry.lease)] |= entry.named_disks().within(disks.all());
   }
   co_return bequests;
 }
@@ -31,8 +31,9 @@ std::vector<Entry> entries_for(const Bequests& bequests) {
   for (const auto& [lease, image_disks] : bequests) {
     entries.push_back({.lease = lease,
                        .state = EntryState::kValue,
-                       .image_disks = image_disks,
-                       .pid = static_cast<uint32_t>(bequests.size())});
+                       .image_disks = image_disks.all,
+                       .pid = static_cast<uint32_t>(bequests.size()),
+                       .disputed = image_disks.disputed});
   }
   return entries;
 }
@@ -44,10 +45,10 @@ bool lists_bequests(std::span<const Entry> entries) {
          std::cmp_equal(std::ranges::count_if(entries, &Entry::is_bequest), first->pid);
 }
 
-DiskSet bequeathed(std::span<const Entry> entries, std::string_view lease) {
+NamedDisks bequeathed(std::span<const Entry> entries, std::string_view lease) {
   entries = entries_named(entries, lease);
   const auto found = std::ranges::find_if(entries, &Entry::is_bequest);
-  return found != entries.end() ? found->image_disks : DiskSet();
+  return found != entries.end() ? found->named_disks() : NamedDisks();
 }
 
 }  // namespace tenure

@@ -14,7 +14,7 @@
 
 namespace tenure {
 
-using Bequests = std::map<std::string, DiskSet>;  // The image disks of each lease.
+using Bequests = std::map<std::string, NamedDisks>;  // The image disks of each lease.
 
 // For an ID whose last record is in the roster. Unset if every disk has drained for it, or if its
 // area does not show every lease.
@@ -25,6 +25,6 @@ std::vector<Entry> entries_for(const Bequests& bequests);
 // Whether the entries, which must be of one epoch, include the whole list.
 bool lists_bequests(std::span<const Entry> entries);
 // Where the earlier holders of that lease wrote, by a whole list that is sorted by name.
-DiskSet bequeathed(std::span<const Entry> entries, std::string_view lease);
+NamedDisks bequeathed(std::span<const Entry> entries, std::string_view lease);
 
 }  // namespace tenure

@@ -6,6 +6,7 @@
 
 #include "protocol/api.h"
 #include "protocol/core/sight.h"
+#include "protocol/layout/named_disks.h"
 
 namespace tenure {
 
@@ -52,10 +53,10 @@ struct Outcome {
 
 // An earlier holder whose writes may not have ended.
 struct EarlierWriter {
-  Outcome shown;        // How a refusal names it.
-  DiskSet image_disks;  // Where it wrote, or every disk if that is unknown.
-  DiskSet undrained;    // Where its writes are not known to have ended.
-  DiskSet connected;    // As in Entry.
+  Outcome shown;           // How a refusal names it.
+  NamedDisks image_disks;  // Where it wrote, or every disk if that is unknown.
+  DiskSet undrained;       // Where its writes are not known to have ended.
+  DiskSet connected;       // As in Entry.
 };
 
 // Anybody can read an offer's generation in the status, so presenting it proves no right to it.
@@ -74,7 +75,8 @@ struct Bid {
         presents(request.presents),
         shared(request.shared),
         value(request.value),
-        user(request.user),
+        user(request.takes_back ? 0 : request.user),
+        overtakes(request.overtakes),
         pid(request.pid),
         ticket(ticket) {}
 
@@ -99,6 +101,7 @@ struct Bid {
   const bool shared;
   const std::string value;
   const uint32_t user;
+  const bool overtakes;
   const uint32_t pid;
   const Generation ticket;
 

@@ -12,7 +12,7 @@ constexpr size_t kMostSightings = 4 * kMaxLeasesPerHost;
 EarlierWriter DrainDuties::on_every_disk(HostId id) const {
   const std::string name = roster_.in_use(id) ? "" : roster_.record(id).host_name;
   return {.shown = {.host = {id, roster_.board()[id].retired, name}},
-          .image_disks = disks_.all(),
+          .image_disks = {disks_.all()},
           .undrained = disks_.all()};
 }
 
@@ -31,7 +31,7 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
       note_predecessors(bid, id, bequeathed(area->entries, bid.lease));
       const Entry* entry = area->find(bid.lease);
       if (entry == nullptr) co_return;
-      writer.image_disks &= entry->image_disks;
+      writer.image_disks = entry->named_disks().within(disks_.all());
       writer.undrained &= entry->unended_writes();
       // Disks that only the bid names matter too, if the two disagree.
       if (entry->unended_writes().any()) writer.undrained |= disks_.all() & ~entry->image_disks;
@@ -45,14 +45,15 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
 Task<> DrainDuties::note_predecessors(Bid& bid, HostId id) {
   if (!matters(bid, id)) co_return;
   const std::shared_ptr<const Area> area = co_await areas_.read(id, bid.key);
-  note_predecessors(
-      bid, id, lists_bequests(area->entries) ? bequeathed(area->entries, bid.lease) : disks_.all());
+  note_predecessors(bid, id,
+                    lists_bequests(area->entries) ? bequeathed(area->entries, bid.lease)
+                                                  : NamedDisks{disks_.all()});
 }
 
-void DrainDuties::note_predecessors(Bid& bid, HostId id, DiskSet image_disks) const {
-  if (image_disks.none()) return;
+void DrainDuties::note_predecessors(Bid& bid, HostId id, const NamedDisks& image_disks) const {
+  if (image_disks.all.none()) return;
   bid.writers.push_back(on_every_disk(id));
-  bid.writers.back().image_disks &= image_disks;
+  bid.writers.back().image_disks = image_disks.within(disks_.all());
 }
 
 std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,
@@ -61,13 +62,13 @@ std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,
   // A share that is about to be abandoned does not yet say what is left.
   const DiskSet undrained = entry.is_abandoned() ? entry.undrained : entry.image_disks;
   const DiskSet connected = entry.is_abandoned() ? entry.connected : entry.image_disks;
-  host.undrained = must_drain(entry.image_disks, bid.image_disks) & connected & ~bid.drained;
+  host.undrained = must_drain(entry.named_disks(), bid.image_disks) & connected & ~bid.drained;
   // Only its giver's entry tells a presenter which disks it can skip.
   if (host.undrained.any() && bid.presents == 0) return host;
   std::erase_if(bid.writers, [&](const EarlierWriter& known) {
     return known.shown.kind == Kind::kAbandoned && known.shown.host.id == host.host.id;
   });
-  bid.writers.push_back({std::move(host), entry.image_disks & disks_.all(),
+  bid.writers.push_back({std::move(host), entry.named_disks().within(disks_.all()),
                          undrained & disks_.all(), connected & disks_.all()});
   return std::nullopt;
 }
@@ -95,7 +96,7 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
 
 std::optional<Outcome> DrainDuties::undrained_by(const EarlierWriter& writer, const Bid& bid) {
   Outcome obstacle = writer.shown;
-  obstacle.unmapped = writer.image_disks == disks_.all();
+  obstacle.unmapped = writer.image_disks.all == disks_.all();
   obstacle.undrained =
       must_drain(writer.image_disks, bid.image_disks) & writer.undrained & ~bid.drained;
   if ((obstacle.undrained & writer.connected).any()) {

@@ -13,9 +13,11 @@ namespace tenure {
 // The disks on which an earlier holder's writes must have ended before the next holder is granted:
 // those that both write to. If both write, and name no disk in common, one of them is wrong about
 // where the image is, so neither is believed alone.
-inline DiskSet must_drain(DiskSet earlier, DiskSet next) {
-  if (earlier.none() || next.none()) return {};
-  return (earlier & next).any() ? earlier & next : earlier | next;
+inline DiskSet must_drain(const NamedDisks& earlier, DiskSet next) {
+  const auto& [all, disputed] = earlier;
+  if (all.none() || next.none()) return {};
+  const bool agrees_with_each = (all & ~disputed & next).any() || (all & ~next).none();
+  return agrees_with_each ? all & next : all | next;
 }
 
 // Whether its filter covers holders that its area does not: the ID's earlier ones, or those before
@@ -47,7 +49,7 @@ class DrainDuties {
   // For a live suspect whose filter also covers earlier holders of its ID.
   Task<> note_predecessors(Bid& bid, HostId id);
   // The same if it is known where they wrote.
-  void note_predecessors(Bid& bid, HostId id, DiskSet image_disks) const;
+  void note_predecessors(Bid& bid, HostId id, const NamedDisks& image_disks) const;
   // For a live host's entry, which has just been read. Returns a kAbandoned if the bid must wait
   // for that host.
   std::optional<Outcome> note_abandoned(Bid& bid, Outcome host, const Entry& entry) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/core/share_takers.h"
+
 namespace tenure {
 namespace {
 
@@ -20,6 +22,10 @@ Value find_or_zero(const std::map<std::string, Value>& map, const std::string& l
 // Whether a giver that wrote to those disks has yet to be told that its offer is made.
 bool is_ending(const StrayWrites::Strays* strays, DiskSet image_disks) {
   return strays != nullptr && (strays->undrained & image_disks).any();
+}
+
+NamedDisks with_strays(const NamedDisks& disks, const StrayWrites::Strays* strays) {
+  return strays != nullptr ? disks | strays->image_disks : disks;
 }
 
 }  // namespace
@@ -51,7 +57,7 @@ void Handovers::note(const std::string& lease) {
   if (open.generation == 0 && taken(lease) == 0)
     return notebook.erase(Notebook::Kind::kHandover, lease);
   notebook.put(Notebook::Kind::kHandover, lease, open.generation, taken(lease), open.user,
-               open.drained, open.date, open.made, open.pid);
+               open.drained, open.date, open.made, open.pid, open.tie);
 }
 
 void Handovers::resume() {
@@ -59,7 +65,8 @@ void Handovers::resume() {
     Offer open;
     Generation owed = 0;
     if (const Entry* entry = member_.ledger().find(lease)) open.pid = entry->pid;
-    noted.get(open.generation, owed, open.user, open.drained, open.date, open.made, open.pid);
+    noted.get(open.generation, owed, open.user, open.drained, open.date, open.made, open.pid,
+              open.tie);
     if (open.generation != 0) offers_[lease] = open;
     if (owed != 0) debts_[lease] = owed;
     scheduler_.reached(open.generation != 0 ? "resume: kept an offer"
@@ -89,8 +96,7 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
   if (covers) entry.covers = is_ending(strays, open.drained) ? Covers::kEnding : Covers::kOffer;
   entry.pid = covers ? open.pid : bid.pid;
   // It also answers for the entry that it replaces. A giver may be writing still: see Ward.
-  entry.image_disks = bid.image_disks | open.drained;
-  if (strays != nullptr) entry.image_disks |= strays->image_disks;
+  entry.name_disks(with_strays(NamedDisks{bid.image_disks} | NamedDisks{open.drained}, strays));
   if (!member_.write(entry)) return false;
   return !has_value || member_.write({.lease = bid.lease,
                                       .state = EntryState::kValue,
@@ -101,8 +107,9 @@ bool Handovers::enter(const Bid& bid, Bid::Stage stage) {
 
 void Handovers::add_image_disks(const Bid& reader) {
   Entry entry = *member_.ledger().find(reader.lease);
-  if ((reader.image_disks & ~entry.image_disks).none()) return;
-  entry.image_disks |= reader.image_disks;
+  const NamedDisks named = entry.named_disks() | NamedDisks{reader.image_disks};
+  if (named == entry.named_disks()) return;
+  entry.name_disks(named);
   member_.write(entry);
 }
 
@@ -113,6 +120,7 @@ void Handovers::rest(const std::string& lease) {
     // An offer cannot tell a presenter of earlier holders' writes, so until they have ended it
     // shows as a holding, and only this host can take it.
     const bool ending = is_ending(strays, open.drained);
+    const NamedDisks named = with_strays({open.drained}, strays);
     const Entry* old = member_.ledger().find(lease);
     member_.write({.lease = lease,
                    .state = EntryState::kHeld,
@@ -121,9 +129,10 @@ void Handovers::rest(const std::string& lease) {
                    .taken = taken(lease),
                    .has_value = ending && old != nullptr && old->is_holding() && old->has_value,
                    .phase = Phase::kEnding,
-                   .image_disks = open.drained | strays->image_disks,
+                   .image_disks = named.all,
                    .pid = open.pid,
-                   .covers = ending ? Covers::kNothing : Covers::kOffer});
+                   .covers = ending ? Covers::kNothing : Covers::kOffer,
+                   .disputed = named.disputed});
   } else if (strays != nullptr) {
     member_.write({.lease = lease,
                    .state = strays->holder.shared ? EntryState::kSharing : EntryState::kHeld,
@@ -131,10 +140,11 @@ void Handovers::rest(const std::string& lease) {
                    .ticket = strays->holder.generation,
                    .taken = taken(lease),
                    .phase = Phase::kAbandoned,
-                   .image_disks = strays->image_disks,
+                   .image_disks = strays->image_disks.all,
                    .pid = strays->holder.pid,
                    .undrained = strays->undrained,
-                   .connected = strays->connected});
+                   .connected = strays->connected,
+                   .disputed = strays->image_disks.disputed});
   } else if (open.generation != 0) {
     member_.write({.lease = lease,
                    .state = EntryState::kOffered,
@@ -145,7 +155,8 @@ void Handovers::rest(const std::string& lease) {
                    .drained = open.drained,
                    .image_disks = open.drained,
                    .pid = open.pid,
-                   .clean = open.clean});
+                   .clean = open.clean,
+                   .tie = open.tie});
   } else if (debts_.contains(lease)) {
     member_.write({lease, EntryState::kSpent, 0, 0, taken(lease)});
   } else {
@@ -178,15 +189,21 @@ Task<> Handovers::close_offer(const std::string& lease) {
   const Offer closed = offers_.extract(lease).mapped();
   note(lease);
   Entry entry{lease, EntryState::kClosing, closed.generation, closed.generation, taken(lease)};
-  entry.image_disks = closed.drained;
-  if (const StrayWrites::Strays* strays = strays_.find(lease))
-    entry.image_disks |= strays->image_disks;
+  entry.name_disks(with_strays({closed.drained}, strays_.find(lease)));
   member_.write(entry);
   co_await member_.mirror().await_durable(member_.mirror().newest());
 }
 
 Handovers::Offer Handovers::offer(const std::string& lease) const {
   return find_or_zero(offers_, lease);
+}
+
+std::optional<Outcome> Handovers::check_own_share(const Bid& bid) const {
+  const Entry& entry = *member_.ledger().find(bid.lease);
+  if (!entry.is_open_offer())
+    return Outcome{Outcome::Kind::kHeld, member_.as_holder(bid.presents, true)};
+  if (!ShareTakers{entry.offered_by}.include(bid.user)) return Outcome{Outcome::Kind::kForbidden};
+  return std::nullopt;
 }
 
 Generation Handovers::taken(const std::string& lease) const { return find_or_zero(debts_, lease); }

@@ -30,6 +30,7 @@ class Handovers {
     Time made = kLongAgo;
     uint32_t pid = 0;
     bool clean = false;  // As in Entry. A restart forgets it, which costs only a drain.
+    Tie tie = 0;
   };
 
   Handovers(Disks& disks, Roster& roster, Areas& areas, Membership& member,
@@ -49,6 +50,9 @@ class Handovers {
   Task<> close_offer(const std::string& lease);
   // Its generation is 0 if this host has no offer open.
   Offer offer(const std::string& lease) const;
+
+  // For a presenter of this host's own share: what keeps it out, unless that is on offer to it.
+  std::optional<Outcome> check_own_share(const Bid& bid) const;
 
   // The highest generation that this host took from an offer that may still be open, or 0.
   Generation taken(const std::string& lease) const;

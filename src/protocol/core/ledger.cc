@@ -7,6 +7,14 @@
 #include "protocol/layout/cohorts.h"
 
 namespace tenure {
+namespace {
+
+size_t room_if_spent(const Entry& entry) {
+  if (entry.state != EntryState::kSpent) return 0;
+  return entry.lease.size() <= kShortNameBytes ? 1 : kLeasesPerSector;
+}
+
+}  // namespace
 
 bool Ledger::put(const Entry& entry, size_t sector) {
   if (entry.is_bequest()) return put_bequest(entry, sector);
@@ -31,6 +39,7 @@ bool Ledger::put(const Entry& entry, size_t sector) {
     add_item(items_, entry, *room);
   }
   if (entry.is_in_line()) ++in_line_;
+  spent_room_ += room_if_spent(entry);
   if (entry.is_claim()) ++claims_[row_of(LeaseKey::of(entry.lease))];
   ++changes_;
   return true;
@@ -64,9 +73,9 @@ bool Ledger::lists_bequests() const {
   return !bequests_.empty() && bequests_.begin()->second.entry.pid == bequests_.size();
 }
 
-DiskSet Ledger::bequeathed(std::string_view lease) const {
+NamedDisks Ledger::bequeathed(std::string_view lease) const {
   const auto found = bequests_.find(lease);
-  return found != bequests_.end() ? found->second.entry.image_disks : DiskSet();
+  return found != bequests_.end() ? found->second.entry.named_disks() : NamedDisks();
 }
 
 bool Ledger::drop(std::string_view lease) {
@@ -86,6 +95,7 @@ void Ledger::supersede(const Item& item, const Entry& entry) {
     floor_ = std::max(floor_, old.generation);
   if (entry.state == EntryState::kOffered) floor_ = std::max(floor_, entry.ticket);
   if (old.is_in_line()) --in_line_;
+  spent_room_ -= room_if_spent(old);
   if (old.is_claim()) --claims_[row_of(item.key)];
   if (old.has_value && !entry.has_value) remove_item(values_, old.lease);
 }

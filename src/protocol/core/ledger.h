@@ -30,7 +30,7 @@ class Ledger {
   void drop_bequests();
   // Whether it has them all, and the disks of one lease's: see bequests.h.
   bool lists_bequests() const;
-  DiskSet bequeathed(std::string_view lease) const;
+  NamedDisks bequeathed(std::string_view lease) const;
 
   // Shows in the filter and a slot, or no longer, that this host wants to hear of the lease's next
   // holder.
@@ -46,6 +46,8 @@ class Ledger {
   bool has_offers() const;
   Rows rows_with_claims() const;
   size_t in_line() const { return in_line_; }
+  // The room that spent entries take, in leases with short names. They go within seconds.
+  size_t spent_room() const { return spent_room_; }
   // It takes over the generation of each entry that stops being held.
   Generation floor() const { return floor_; }
   void raise_floor(Generation floor) { floor_ = std::max(floor_, floor); }
@@ -102,6 +104,7 @@ class Ledger {
   Items bequests_;
   std::map<std::string, LeaseKey> watched_;
   size_t in_line_ = 0;
+  size_t spent_room_ = 0;
   std::array<uint16_t, Layout::kRows> claims_{};
   std::vector<Sector> sectors_;
   std::vector<size_t> changed_sectors_;

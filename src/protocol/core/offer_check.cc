@@ -102,8 +102,12 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid, HostId lone_giver
 // While the share that is presented stands, no writer can have come since. A share that is not on
 // offer is no proof: it ends in one step, so a writer may have seen it gone on a single disk.
 Task<std::optional<Outcome>> OfferCheck::check_share(Bid& bid) {
-  if (bid.joins == bid.presents) co_return std::nullopt;
   Outcome verdict{Kind::kOutdated};
+  if (bid.joins == bid.presents) {
+    std::optional<Outcome> own = handovers_.check_own_share(bid);
+    if (!own || !scheduler_.defends("own-share-must-be-on-offer")) co_return std::nullopt;
+    verdict = std::move(*own);
+  }
   // A grant can return while a majority still shows only its claim.
   const std::vector<HostId> ids = rivals_.showing(
       bid, {EntryState::kOfferingShare, EntryState::kSharing, EntryState::kClaimingShare});

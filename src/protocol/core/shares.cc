@@ -18,24 +18,26 @@ bool Shares::in_use(const std::string& lease) const {
 }
 
 void Shares::add_reader(const std::string& lease, Generation generation, DiskSet image_disks,
-                        uint32_t pid) {
+                        uint32_t pid, uint32_t user) {
   Share& share = shares_[lease];
   share.generation = generation;
-  share.image_disks |= image_disks;
+  share.image_disks |= {image_disks};
+  share.users.insert(user);
   ++share.readers;
   note(lease);
+  const Entry& old = *member_.ledger().find(lease);
+  Entry entry = old;
   // An entry has room for one process, and which of several is left later is not known here.
-  if (Entry entry = *member_.ledger().find(lease); entry.pid != 0 && entry.pid != pid) {
-    entry.pid = 0;
-    member_.write(entry);
-  }
+  if (entry.pid != pid) entry.pid = 0;
+  if (entry != old) member_.write(entry);
 }
 
 void Shares::note(const std::string& lease) {
   const Share& share = find(lease);
   if (share.generation == 0) return member_.notebook().erase(Notebook::Kind::kShare, lease);
-  member_.notebook().put(Notebook::Kind::kShare, lease, share.generation, share.image_disks,
-                         share.readers, share.offers, share.closing > 0, share.takers.code);
+  member_.notebook().put(Notebook::Kind::kShare, lease, share.generation, share.image_disks.all,
+                         share.readers, share.offers, share.closing > 0, share.takers.code,
+                         share.image_disks.disputed);
 }
 
 std::vector<Kept> Shares::resume() {
@@ -43,8 +45,9 @@ std::vector<Kept> Shares::resume() {
   for (auto [lease, noted] : member_.notebook().inherited(Notebook::Kind::kShare)) {
     Share& share = shares_[lease];
     bool closing = false;
-    noted.get(share.generation, share.image_disks, share.readers, share.offers, closing,
-              share.takers.code);
+    noted.get(share.generation, share.image_disks.all, share.readers, share.offers, closing,
+              share.takers.code, share.image_disks.disputed);
+    share.is_inherited = true;
     kept.insert(kept.end(), share.readers, {lease, share.generation, false});
     kept.insert(kept.end(), share.offers, {lease, share.generation, true});
     if (!closing) continue;
@@ -61,6 +64,10 @@ void Shares::release(const std::string& lease, Done done) {
 
 bool Shares::may_present(const std::string& lease, uint32_t user) const {
   return user == 0 || (find(lease).offers > 0 && find(lease).takers.include(user));
+}
+
+bool Shares::may_hope_to_present(const std::string& lease, uint32_t user) const {
+  return may_present(lease, user) || find(lease).is_inherited || find(lease).users.contains(user);
 }
 
 void Shares::offer(const std::string& lease, uint32_t user, Done done) {
@@ -102,7 +109,7 @@ void Shares::show_offers(const std::string& lease) {
   Entry entry = *member_.ledger().find(lease);
   const EntryState state =
       shares_.at(lease).offers > 0 ? EntryState::kOfferingShare : EntryState::kSharing;
-  const DiskSet drained = state == EntryState::kOfferingShare ? image_disks(lease) : DiskSet();
+  const DiskSet drained = state == EntryState::kOfferingShare ? image_disks(lease).all : DiskSet();
   const uint64_t takers = state == EntryState::kOfferingShare ? find(lease).takers.code : 0;
   if (entry.state == state && entry.drained == drained && entry.offered_by == takers) return;
   entry.offered_by = takers;

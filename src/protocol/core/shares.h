@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/core/membership.h"
@@ -24,16 +25,18 @@ class Shares {
   Generation generation(const std::string& lease) const;
   // Whether it has readers that may still write, or open offers.
   bool in_use(const std::string& lease) const;
-  DiskSet image_disks(const std::string& lease) const { return find(lease).image_disks; }
+  NamedDisks image_disks(const std::string& lease) const { return find(lease).image_disks; }
 
   // The entry must be written already.
   void add_reader(const std::string& lease, Generation generation, DiskSet image_disks,
-                  uint32_t pid);
+                  uint32_t pid, uint32_t user);
   bool has_reader(const std::string& lease) const;
   // These two need a reader.
   void release(const std::string& lease, Done done);
   void offer(const std::string& lease, uint32_t user, Done done);
   bool may_present(const std::string& lease, uint32_t user) const;
+  // Or may once a reader of its own has offered the share.
+  bool may_hope_to_present(const std::string& lease, uint32_t user) const;
   // Returns false, and drops `done`, if there is no such offer.
   bool close_offer(const std::string& lease, Generation generation, Done done);
 
@@ -43,11 +46,13 @@ class Shares {
  private:
   struct Share {
     Generation generation = 0;
-    DiskSet image_disks;  // Of every reader so far.
+    NamedDisks image_disks;  // Of every reader so far.
     size_t readers = 0;
     size_t offers = 0;
-    size_t closing = 0;  // Offers that a majority may still show.
-    ShareTakers takers;  // While it has offers.
+    size_t closing = 0;        // Offers that a majority may still show.
+    ShareTakers takers;        // While it has offers.
+    std::set<uint32_t> users;  // Of every reader so far, unless it is an earlier daemon's.
+    bool is_inherited = false;
   };
 
   const Share& find(const std::string& lease) const;

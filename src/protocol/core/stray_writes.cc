@@ -27,17 +27,22 @@ StrayWrites::StrayWrites(Disks& disks, Membership& member, SessionCheck check_se
   tasks_.spawn(this->check_sessions());
 }
 
-void StrayWrites::add(const std::string& lease, Holder holder, DiskSet image_disks, Done done) {
-  Strays& strays = leases_[lease].strays;
-  strays.holder = std::move(holder);
-  strays.image_disks |= image_disks;
-  begin(lease, {scheduler_.now(), image_disks, image_disks, {std::move(done)}});
+void StrayWrites::Lease::count_in(const Ending& ending) {
+  strays.holder = ending.holder;
+  strays.image_disks |= ending.image_disks;
+  strays.undrained |= ending.undrained;
+  strays.connected |= ending.connected;
+}
+
+void StrayWrites::add(const std::string& lease, Holder holder, NamedDisks image_disks, Done done) {
+  begin(lease, {{std::move(holder), image_disks, image_disks.all, image_disks.all},
+                scheduler_.now(),
+                {std::move(done)}});
 }
 
 void StrayWrites::begin(const std::string& name, Ending ending) {
-  Lease& lease = leases_.at(name);
-  lease.strays.undrained |= ending.undrained;
-  lease.strays.connected |= ending.connected;
+  Lease& lease = leases_[name];
+  lease.count_in(ending);
   disks_.drain_since(ending.gone, ending.undrained);
   lease.endings.push_back(std::move(ending));
   note(name);
@@ -59,17 +64,16 @@ void StrayWrites::note(const std::string& name) {
   const Strays* strays = find(name);
   if (strays == nullptr) return member_.notebook().erase(Notebook::Kind::kStrays, name);
   member_.notebook().put(Notebook::Kind::kStrays, name, strays->holder.generation,
-                         strays->holder.shared, strays->holder.pid, strays->image_disks,
-                         strays->undrained, strays->connected);
+                         strays->holder.shared, strays->holder.pid, strays->image_disks.all,
+                         strays->undrained, strays->connected, strays->image_disks.disputed);
 }
 
 void StrayWrites::resume() {
   for (auto [name, noted] : member_.notebook().inherited(Notebook::Kind::kStrays)) {
-    Strays& strays = leases_[name].strays;
-    Holder& holder = strays.holder = member_.as_holder(0);
-    Ending ending{scheduler_.now()};
-    noted.get(holder.generation, holder.shared, holder.pid, strays.image_disks, ending.undrained,
-              ending.connected);
+    Ending ending{{member_.as_holder(0)}, scheduler_.now()};
+    Holder& holder = ending.holder;
+    noted.get(holder.generation, holder.shared, holder.pid, ending.image_disks.all,
+              ending.undrained, ending.connected, ending.image_disks.disputed);
     scheduler_.reached("resume: went on draining for a holder");
     begin(name, std::move(ending));
   }
@@ -90,8 +94,8 @@ bool StrayWrites::update(const std::string& name, Lease& lease, std::vector<Done
   });
   Strays& strays = lease.strays;
   if (over == 0 && undrained == strays.undrained && connected == strays.connected) return false;
-  strays.undrained = undrained;
-  strays.connected = connected;
+  strays = {};
+  for (const Ending& ending : lease.endings) lease.count_in(ending);
   if (lease.endings.empty() && !lease.logged.empty())
     scheduler_.log(LogLevel::kInfo, "{} is kept no longer: its image disks have drained",
                    in_quotes(name));

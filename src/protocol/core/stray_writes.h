@@ -23,8 +23,8 @@ class StrayWrites {
 
   // All of one lease's.
   struct Strays {
-    Holder holder;        // The last one.
-    DiskSet image_disks;  // These three are as in Entry.
+    Holder holder;           // The last of those whose writes may still land.
+    NamedDisks image_disks;  // These three are as in Entry.
     DiskSet undrained;
     DiskSet connected;
   };
@@ -32,7 +32,7 @@ class StrayWrites {
   StrayWrites(Disks& disks, Membership& member, SessionCheck check_sessions, OnChange on_change);
 
   // The holder has just ended, and the kernel has finished its writes. It must have image disks.
-  void add(const std::string& lease, Holder holder, DiskSet image_disks, Done done);
+  void add(const std::string& lease, Holder holder, NamedDisks image_disks, Done done);
   // Null if the lease has none.
   const Strays* find(const std::string& lease) const;
   // Whether the lease has any. If so, `done` runs as the last one's release's would.
@@ -43,14 +43,14 @@ class StrayWrites {
 
  private:
   // One holder's.
-  struct Ending {
+  struct Ending : Strays {
     Time gone;
-    DiskSet undrained;
-    DiskSet connected;
     std::vector<Done> done;
   };
   struct Lease {
-    Strays strays;
+    void count_in(const Ending& ending);
+
+    Strays strays;  // The sum of the endings.
     std::list<Ending> endings;
     std::string logged;  // What the log last said that it waits for.
   };

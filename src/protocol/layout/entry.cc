@@ -12,16 +12,18 @@ constexpr uint8_t kHasValue = 0x80;
 // The generation clock takes 2,000 years to get there.
 constexpr int kTicketBits = 56;
 constexpr uint64_t kTicketMask = (uint64_t{1} << kTicketBits) - 1;
-// The image disks follow the ticket, and then what the entry covers.
+// The image disks follow the ticket, then whether any is disputed, and then what the entry covers.
+constexpr uint64_t kHasDispute = uint64_t{1} << 61;
 constexpr int kCoversShift = 62;
-static_assert(kTicketBits + kMaxDisks <= kCoversShift);
+static_assert(kTicketBits + kMaxDisks < kCoversShift);
 constexpr uint64_t kClean = uint64_t{1} << 40;
+constexpr int kTieShift = 41;
 
 // An offer and an abandoned entry stand in no queue, and have other uses for the ticket's place.
 uint64_t pack_ticket(const Entry& entry) {
   if (entry.is_open_offer()) {
     return (entry.offered_by & UINT32_MAX) | entry.drained.to_ullong() << 32 |
-           (entry.clean ? kClean : 0);
+           (entry.clean ? kClean : 0) | uint64_t{entry.tie} << kTieShift;
   }
   if (entry.is_abandoned()) return entry.undrained.to_ullong() | entry.connected.to_ullong() << 8;
   return entry.ticket & kTicketMask;
@@ -33,6 +35,7 @@ void unpack_ticket(uint64_t packed, Entry& entry) {
     entry.offered_by = static_cast<uint32_t>(packed);
     entry.drained = packed >> 32;
     entry.clean = (packed & kClean) != 0;
+    entry.tie = packed >> kTieShift;
   } else if (entry.is_abandoned()) {
     entry.undrained = packed;
     entry.connected = packed >> 8;
@@ -44,12 +47,14 @@ constexpr int kDateShift = 20;
 
 uint64_t pack_pid(const Entry& entry) {
   if (entry.state == EntryState::kOfferingShare) return entry.pid | entry.offered_by >> 32 << 32;
-  const uint64_t date = entry.state == EntryState::kOffered ? entry.ticket >> kDateShift : 0;
+  if (entry.state != EntryState::kOffered) return entry.pid | entry.disputed.to_ullong() << 32;
+  const uint64_t date = entry.ticket >> kDateShift;
   return entry.pid | (date <= UINT32_MAX ? date << 32 : 0);
 }
 
 void unpack_pid(uint64_t packed, Entry& entry) {
   entry.pid = static_cast<uint32_t>(packed);
+  if (!entry.is_open_offer()) entry.disputed &= packed >> 32;
   if (entry.state == EntryState::kOfferingShare) entry.offered_by |= packed >> 32 << 32;
   if (entry.state == EntryState::kOffered)
     entry.ticket = std::max(entry.ticket, packed >> 32 << kDateShift);
@@ -115,6 +120,7 @@ void encode_entry(const Entry& entry, ExtentBuilder& out) {
                    (entry.taken != 0 ? kHasTaken : 0) | (entry.has_value ? kHasValue : 0))
       .put(entry.generation)
       .put<uint64_t>(pack_ticket(entry) | entry.image_disks.to_ullong() << kTicketBits |
+                     (entry.disputed.any() ? kHasDispute : 0) |
                      uint64_t{static_cast<uint8_t>(entry.covers)} << kCoversShift)
       .put<uint64_t>(entry.taken != 0 ? entry.taken : pack_pid(entry))
       .put_text(entry.lease);
@@ -132,6 +138,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries, const 
     const auto ticket_and_disks = fields.get<uint64_t>();
     unpack_ticket(ticket_and_disks & kTicketMask, entry);
     entry.image_disks = ticket_and_disks >> kTicketBits;
+    if ((ticket_and_disks & kHasDispute) != 0) entry.disputed = entry.image_disks;
     entry.covers = static_cast<Covers>(ticket_and_disks >> kCoversShift);
     if (const auto either = fields.get<uint64_t>(); (flags & kHasTaken) != 0) {
       entry.taken = either;

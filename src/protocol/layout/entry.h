@@ -9,6 +9,7 @@
 
 #include "protocol/layout/filter.h"
 #include "protocol/layout/layout.h"
+#include "protocol/layout/named_disks.h"
 #include "protocol/layout/sector.h"
 
 namespace tenure {
@@ -54,8 +55,18 @@ struct Entry {
   DiskSet connected;  // Those of `undrained` to which its host may still deliver some.
   Covers covers = Covers::kNothing;
   bool clean = false;  // Of an open offer, and stored beside `drained`: see Node::offer_clean.
+  uint16_t tie = 0;    // The same: see Tie.
+  // As in NamedDisks. It is stored beside `pid`. If that place is in use, it reads back as all of
+  // `image_disks`, which can only add to a drain.
+  DiskSet disputed;
 
   bool operator==(const Entry&) const = default;
+
+  NamedDisks named_disks() const { return {image_disks, disputed}; }
+  void name_disks(const NamedDisks& named) {
+    image_disks = named.all;
+    disputed = named.disputed;
+  }
 
   bool is_abandoned() const { return phase == Phase::kAbandoned; }
   bool has_ended() const { return phase == Phase::kEnding || is_abandoned(); }

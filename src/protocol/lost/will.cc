@@ -399,14 +399,14 @@ std::shared_ptr<Will::Part> Will::make_part(const Blob& blob, std::string_view p
 }
 
 // Null if there is no room.
-Will::Own* Will::admit(const std::string& lease) {
+Will::Own* Will::admit(const std::string& lease, Room room) {
   const Waiting& holding = waiting_.at(lease);
   Own item{{.lease = lease, .holder = self_.host_name}};
   if (auto copy = holding.is_deferred ? aside_.extract(lease) : decltype(aside_)::node_type()) {
     item = std::move(copy.mapped());
   } else {
-    if (!space_.fits_an_index(item_bytes_ + item.bytes(), Room::kNew)) return nullptr;
-    item.receipt = take_slot(kReceipt, Room::kNew);
+    if (!space_.fits_an_index(item_bytes_ + item.bytes(), room)) return nullptr;
+    item.receipt = take_slot(kReceipt, room);
     if (item.receipt == kNoSlot) return nullptr;
     item_bytes_ += item.bytes();
   }
@@ -432,7 +432,8 @@ void Will::admit_all() {
   uint16_t unlisted = 0;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto& [lease, holding] = *next++;
-    if (!holding.rests && !holding.is_deferred && admit(lease) == nullptr) ++unlisted;
+    const Room room = holding.user == 0 ? Room::kNew : Room::kSpare;
+    if (!holding.rests && !holding.is_deferred && admit(lease, room) == nullptr) ++unlisted;
   }
   if (std::exchange(head_.unlisted, unlisted) == 0 && unlisted > 0) {
     scheduler_.log(LogLevel::kWarning,

@@ -18,6 +18,7 @@ struct Holding {
   bool rests = false;  // It is on offer, or its holder has ended.
   // A rescue, or a tentative grant. It has no item until it is changed, or added again.
   bool is_deferred = false;
+  uint32_t user = 0;  // As in AcquireRequest.
 };
 using Holdings = std::map<std::string, Holding>;
 
@@ -105,7 +106,7 @@ class Will {
   bool take_room(const Estates::Found& lost, Room room);
   std::shared_ptr<Part> make_part(const Blob& blob, std::string_view packed) const;
   void free(const Own& item);
-  Own* admit(const std::string& lease);
+  Own* admit(const std::string& lease, Room room = Room::kNew);
   void admit_all();
   void unlist(const std::string& lease, Item::State state);
   void unlist(Own& item, Item::State state);

@@ -26,8 +26,12 @@ uint32_t WillSpace::end_of_slots(Room room) const {
 // Leases alone cannot take all the room from definitions.
 Slot WillSpace::take_slot(Use use, Room room) {
   constexpr uint32_t kRun = 32;
-  const uint32_t most =
-      std::min(sectors_ * 9 / 16, bodies_.empty() ? sectors_ : bodies_.rbegin()->first);
+  const uint32_t bodies = bodies_.empty() ? indexes() : bodies_.rbegin()->first;
+  const uint32_t all = sectors_ * 9 / 16;
+  const uint32_t most = std::min(all, bodies);
+  if (room == Room::kSpare &&
+      (end_of_slots(room) + all / 4 >= all || end_of_slots(room) + indexes() / 4 >= bodies))
+    return kNoSlot;
   if (end_of_slots(room) >= most) return kNoSlot;
   if (free_.empty() && slots_ < most) {
     for (uint32_t left = slots_ + 4 * kRun < most ? kRun : 1; left > 0; --left)
@@ -56,8 +60,8 @@ bool WillSpace::place(Blob& body, Room room) {
 
 bool WillSpace::fits_an_index(size_t item_bytes, Room room) const {
   constexpr size_t kOverhead = 8;
-  return most_compressed(item_bytes + kOverhead) <=
-         (index_sectors() - kept_slots(room) / 2) * kPayloadBytes;
+  const uint32_t kept = kept_slots(room) / 2 + (room == Room::kSpare ? index_sectors() / 4 : 0);
+  return most_compressed(item_bytes + kOverhead) <= (index_sectors() - kept) * kPayloadBytes;
 }
 
 }  // namespace tenure::wills

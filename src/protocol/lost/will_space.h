@@ -9,7 +9,8 @@ namespace tenure::wills {
 
 // A little of each will is kept for guests that this host answers for already, so that a full will
 // can still replace a definition, or take over what its ID's last holder left.
-enum class Room { kNew, kPromised };
+// An unprivileged user's lease gets only spare room, which leaves a quarter free for root's.
+enum class Room { kSpare, kNew, kPromised };
 
 // Shares out the sectors of one will:
 //
@@ -48,7 +49,7 @@ class WillSpace {
  private:
   uint32_t index_sectors() const { return sectors_ / 8; }
   uint32_t indexes() const { return sectors_ - 2 * index_sectors(); }
-  uint32_t kept_slots(Room room) const { return room == Room::kNew ? sectors_ / 128 : 0; }
+  uint32_t kept_slots(Room room) const { return room != Room::kPromised ? sectors_ / 128 : 0; }
   uint32_t end_of_slots(Room room) const;
 
   const uint32_t sectors_;

@@ -11,6 +11,7 @@ constexpr size_t kFewSuspects = 48;
 // Places in queues must not use up the room for leases, but even a full host gets a few.
 constexpr size_t kRoomForQueues = kMaxLeasesPerHost / 4;
 constexpr size_t kLeastPlacesInLine = 64;
+constexpr Duration kOutOfLinesFor = 1s;
 // Enough for a drain check on a healthy disk, so that a usual takeover needs only one ballot.
 constexpr Duration kKeepsClaimFor = 2800ms;
 // A storm slows the checks too. Until one has passed, a rival would only wait in the winner's
@@ -52,7 +53,15 @@ DiskSet BallotPacer::writable() const {
 bool BallotPacer::may_stand_in_line() const {
   const Ledger& ledger = member_.ledger();
   return (ledger.size() < kRoomForQueues || ledger.in_line() < kLeastPlacesInLine) &&
-         voting_.can_vote() && !roster_.is_on_probation();
+         voting_.can_vote() && !roster_.is_on_probation() &&
+         scheduler_.now() >= out_of_lines_until_;
+}
+
+bool BallotPacer::keep_out_of_lines() {
+  const Time now = scheduler_.now();
+  if (now < out_of_lines_until_) return false;
+  out_of_lines_until_ = now + kOutOfLinesFor;
+  return true;
 }
 
 Task<Sight> BallotPacer::run_first_round(Bid& bid, Task<Sight> round) {

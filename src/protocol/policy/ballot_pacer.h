@@ -40,6 +40,9 @@ class BallotPacer final : public BallotPolicy {
   const CanVote& voting() const { return voting_; }
   RightOfWay& right_of_way() { return way_; }
 
+  // For a moment, as a claim needs the room. Returns false if that is so already.
+  bool keep_out_of_lines();
+
  private:
   Task<> await_disks(const Bid& bid);
   DiskSet writable() const;
@@ -52,6 +55,7 @@ class BallotPacer final : public BallotPolicy {
   CanVote voting_;
   RightOfWay way_;
   Crowds crowds_;
+  Time out_of_lines_until_ = kLongAgo;
   Duration last_round_{};
   Time last_round_ended_ = kLongAgo;
 };

@@ -22,6 +22,7 @@ constexpr int kTurnsInLatencies = 4;
 // Two hosts may share with one generation, so the one that a presenter watches may be the wrong
 // one.
 constexpr Duration kSeekShareAgainAfter = 1s;
+constexpr Duration kLookAtOwnShareEvery = 20ms;
 // A record that could not be read may come to light.
 constexpr Duration kRecheckHiddenAfter = 1s;
 
@@ -55,7 +56,8 @@ ContentionPolicy::ContentionPolicy(Disks& disks, Roster& roster, Areas& areas, B
 
 Task<std::optional<Outcome>> ContentionPolicy::look(Bid& bid, const Manner& manner) {
   // A handover is expected, and its guest is paused until it ends.
-  if (bid.presents != 0 || bid.stage == Stage::kClaiming || bid.stage == Stage::kWon)
+  if (bid.presents != 0 || bid.overtakes || bid.stage == Stage::kClaiming ||
+      bid.stage == Stage::kWon)
     co_return std::nullopt;
   if (!manner.takes_over) co_await way_.await_turn();
   if (manner.next == Next::kLookAtFront) co_return co_await look_at_front(bid, manner);
@@ -142,7 +144,7 @@ Task<> ContentionPolicy::back_off(Bid& bid, Manner& manner, const Outcome& outco
   } else if (outcome.kind == Kind::kUndrained) {
     co_await await_drain(bid, manner, outcome);
   } else if (bid.presents != 0 && bid.shared) {
-    co_await exits_.await(bid, outcome, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
+    co_await await_offer_of_share(bid, outcome);
   } else if (bid.presents != 0 || bid.stage == Stage::kClaiming || outcome.ticket == 0) {
     co_await exits_.await(bid, outcome, Pace::kQuick, kNever);
   } else if (outcome.kind == Kind::kQueued) {
@@ -152,10 +154,25 @@ Task<> ContentionPolicy::back_off(Bid& bid, Manner& manner, const Outcome& outco
   }
 }
 
+Task<> ContentionPolicy::await_offer_of_share(const Bid& bid, const Outcome& giver) {
+  const Time end = scheduler_.now() + kSeekShareAgainAfter;
+  if (giver.host.id != member_.id()) {
+    co_await exits_.await(bid, giver, Pace::kQuick, end);
+    co_return;
+  }
+  const auto is_as_it_was = [&] {
+    const Entry* const entry = member_.ledger().find(bid.lease);
+    return entry != nullptr && entry->state == EntryState::kSharing;
+  };
+  do {
+    co_await scheduler_.sleep(kLookAtOwnShareEvery);
+  } while (is_as_it_was() && scheduler_.now() < end);
+}
+
 Task<bool> ContentionPolicy::await_news_of_drain(const Bid& bid, Outcome drain) {
   const HostId id = drain.host.id;
   if (!drain.awaits_drain()) {
-    co_await exits_.await(bid, drain, Pace::kQuick, scheduler_.now() + kSeekShareAgainAfter);
+    co_await await_offer_of_share(bid, drain);
   } else if (drain.kind == Kind::kAbandoned) {
     co_await exits_.await(bid, drain, Pace::kQuick, kNever);
   } else if (id == 0) {

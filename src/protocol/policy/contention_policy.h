@@ -42,6 +42,7 @@ class ContentionPolicy {
 
   Task<bool> in_crowd();
 
+  Task<> await_offer_of_share(const Bid& bid, const Outcome& giver);
   Task<> await_drain(Bid& bid, Manner& manner, const Outcome& undrained);
   Task<> await_own_check(const Bid& bid, const Outcome& undrained);
   Task<> await_rival(Bid& bid, Manner& manner, const Outcome& rival);

@@ -17,11 +17,11 @@ Holder holder_of(const Holder& host, const Entry& entry) {
   return {host.id, host.epoch, host.host_name, entry.generation, entry.is_a_readers(), entry.pid};
 }
 
-// As Handovers::rest would write it.
+// As Handovers::rest would write it, but an offer is not open while a claim covers it.
 Entry covered_by(const Entry& claim) {
   const bool is_ending = claim.covers == Covers::kEnding;
   return {.lease = claim.lease,
-          .state = is_ending ? EntryState::kHeld : EntryState::kOffered,
+          .state = is_ending ? EntryState::kHeld : EntryState::kClosing,
           .generation = claim.generation,
           .phase = is_ending ? Phase::kEnding : Phase::kGranted,
           .image_disks = claim.image_disks};
@@ -93,6 +93,7 @@ Directory::Remains& Directory::remains_of(std::string_view lease) {
 
 void Directory::add(const Holder& host, std::span<const Entry> entries) {
   for (const Entry& entry : entries) {
+    if (!only_.empty() && !only_.contains(entry.lease)) continue;
     if (entry.taken != 0) {
       Remains& remains = remains_of(entry.lease);
       Generation& taken =
@@ -179,6 +180,7 @@ void Directory::add_holding(Holder host, const Entry& entry, const Entry* value,
   status.holder = std::move(host);
   status.offered = entry.is_offer() || covers_offer;
   status.image_disks = entry.image_disks;
+  if (entry.is_open_offer()) status.tie = entry.tie;
   if (value != nullptr) status.value = value->value;
 }
 
@@ -261,7 +263,7 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
   const auto undrained = [&](HostId id) { return disks.all() & ~roster.drained(id); };
   std::erase_if(ids, [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); });
   const auto only = leases.size() == 1 ? std::optional(LeaseKey::of(leases[0])) : std::nullopt;
-  Directory directory;
+  Directory directory(leases);
   for (size_t i = 0; i < ids.size(); ++i) {
     const HostId id = ids[i];
     for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next)

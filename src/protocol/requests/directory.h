@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,6 +29,10 @@ const Entry* find_value(std::span<const Entry> entries, const Entry& holding);
 // Works out who holds what from hosts' entries, which may be read at different moments.
 class Directory {
  public:
+  Directory() = default;
+  // It keeps nothing of other leases, unless there are no names.
+  explicit Directory(const std::vector<std::string>& only) : only_(only.begin(), only.end()) {}
+
   // Add hosts in the order of their IDs, with their entries sorted by name. The generation in
   // `host` is not used.
   void add(const Holder& host, std::span<const Entry> entries);
@@ -62,6 +67,7 @@ class Directory {
   Remains& add_strays(std::string_view lease, const Holder& holder, DiskSet undrained);
   LeaseStatus conclude(LeaseStatus status) const;
 
+  std::set<std::string, std::less<>> only_;
   std::map<std::string, LeaseStatus, std::less<>> known_;
   std::map<std::string, Remains, std::less<>> remains_;
   DiskSet undrained_for_unknown_;

@@ -43,10 +43,12 @@ class Leases {
   void cancel(RequestId id);
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
+  bool holds(const std::string& name, Generation generation);
+  size_t spent_room() const { return member_ != nullptr ? member_->ledger().spent_room() : 0; }
   void keep_until(const std::string& name, Generation generation, std::string what);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user,
-                           bool clean = false);
+                           bool clean = false, Tie tie = 0);
   DiskSet drain_for_clean_offer(Time watched, DiskSet image_disks);
   bool may_present_share(const std::string& name, uint32_t user) const {
     return shares_ && shares_->may_present(name, user);
@@ -96,7 +98,7 @@ class Leases {
     bool is_held() const { return state == LeaseState::kHeld || state == LeaseState::kEnding; }
 
     std::set<RequestId> queue;
-    std::set<RequestId> presenters;  // Those in the queue who present a generation. They go first.
+    std::set<RequestId> presenters;  // Those in the queue who present or overtake. They go first.
     std::set<RequestId> waiting_writers;  // Those in the queue who wait, and not for a share.
     std::set<RequestId> parked;           // Those in the queue who let others by.
     std::optional<Refusal> refusal;       // What last stood in the way.
@@ -110,6 +112,7 @@ class Leases {
     Time holder_ended;
     Holder holder;             // The last that held it alone.
     DiskSet image_disks;       // Of that holder.
+    uint32_t user = 0;         // The same, as in AcquireRequest.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
     Time awaits_wills_since = kNever;
@@ -150,6 +153,7 @@ class Leases {
   bool turn_away(const Lease& lease, RequestId id);
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
   Task<Outcome> attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner);
+  Task<bool> make_room(Time deadline);
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
   void conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end);
   Result<> check_queues_for(const AcquireRequest& request) const;

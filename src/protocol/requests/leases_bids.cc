@@ -9,6 +9,10 @@ namespace tenure {
 using Kind = Outcome::Kind;
 using Stage = Bid::Stage;
 
+// A spent entry goes in about 2 s, so even a request that does not wait tries this long.
+constexpr Duration kPatienceWithRoom = 5s;
+constexpr Duration kLookForRoomEvery = 100ms;
+
 // Returns once the request is granted, is gone or has lost its place.
 Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (turn_away(lease, id)) co_return;
@@ -53,13 +57,15 @@ bool Leases::turn_away(const Lease& lease, RequestId id) {
   // A lease is never shared and on offer to a writer at once.
   const bool is_outdated =
       lease.state == (asked.shared ? LeaseState::kOffered : LeaseState::kShared);
+  const Outcome outdated =
+      asked.overtakes && is_outdated ? own_obstacle(name, lease) : Outcome{Kind::kOutdated};
   const bool is_anothers =
-      asked.presents != 0 &&
+      asked.presents != 0 && !asked.takes_back &&
       ((asked.presents == offered(name) && !may_take(asked.user, handovers_->offer(name).user)) ||
        (asked.shared && asked.presents == shares_->generation(name) &&
-        !shares_->may_present(name, asked.user)));
+        !shares_->may_hope_to_present(name, asked.user)));
   if (!is_outdated && !is_anothers) return false;
-  AcquireResult result = explain({is_outdated ? Kind::kOutdated : Kind::kForbidden}, asked);
+  AcquireResult result = explain(is_outdated ? outdated : Outcome{Kind::kForbidden}, asked);
   withdraw(id)(std::move(result));
   return true;
 }
@@ -69,13 +75,19 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   // The share that a reader came to join may have ended since.
   if (is_pending(id) && !check_cordon_for(requests_.at(id).asked) && end_if_due(id)) co_return;
   bid.joins = shares_->generation(bid.lease);
-  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease);
+  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease).all;
+  Time full_since = kNever;
   const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;
   const bool rescues = only_if_lost && requests_.at(id).asked.if_lost != kAnyGeneration;
   if (!only_if_lost) lease.awaits_wills_since = kNever;
   if (lost_ && only_if_lost && !co_await ask_wills(id, bid)) co_return;
   for (Manner manner{.takes_over = rescues && scheduler_.defends("rescues-are-takeovers")};;) {
     const Outcome outcome = co_await attempt(bid, lease, id, manner);
+    if (outcome.kind == Kind::kFull && is_pending(id)) {
+      full_since = std::min(full_since, scheduler_.now());
+      if (co_await make_room(std::max(requests_.at(id).deadline, full_since + kPatienceWithRoom)))
+        continue;
+    }
     if (outcome.kind == Kind::kWon || outcome.kind == Kind::kFull ||
         outcome.kind == Kind::kOutdated || outcome.kind == Kind::kForbidden) {
       end = outcome;
@@ -115,6 +127,23 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   }
   outcome.unconfirmed = contention_->may_be_outdated(bid, manner, outcome);
   co_return outcome;
+}
+
+// Entries that stand for no grant must not keep one out. Places in line are given up, and spent
+// entries are waited for. Returns whether another attempt may find room.
+Task<bool> Leases::make_room(Time deadline) {
+  if (scheduler_.now() >= deadline || !scheduler_.defends("only-grants-fill-a-host"))
+    co_return false;
+  const Ledger& ledger = member_->ledger();
+  if (ledger.in_line() > 0 && pacer_->keep_out_of_lines()) {
+    for (auto& [name, lease] : leases_) {
+      const Entry* const entry = ledger.find(name);
+      if (entry != nullptr && entry->is_in_line()) await_write(lease, [] {});
+    }
+  }
+  if (ledger.in_line() + ledger.spent_room() == 0) co_return false;
+  co_await scheduler_.sleep(kLookForRoomEvery);
+  co_return true;
 }
 
 void Leases::note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle) {

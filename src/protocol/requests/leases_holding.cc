@@ -13,9 +13,13 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder = member_->as_holder(bid.generation);
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
+  lease.user = requests_.at(id).asked.user;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
-  if (lost_) lost_->note_grant(requests_.at(id).asked, {bid.generation, bid.image_disks});
+  if (lost_)
+    lost_->note_grant(
+        requests_.at(id).asked,
+        {.generation = bid.generation, .image_disks = bid.image_disks, .user = lease.user});
   watches_.announce(bid);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");
@@ -28,15 +32,20 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
 // The winner's ballot also serves the readers that were behind it then, as far as the first writer.
 void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
   std::vector<RequestId> readers{winner};
+  const NamedDisks written = member_->ledger().find(bid.lease)->named_disks();
   for (const RequestId id : lease.presenters.empty() ? lease.queue : lease.presenters) {
     const AcquireRequest& asked = requests_.at(id).asked;
     if (!asked.shared || asked.presents != 0 || id > lease.claim_covers) break;
-    if (id != winner && (image_disks_of(id) & ~bid.image_disks).none()) readers.push_back(id);
+    const DiskSet disks = image_disks_of(id);
+    if (id != winner && (disks & ~bid.image_disks).none() &&
+        (written | NamedDisks{disks}) == written)
+      readers.push_back(id);
   }
   for (const RequestId id : readers) {
     // An earlier reader's callback may have cancelled this one, or told the host to leave.
     if (shut_ || !is_pending(id)) continue;
-    shares_->add_reader(bid.lease, bid.generation, image_disks_of(id), requests_.at(id).asked.pid);
+    shares_->add_reader(bid.lease, bid.generation, image_disks_of(id), requests_.at(id).asked.pid,
+                        requests_.at(id).asked.user);
     move(bid.lease, lease, State::kShared);
     withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
   }
@@ -45,6 +54,12 @@ void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
 Leases::Lease* Leases::held_alone(const std::string& name) {
   const auto found = leases_.find(name);
   return found != leases_.end() && found->second.is_held() ? &found->second : nullptr;
+}
+
+bool Leases::holds(const std::string& name, Generation generation) {
+  if (shares_ && shares_->has_reader(name)) return shares_->generation(name) == generation;
+  const Lease* const lease = held_alone(name);
+  return lease != nullptr && lease->holder.generation == generation;
 }
 
 void Leases::keep_until(const std::string& name, Generation generation, std::string what) {
@@ -80,7 +95,7 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
   if (lease == nullptr) return failure("this host does not hold that lease");
   if (may_have_strays(*lease, lease->image_disks, writes)) {
     scheduler_.reached("leases: drained for a holder that died");
-    strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
+    strays_->add(name, lease->holder, {lease->image_disks}, std::exchange(done, [] {}));
   }
   move(name, *lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
   await_write(*lease, std::move(done));
@@ -90,8 +105,8 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
 // A reader may write, as the guests on a cluster file system do, so a dead one is drained for.
 void Leases::drain_for_reader(const std::string& name, ImageWrites writes,
                               std::function<void()>& done) {
-  const DiskSet image_disks = shares_->image_disks(name);
-  if (may_have_strays(leases_.at(name), image_disks, writes)) {
+  const NamedDisks image_disks = shares_->image_disks(name);
+  if (may_have_strays(leases_.at(name), image_disks.all, writes)) {
     scheduler_.reached("shares: drained for a reader that died");
     Holder reader = member_->as_holder(shares_->generation(name), true);
     reader.pid = member_->ledger().find(name)->pid;
@@ -137,7 +152,7 @@ DiskSet Leases::drain_for_clean_offer(Time watched, DiskSet image_disks) {
 }
 
 Result<Generation> Leases::offer(const std::string& name, std::function<void()> done, uint32_t user,
-                                 bool clean) {
+                                 bool clean, Tie tie) {
   if (shares_ && shares_->has_reader(name)) {
     drain_for_reader(name, ImageWrites::kEnded, done);
     shares_->offer(name, user, std::move(done));
@@ -146,11 +161,12 @@ Result<Generation> Leases::offer(const std::string& name, std::function<void()> 
   Lease* const lease = held_alone(name);
   if (lease == nullptr) return failure("this host does not hold that lease");
   if (may_have_strays(*lease, lease->image_disks, ImageWrites::kEnded))
-    strays_->add(name, lease->holder, lease->image_disks, std::exchange(done, [] {}));
+    strays_->add(name, lease->holder, {lease->image_disks}, std::exchange(done, [] {}));
   handovers_->open_offer(name, {.generation = lease->holder.generation,
                                 .user = user,
                                 .drained = lease->image_disks,
-                                .clean = clean});
+                                .clean = clean,
+                                .tie = tie});
   move(name, *lease, State::kOffered);
   await_write(*lease, std::move(done));
   return lease->holder.generation;

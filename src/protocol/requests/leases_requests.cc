@@ -38,7 +38,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
     Lease& lease = find_or_add(request.lease);
     lease.queue.insert(id);
     if (!request.shared && request.wait > 0s) lease.waiting_writers.insert(id);
-    if (request.presents != 0) lease.add_presenter(id);
+    if (request.presents != 0 || request.overtakes) lease.add_presenter(id);
     lease.changed.notify();
   }
   requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
@@ -267,6 +267,7 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
       return asked.presents == 0 && has_waiting_presenter(lease) ? std::optional(queued)
                                                                  : std::nullopt;
   } else if (asked.shared && asked.presents == 0 && last.host.shared) {
+    if (asked.overtakes) return std::nullopt;
     // Other readers keep a reader out only by way of an earlier request that waits for them.
     return is_behind_a_waiter(lease, id) ? std::optional(queued) : std::nullopt;
   }

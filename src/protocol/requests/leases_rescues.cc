@@ -11,7 +11,10 @@ void Leases::start_wills() {
   if (!lost_) return;
   wills::Holdings kept;
   for (const auto& [name, lease] : leases_) {
-    if (lease.is_held()) kept[name] = {lease.holder.generation, lease.image_disks};
+    if (lease.is_held())
+      kept[name] = {.generation = lease.holder.generation,
+                    .image_disks = lease.image_disks,
+                    .user = lease.user};
     if (lease.state == State::kOffered)
       kept[name] = {offered(name), handovers_->offer(name).drained, true};
   }

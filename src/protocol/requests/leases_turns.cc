@@ -17,7 +17,7 @@ Outcome waiting_for(const StrayWrites::Strays& strays, DiskSet undrained, DiskSe
           .host = strays.holder,
           .undrained = undrained,
           .checks_since = kNever,
-          .unmapped = strays.image_disks == all};
+          .unmapped = strays.image_disks.all == all};
 }
 
 }  // namespace
