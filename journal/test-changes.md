@@ -402,3 +402,6 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 ## An upgrade's floor
 
 `Upgrade.KeepsTheClusterAndItsTimersAndGenerationsStillRise` demanded a floor of 2<sup>45</sup> above the old disks' generations, which is the cause of [K212](bugs/K212.md). It now demands exactly the floor that a format of that date has.
+## Crossed faults that the one probation delays
+
+The fixes of K251 and K255 make 13 of the 800 runs miss a time: see [their cost](one-probation.md#what-it-costs). No limit changed. Each is now a strict expected failure of U20, and must pass without that one defence. Run 674 is no longer excused its refusal.

@@ -7,7 +7,14 @@ from crossed_faults.sweep import failures_of, generate, judge, simulate
 
 RUNS = 100
 # The runs that show U20, and how each fails. Any other kind of failure in them still counts.
-U20 = {134: ["late"], 407: ["refused"], 674: ["refused", "late"], 677: ["late"]}
+U20 = {134: ["late"], 407: ["refused"], 674: ["late"], 677: ["late"]}
+# In these it is every daemon that was away, and not the arrays.
+U20 |= {2: ["refused", "late"], 81: ["refused"], 106: ["refused"], 307: ["late"], 319: ["late"],
+        431: ["refused", "late"], 506: ["late"], 591: ["refused"]}
+# In these an array stalls for good just after a power loss.
+UNDRAINED = {5: ["refused"], 187: ["refused", "hang"], 363: ["refused"], 385: ["refused"],
+             630: ["refused"]}
+U20 |= UNDRAINED
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))
@@ -25,7 +32,8 @@ def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tm
 
 @pytest.mark.parametrize("index", U20)
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
-    monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
+    defence = "lost-claims-are-drained" if index in UNDRAINED else "hosts-check-in"
+    monkeypatch.setenv("TENURE_SIM_WITHOUT", defence)
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
 
 

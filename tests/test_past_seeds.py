@@ -7,8 +7,8 @@ import pytest
 from simulated import open_bug
 
 
-@pytest.mark.parametrize("seed", [4774, 20179, 21276, 24828, 34616, 301299, 308851, 9304608,
-                                  12046150, 13041158, 15028525, 31019553])
+@pytest.mark.parametrize("seed", [4774, 20179, 21276, 24828, 34616, 301299, 308851, 710675,
+                                  9304608, 12046150, 13041158, 15028525, 31019553])
 def test_the_seed_passes(bin_dir, seed):
     done = subprocess.run([bin_dir / "tenure-sim", "seed", str(seed)], capture_output=True,
                           text=True)
@@ -28,6 +28,5 @@ def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_d
 
 
 @open_bug("Z96: a request has no answer long after its wait")
-@pytest.mark.parametrize("seed", [710675, 714324])
-def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
-    test_the_seed_passes(bin_dir, seed)
+def test_every_request_is_answered_soon_after_its_wait(bin_dir):
+    test_the_seed_passes(bin_dir, 714324)

@@ -2,32 +2,34 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`
+- **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc`
 - **Found by:** the sweep of crossed faults
-- **Known issue:** If most of the arrays break their connections for over 5 s, and a host dies within a fence time before they return, no lease is granted until a fence time after that. If an array is lost meanwhile, no lease that has it among its image disks is granted until it returns. Release 0.3.0 granted at once. Ask with a wait of over a fence time.
+- **Known issue:** If most of the arrays or all of the daemons are away for over 5 s, and a host dies within a fence time before they return, no lease is granted until a fence time after that. Ask with a wait of over a fence time. If an array stalls meanwhile, or just after a power loss, no lease that has it among its image disks is granted until it drains or is declared gone.
 
-**This is a regression,** and the price of [K6](K6.md)'s fix.
+**This is a regression,** and the price of the fixes of [K6](K6.md), [K251](K251.md) and [K255](K255.md).
 
 ## How it showed
 
-In 3 of the sweep's first 800 runs, a host dies around a restart of every array.
+In 17 of the sweep's first 800 runs.
 
-| Run | What is worse |
+| Runs | What is worse |
 | --- | --- |
-| 677 | A new lease is granted 26 s after the arrays return (`fast`), where 6 s are allowed. |
-| 674 | So is a free one, after 38 s. A host that is cut from one array 7 s after the restart never grants a lease whose image is there. |
-| 407 | One array holds writes for good from 9 s after the restart. No host that ran then grants a lease whose image is there. |
-
-All three pass without the switch `hosts-check-in`.
+| 134, 674, 677 | A host dies around a restart of every array. A new lease is granted 26 s after they return (`fast`), where 6 s are allowed. |
+| 2, 81, 106, 307, 319, 431, 506, 591 | The same, but it is every daemon that is away. |
+| 407 | One array then holds writes for good. No lease whose image is there is granted. |
+| 5, 187, 363, 385, 630 | The same after a power loss. |
 
 ## Cause
 
-A restart that takes two renewals and 3 s could be a restore, so every host must check in. A dead one never does. It could be a holder that is cut off, with any lease that the
-copies lack. So it is outlasted, and each grant then waits for a drain check on its image disks. With renewals 10 s apart that took an outage of 23 s. It now takes 5 s.
+An absence of two renewals and 3 s could hide a restore, so every host must check in. A dead one never does. It could be a holder that is cut off, with any lease that the
+copies lack. So it is outlasted, and each grant then waits for a drain check on its image disks.
 
-## Options
+## Fix
 
-| Change | Cost |
-| --- | --- |
-| Believe disks that are back within 23 s | It mends 674 and 677 only, and a restore that quick could give two holders: [Q1](Q1.md) grows. |
-| Take a peer's word that an array has drained since the check-ins | It mends the refusal in 674. It is a new rule, which needs a model. |
+A host that had lost its path to one array used to wait for that check for good. It now takes the word of a peer that has made it.
+
+The rest is what safety costs. Believing disks that are back within 23 s would mend two runs, but a restore that quick could then give two holders: [Q1](Q1.md) would grow.
+
+## Cost
+
+None.

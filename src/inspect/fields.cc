@@ -135,7 +135,7 @@ Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_settled, disowned,
                reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used, lacks,
                level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes,
-               open_ids, release, leases] = pulse;
+               owes_drains, open_ids, release, leases] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -151,6 +151,7 @@ Json pulse(const Pulse& pulse) {
           {"needs", to_seconds(needs)},
           {"has_its_span", has_its_span},
           {"votes", votes},
+          {"owes_drains", places_in(owes_drains)},
           {"open_ids", open_ids},
           {"release", release_as_text(release)},
           {"leases", leases},

@@ -19,7 +19,6 @@
 #include "protocol/trust/admission.h"
 #include "protocol/trust/cache_vouching.h"
 #include "protocol/trust/laggards.h"
-#include "protocol/trust/probation.h"
 
 namespace tenure {
 namespace {
@@ -159,6 +158,7 @@ class Node::Impl {
     member_ = std::make_unique<Membership>(disks_, *roster_, watchdog_, *recovery_, identity->id,
                                            identity->incarnation, identity->host_name, kLongAgo);
     member_->resume(notebook_);
+    recovery_->resume(member_->date());
     leases_.open(*roster_, *areas_, *member_);
     kept_ = leases_.resume();
     reconnects_until_ = scheduler_.now() + kTimeToReconnect;
@@ -226,6 +226,7 @@ class Node::Impl {
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
     make_parts();
+    recovery_->start();
     crowd_.emplace(disks_, *roster_, *recovery_, config_.host_id);
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, *crowd_, config_.host_name,
                     config_.host_id);
@@ -259,9 +260,8 @@ class Node::Impl {
     if (config_.keeps_events)
       roster_->on_verdict([this](HostId id) { chronicle_.record_verdict(*roster_, id); });
     areas_.emplace(disks_, *roster_);
-    recovery_.emplace(disks_, *roster_);
+    recovery_.emplace(disks_, *roster_, notebook_);
     if (disks_.layout().has_cache()) cache_vouching_.emplace(disks_, *roster_);
-    errands_.spawn(serve_probation(disks_, *roster_, recovery_->await_first_audit()));
     if (!config_.follows_cordons) return;
     leases_.set_cordoned(std::nullopt);
     const std::optional<Membership::Identity> kept = Membership::identity_in(notebook_);

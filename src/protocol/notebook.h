@@ -28,6 +28,7 @@ class Notebook {
     kPulses = 'u',     // The slots of the ring that are in use.
     kSpans = 'a',      // Those of its last two pulses, and what they go by.
     kSightings = 't',  // When this host saw its peers' pulses.
+    kProbation = 'b',  // Its doubt of disks that may have been restored, and the drains it owes.
     kEntries = 'e',    // By sector of the area.
     kHandover = 'o',   // By lease: the open offer, and the offer taken.
     kHolding = 'h',    // By lease: a grant that has not ended.

@@ -395,14 +395,14 @@ DiskSet Roster::vacated(HostId id) const {
   DiskSet disks = drained(id);
   if (scheduler_.defends("a-stray-keeps-its-id")) disks &= strays_.drained(id);
   if (scheduler_.defends("an-id-is-drained-of-unseen-holders"))
-    disks &= disks_.drained_since(hidden_.unseen_ended_by());
+    disks &= hidden_.drained_of_the_unseen();
   return disks;
 }
 
 void Roster::vacate(HostId id) {
   drain_for(id, disks_.all());
   strays_.drain(id);
-  disks_.drain_since(hidden_.unseen_ended_by(), disks_.all());
+  hidden_.drain_for_the_unseen();
 }
 
 bool Roster::inherit_strays(HostId id) {

@@ -132,7 +132,7 @@ class Roster {
   // Whether Disks::longest_span covers every span that was earned before its connections began.
   bool knows_the_longest_span() const;
 
-  // Until then this host casts no ballot: see trust/probation.h.
+  // A host that has just started casts no ballot until then: see trust/probation.h.
   bool is_on_probation() const { return on_probation_; }
   void end_probation();
 

@@ -201,6 +201,7 @@ void Channel::note_success(uint64_t number, const Request& request) {
   newest_answered_ = std::max(newest_answered_, number);
   given_up_ = kNever;
   last_answer_ = scheduler_.now();
+  last_heard_ = std::max(last_heard_, request.sent);
   // A stall is not the disk's pace, and must not make this host slow to notice the next loss. So
   // the estimate falls at once, and rises only by steps of a round trip.
   const Duration took = last_answer_ - request.sent;

@@ -64,6 +64,9 @@ class Channel {
   // For how long requests have gone unanswered, with no answer to any other.
   Duration silence() const;
   Time last_answer() const { return last_answer_; }
+  // When the newest request that has been answered was sent. A host that was frozen reads answers
+  // long after the disk gave them.
+  Time last_heard() const { return last_heard_; }
   Time last_prompt_write() const { return last_prompt_write_; }
   // What has failed and has not worked since, or has failed again and again of late.
   std::optional<Fault> fault() const;
@@ -118,6 +121,7 @@ class Channel {
   Time given_up_ = kNever;  // When a lost request was sent, if nothing has been answered since.
   Time write_given_up_ = kNever;  // The same for writes.
   Time last_answer_ = kLongAgo;
+  Time last_heard_ = kLongAgo;
   Time last_write_answer_ = kLongAgo;
   Time pulse_timed_ = kLongAgo;
   Time last_prompt_write_ = scheduler_.now();

@@ -65,6 +65,12 @@ class Disks {
   bool takes(Voucher of_a_cache) const;
   DiskSet audited(bool fully) const;
   DiskSet vouched_for(bool fully) const;
+  // See Probation. The time is for messages, and kLongAgo once the probation is served.
+  void withhold_trust(bool withheld) {
+    for (Link& link : links_) link.standing().withhold_trust(withheld);
+  }
+  Time probation_ends() const { return probation_ends_; }
+  void set_probation_ends(Time time) { probation_ends_ = time; }
   // A host that boots in a Crowd does. Until then, a read counts if every disk answers it.
   bool puts_off_audit() const { return puts_off_audit_; }
   void put_off_audit(bool puts_off);
@@ -184,6 +190,7 @@ class Disks {
   DiskSet lately_reached_;
   const Time began_ = scheduler_.now();
   std::array<LargeRead, kMaxDisks> large_reads_;
+  Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
   bool puts_off_audit_ = false;
   Tasks tasks_;

@@ -102,6 +102,7 @@ void Link::expect(const Cluster& cluster) {
 
 void Link::keep_pace_with(const Timers& timers) {
   channel_.set_longest_stall(timers.fence);
+  time_for_a_restore_ = time_for_a_restore(timers);
   queue().set_time_to_renew(timers.expiry - timers.slow_renew());
 }
 
@@ -425,6 +426,9 @@ void Link::update_session() {
     later_ = cluster_ && label_.cluster.origin == cluster_->origin &&
              label_.cluster.revision > cluster_->revision;
   }
+  heard_ = last_heard();
+  if (ours && heard_ && *heard_ < scheduler_.now() - time_for_a_restore_)
+    returned_ = scheduler_.now();
   session_ = ours ? ++sessions_ : 0;
   session_began_ = ours ? scheduler_.now() : kNever;
   if (ours && disk_.connection() != 0) {

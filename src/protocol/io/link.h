@@ -14,6 +14,9 @@
 
 namespace tenure {
 
+// Several disks that are back sooner than this are believed: see Probation.
+inline Duration time_for_a_restore(const Timers& timers) { return 2 * timers.renew + 3s; }
+
 // This host's use of one disk: whether it is the right disk and may vote, its drain checks, and
 // reads and writes that count only within one session.
 class Link {
@@ -42,6 +45,11 @@ class Link {
   Time session_began() const { return std::max(session_began_, admitted_at_); }
   // The same, whenever the disk was admitted.
   Time session_opened() const { return session_began_; }
+  // When the disk was last known to be there in a session, of this daemon's or of an earlier one's.
+  std::optional<Time> last_heard() const { return session_ != 0 ? channel_.last_heard() : heard_; }
+  void assume_heard(Time time) { heard_ = time; }
+  // When a session last began after the disk had been unheard for the time of a restore.
+  Time returned() const { return returned_; }
   // Whether the address leads to a device on which this daemon has used the cluster's disk.
   bool is_where_it_was() const { return used_device_ == disk_.device(); }
   // Acts as if the connection had broken, because the disk is found to have lost writes.
@@ -227,6 +235,9 @@ class Link {
   std::optional<uint64_t> used_device_;
   Time session_began_ = kNever;
   Time admitted_at_ = kLongAgo;
+  std::optional<Time> heard_;
+  Time returned_ = kLongAgo;
+  Duration time_for_a_restore_{};
   Standing standing_{scheduler_, changed_};
 
   bool armed_ = false;

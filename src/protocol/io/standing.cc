@@ -3,7 +3,8 @@
 namespace tenure {
 
 Standing::State Standing::state() const {
-  if (reached_ == State::kAway || !in_doubt()) return reached_;
+  if (reached_ == State::kAway) return reached_;
+  if (!in_doubt()) return withheld_ ? State::kUnverified : reached_;
   return stale_ ? State::kStale : State::kUnshared;
 }
 
@@ -45,6 +46,12 @@ void Standing::vouch_for_cache(CacheVoucher voucher) {
 CacheVoucher Standing::cache_voucher() const {
   if (state() < State::kCachedBlind) return {};
   return {state() == State::kCached ? Voucher::kFull : Voucher::kBlind, laggards_};
+}
+
+// As after a voucher, answers from before the wait may lack what has been written again since.
+void Standing::withhold_trust(bool withheld) {
+  if (std::exchange(withheld_, withheld) && !withheld) ++vouchers_taken_;
+  changed_.notify();
 }
 
 // What was posted while it caught up has yet to be read.

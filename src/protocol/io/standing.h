@@ -13,7 +13,8 @@ namespace tenure {
 //     kAway -> kUnverified -> kTrusted -> kCachedBlind -> kCached
 //
 // kStale and kUnshared hide any state but kAway. A disk that stops being stale is unverified, and
-// one that stops being unshared is where it was.
+// one that stops being unshared is where it was. While trust is withheld, none shows above
+// kUnverified.
 class Standing {
  public:
   enum class State {
@@ -36,7 +37,7 @@ class Standing {
   bool audited() const { return reached_ >= State::kTrusted; }
   bool in_doubt() const { return stale_ || unshared(); }
   // What this host's pulses on the disk say.
-  Voucher voucher() const { return in_doubt() ? Voucher::kNone : voucher_; }
+  Voucher voucher() const { return in_doubt() || withheld_ ? Voucher::kNone : voucher_; }
   CacheVoucher cache_voucher() const;
   uint64_t vouchers_taken() const { return vouchers_taken_; }
   // Trust that rests on no comparison of every disk is *blind*. The disk may have lost all trace of
@@ -53,6 +54,7 @@ class Standing {
   void vouch(bool fully);
   void take_voucher(bool fully);
   void vouch_for_cache(CacheVoucher voucher);
+  void withhold_trust(bool withheld);
 
   bool stale() const { return stale_; }
   void set_stale(bool stale);
@@ -79,6 +81,7 @@ class Standing {
   State reached_ = State::kAway;
   Voucher voucher_ = Voucher::kNone;
   uint32_t laggards_ = 0;
+  bool withheld_ = false;
   bool stale_ = false;
   Split split_;
   uint64_t era_ = 0;

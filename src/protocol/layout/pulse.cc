@@ -44,7 +44,9 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put(pulse.deepest_queue).put_disks(pulse.skips).put_disks(pulse.had_the_last);
   out.put(in_tenths(pulse.span.expiry).count()).put(in_tenths(pulse.span.fence).count());
   encode_setting(pulse.setting, out);
-  out.put(pulse.needs.count()).put<uint8_t>((pulse.has_its_span ? 1 : 0) | (pulse.votes ? 2 : 0));
+  out.put(pulse.needs.count());
+  out.put<uint8_t>((pulse.has_its_span ? 1 : 0) | (pulse.votes ? 2 : 0) |
+                   pulse.owes_drains.to_ulong() << 2);
   out.put<uint16_t>(pulse.open_ids);
   out.put_bytes(pulse.release).put(pulse.leases);
 }
@@ -79,7 +81,8 @@ Pulse decode_pulse(SectorView sector) {
           .setting = decode_setting(fields),
           .needs = decode_tenths(fields),
           .has_its_span = (FieldReader(fields).get<uint8_t>() & 1) != 0,
-          .votes = (fields.get<uint8_t>() & 2) != 0,
+          .votes = (FieldReader(fields).get<uint8_t>() & 2) != 0,
+          .owes_drains = DiskSet(fields.get<uint8_t>() >> 2),
           .open_ids = fields.get<uint16_t>(),
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>()};

@@ -69,6 +69,7 @@ struct Pulse {
   Tenths needs{};
   bool has_its_span = false;  // Its host's span is just what it wants under that setting.
   bool votes = false;         // Its host is past its probation, and trusts a majority.
+  DiskSet owes_drains;        // The disks that have yet to drain for that probation.
   HostId open_ids = 0;        // As far as its host knows. Each of its Parts is a 64th of them.
   // Only status uses these two.
   ReleaseNumber release{};  // Of its daemon.

@@ -87,7 +87,8 @@ Task<> CacheVouching::accept(size_t place, CacheVoucher voucher) {
 // None, if no audit is wanted or possible. A slow disk must not hold up the first majority.
 DiskSet CacheVouching::to_audit() const {
   const DiskSet cached = disks_.cached();
-  if (cached == disks_.trusted()) return {};
+  // A holder that restored disks have forgotten may yet write its pages again.
+  if (cached == disks_.trusted() || roster_.is_on_probation()) return {};
   DiskSet disks = disks_.trusted() & disks_.taking_writes() & worthwhile();
   const DiskSet quick = disks & ~disks_.slow();
   if (disks_.is_majority(quick) && (quick & ~cached).any()) disks = quick;

@@ -35,9 +35,18 @@ void HiddenRecords::note_bad_record() {
   blind_since_ = std::min(blind_since_, disks_.scheduler().now());
 }
 
-void HiddenRecords::note_lost_claims() {
-  lost_claims_ = disks_.scheduler().now();
-  disks_.drain_since(lost_claims_, disks_.answering());
+HiddenRecords::LostClaims HiddenRecords::lost_claims() const {
+  const auto [ended_by, undrained] = lost_claims_;
+  return {ended_by, undrained.any() ? undrained & ~disks_.checked_since(ended_by) : undrained};
+}
+
+DiskSet HiddenRecords::drained_of_the_unseen() const {
+  return disks_.drained_since(disks_.blind_since()) & (~lost_claims().undrained | disks_.waived());
+}
+
+void HiddenRecords::drain_for_the_unseen() {
+  disks_.drain_since(disks_.blind_since(), disks_.all());
+  disks_.drain_since(lost_claims_.ended_by, lost_claims_.undrained);
 }
 
 bool HiddenRecords::is_behind_the_board(HostId id) const {
@@ -76,12 +85,13 @@ Generation HiddenRecords::highest() const {
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
 DiskSet HiddenRecords::drain(DiskSet wanted, Time read_at) {
-  DiskSet undrained = disks_.drain_since(lost_claims_, wanted);
-  if (disks_.blind_since() != kLongAgo && disks_.scheduler().defends("blind-host-drains")) {
-    const DiskSet excused =
-        read_at >= found_down_ ? down_for_everyone_ & ~disks_.answering() : DiskSet();
+  const bool is_blind = disks_.blind_since() != kLongAgo;
+  const DiskSet excused =
+      is_blind && read_at >= found_down_ ? down_for_everyone_ & ~disks_.answering() : DiskSet();
+  DiskSet undrained =
+      disks_.drain_since(lost_claims_.ended_by, wanted & ~excused & lost_claims_.undrained);
+  if (is_blind && disks_.scheduler().defends("blind-host-drains"))
     undrained |= disks_.drain_since(unseen_reset_by_, wanted & ~excused);
-  }
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

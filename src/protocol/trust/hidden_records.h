@@ -25,11 +25,19 @@ class HiddenRecords {
   // No holder is hidden after all, so grants need not wait until these disks are back.
   void note_down_for_everyone(DiskSet disks);
   void note_bad_record();
-  // Every disk may have lost claims of hosts that have been reset by now, so each grant and each
-  // claim of an ID waits for a later drain check.
-  void note_lost_claims();
-  // Every holder of which no disk that answers has a trace had been reset by then.
-  Time unseen_ended_by() const { return std::max(disks_.blind_since(), lost_claims_); }
+  // Every disk may have lost claims of hosts that have been reset, so each grant and each claim of
+  // an ID waits for a later drain check: see Probation.
+  struct LostClaims {
+    Time ended_by = kLongAgo;
+    DiskSet undrained;
+
+    bool operator==(const LostClaims&) const = default;
+  };
+  LostClaims lost_claims() const;
+  void set_lost_claims(LostClaims lost) { lost_claims_ = lost; }
+  // The disks that have drained for every holder of which no disk that answers has a trace.
+  DiskSet drained_of_the_unseen() const;
+  void drain_for_the_unseen();
 
   // Call it whenever the ID's record or notice changes.
   void review(HostId id);
@@ -53,7 +61,7 @@ class HiddenRecords {
   Time unseen_reset_by_ = kLongAgo;
   DiskSet down_for_everyone_;
   Time found_down_ = kLongAgo;
-  Time lost_claims_ = kLongAgo;
+  LostClaims lost_claims_;
   std::set<HostId> behind_;  // Those whose records are behind the board.
   std::set<HostId> lost_;    // The last audit found their records on no disk.
 };

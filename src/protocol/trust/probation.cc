@@ -1,193 +1,295 @@
 #include "protocol/trust/probation.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
 #include "protocol/core/wall_floor.h"
-#include "protocol/trust/rises.h"
+#include "protocol/trust/check_ins.h"
+#include "protocol/trust/voters.h"
 
 namespace tenure {
 namespace {
 
-// One look takes in the hosts among so many neighbouring IDs.
-constexpr HostId kIdsInALook = 16;
-constexpr HostId kMostIdsOfASmallFleet = 256;
 constexpr int kLooksPerRenewal = 8;
-// Hosts that have not proved to vote after so many renewals make way for others.
-constexpr int kRenewalsInATurn = 3;
-constexpr int kLooksInATurn = 3;
 constexpr Duration kLongestRest = 2s;
-constexpr Duration kLookAtDrainsEvery = 250ms;
-// In a large fleet, most hosts wait nearly this long for another's drain check.
-constexpr Duration kLastTurnToDrain = 10s;
-
-class Probation {
- public:
-  Probation(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
-    for (const HostId id : roster.live_ids()) shown_[id] = roster.record(id).stamp.epoch;
-  }
-
-  Task<> serve() {
-    if (shown_.empty()) co_return;
-    if (scheduler_.defends("newcomers-wait-for-a-voter") && !co_await hear_from_the_hosts())
-      co_await outlast_the_hosts();
-    if (scheduler_.defends("newcomers-compare-the-disks-again")) co_await compare_disks();
-  }
-
- private:
-  // As a fleet boots, each host knows of only a few of the others.
-  bool is_large() const { return roster_.are_many() || roster_.size() > kMostIdsOfASmallFleet; }
-  bool is_drained_for(HostId id, Epoch epoch) const {
-    return roster_.retired(id, epoch) && (must_drain() & ~roster_.drained(id)).none();
-  }
-  bool have_all_ended() const {
-    return std::ranges::all_of(shown_, [this](const auto& host) {
-      return roster_.record(host.first).left || is_drained_for(host.first, host.second);
-    });
-  }
-  // One sick array must not hold up the leases on the others.
-  DiskSet must_drain() const {
-    const DiskSet quick = disks_.taking_writes() & ~disks_.slow();
-    return disks_.is_majority(quick) ? quick : disks_.taking_writes();
-  }
-  Time reset_by() const { return connected_ + disks_.longest_span().fence_with_drift(); }
-  Time last_connected(DiskSet among) const {
-    Time last = kLongAgo;
-    for (const size_t place : places_in(among & disks_.usable()))
-      last = std::max(last, disks_[place].session_opened());
-    return last != kLongAgo ? last : scheduler_.now();
-  }
-
-  // Returns false if a fence time passes with no word.
-  Task<bool> hear_from_the_hosts() {
-    const Duration least_rest = disks_.timers().renew / kLooksPerRenewal;
-    for (const Time began = scheduler_.now();;) {
-      const bool is_last = scheduler_.now() >= reset_by();
-      if (co_await look() || have_all_ended()) co_return true;
-      if (is_last) co_return false;
-      // After a power loss the whole fleet waits here, and nobody has anything to say.
-      const Duration rest = std::min((scheduler_.now() - began) / 4, kLongestRest);
-      co_await scheduler_.sleep_until(
-          std::min(scheduler_.now() + std::max(least_rest, is_large() ? rest : 0us), reset_by()));
-    }
-  }
-
-  // Reads a few hosts' pulses from every disk. Returns whether one of them has proved to vote.
-  Task<bool> look() {
-    if (--looks_left_ <= 0 && scheduler_.now() >= turn_ends_ && !is_last_turn()) choose_hosts();
-    const Layout& layout = disks_.layout();
-    Ranges ranges;
-    if (!roster_.are_many()) add_records(add_notices(ranges, layout, watched_), layout, watched_);
-    add_rings(ranges, layout, watched_, 2);
-    const Reading reading = co_await roster_.read(ranges, From::kAll);
-    bool heard = false;
-    for (const HostId id : watched_) {
-      for (const size_t place : places_in(reading.answered())) heard |= votes(reading, id, place);
-    }
-    co_return heard;
-  }
-
-  // Other hosts' pulses might not rise twice in the time that is left. These may yet come to vote.
-  bool is_last_turn() const {
-    return turns_ > 0 && scheduler_.now() + length_of_a_turn() > reset_by() &&
-           scheduler_.defends("probation-begins-no-turn-too-late");
-  }
-
-  void choose_hosts() {
-    looks_left_ = kLooksInATurn;
-    turn_ends_ = scheduler_.now() + length_of_a_turn();
-    const std::vector<HostId>& live = roster_.live_ids();
-    if (live.empty()) return;
-    watched_ = live;
-    if (!is_large()) return;
-    // In a crowd, the lowest IDs are the first to vote.
-    const size_t among =
-        turns_++ % 2 == 0 ? std::min<size_t>(live.size(), 2 * kIdsInALook) : live.size();
-    const HostId part = live[scheduler_.random() % among] / kIdsInALook;
-    std::erase_if(watched_, [part](HostId id) { return id / kIdsInALook != part; });
-  }
-
-  Duration length_of_a_turn() const {
-    return kRenewalsInATurn *
-           (disks_.slow().any() ? disks_.timers().slow_renew() : disks_.timers().renew);
-  }
-
-  // Disks may have been restored to different moments, so rises count on each by itself.
-  bool votes(const Reading& reading, HostId id, size_t place) {
-    Pulse newest;
-    for (const size_t slot : {0, 1}) {
-      const SectorNo sector = disks_.layout().pulse(id, slot);
-      if (!reading.intact(sector)[place]) return false;
-      const SectorView copy = reading.copy(place, sector);
-      if (stamp_of(copy) > newest.stamp) newest = decode_pulse(copy);
-    }
-    Rises& rises = rises_[{id, place}];
-    rises.note(newest.stamp);
-    return rises.show_new(newest.stamp) && newest.votes;
-  }
-
-  // A verdict on one of them came a fence time after the disks can have been restored, so the drain
-  // that follows it will do for all.
-  Task<> outlast_the_hosts() {
-    scheduler_.reached("probation: outlasted the hosts that the disks showed");
-    if (scheduler_.defends("newcomers-follow-the-wall-clock")) follow_wall_clock(disks_, roster_);
-    if (!scheduler_.defends("newcomers-drain-for-the-outlasted")) co_return;
-    const auto is_drained = [this] {
-      const auto will_do = [this](const auto& one) {
-        return is_drained_for(one.first, one.second);
-      };
-      return disks_.is_majority(must_drain()) &&
-             ((must_drain() & ~disks_.drained_since(reset_by())).none() ||
-              std::ranges::any_of(shown_, will_do));
-    };
-    const Duration turn = is_large() ? stagger(scheduler_, shown_.size(), kLastTurnToDrain) : 0us;
-    while (!is_drained()) {
-      if (scheduler_.now() >= reset_by() + turn) disks_.drain_since(reset_by(), must_drain());
-      if (!co_await disks_.changed().until(is_drained, scheduler_.now() + kLookAtDrainsEvery)) {
-        Ranges notices;
-        co_await roster_.read(add_notices(notices, disks_.layout(), watched_), From::kOne);
-      }
-    }
-  }
-
-  // A snapshot with no WWID shows only once it is two renewals old. This host may have been frozen
-  // since it last looked, or have connected again while it waited for an ID.
-  Task<> compare_disks() {
-    const DiskSet unnamed =
-        disks_.where([this](size_t d) { return disks_[d].label().wwid.empty(); });
-    if (!disks_.is_majority(unnamed)) co_return;
-    co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
-    if (have_all_ended()) co_return;
-    co_await scheduler_.sleep_until(last_connected(unnamed) + 2 * disks_.timers().renew);
-    turn_ends_ = kNever;
-    co_await look();
-    co_await roster_.divergence().settle();
-  }
-
-  Disks& disks_;
-  Roster& roster_;
-  Scheduler& scheduler_ = disks_.scheduler();
-  const Time connected_ = last_connected(disks_.all());
-  std::map<HostId, Epoch> shown_;
-  std::vector<HostId> watched_ = roster_.live_ids();
-  Time turn_ends_ = kLongAgo;
-  size_t turns_ = 0;
-  int looks_left_ = 0;
-  std::map<std::pair<HostId, size_t>, Rises> rises_;  // By ID and disk.
-};
+// In a large fleet a few hosts find out for all. The others wait so long for their word, and most
+// of them nearly a last turn longer.
+constexpr int kRenewalsForAWord = 8;
+constexpr Duration kLastTurn = 10s;
 
 }  // namespace
 
-// With one disk, every host has checked in before this one can join.
-Task<> serve_probation(Disks& disks, Roster& roster, Task<> first_survey) {
-  if (disks.size() > 1) {
-    co_await first_survey;
-    Probation probation(disks, roster);
-    if (roster.is_on_probation()) co_await probation.serve();
+Probation::Probation(Disks& disks, Roster& roster, Notebook& notebook, Source source)
+    : disks_(disks), roster_(roster), notebook_(notebook), source_(std::move(source)) {
+  silent_since_.fill(kNever);
+  returns_seen_.fill(kLongAgo);
+}
+
+void Probation::start() {
+  on_change();
+  serving_.spawn(serve());
+  tasks_.spawn(keep_watching());
+  if (roster_.is_on_probation()) tasks_.spawn(admit_newcomer());
+}
+
+void Probation::resume(Time renewed) {
+  is_open_ = roster_.is_on_probation();
+  if (scheduler_.defends("probation-outlasts-a-restart")) {
+    Notebook::Note note = notebook_.inherited(Notebook::Kind::kProbation)[""];
+    std::apply([&](auto&... fields) { note.get(fields...); }, noted());
+    for (size_t place = 0; place < disks_.size(); ++place)
+      disks_[place].assume_heard(std::min(silent_since_[place], renewed));
   }
-  roster.end_probation();
+  roster_.hidden().set_lost_claims(lost_claims_);
+  start();
+}
+
+// It counts from the next commit, which comes before any write that could cover up a sign.
+void Probation::note() {
+  std::apply([this](auto&... fields) { notebook_.put(Notebook::Kind::kProbation, "", fields...); },
+             noted());
+}
+
+void Probation::set_unmarked(size_t place, bool unmarked) {
+  unmarked_[place] = unmarked;
+  if (unmarked) caught_before_.reset(place);
+  look_for_losses();
+  note();
+}
+
+// No disk is trusted without a read, so this sees each new connection first.
+Task<> Probation::keep_watching() {
+  for (;; co_await disks_.changed().wait(kNever)) {
+    const auto before = std::tuple(returned_, silent_since_, lost_claims_);
+    look_for_an_outage();
+    look_for_losses();
+    lost_claims_ = roster_.hidden().lost_claims();
+    if (before != std::tie(returned_, silent_since_, lost_claims_)) note();
+  }
+}
+
+// Disks return one by one, so those that are still away count towards the majority.
+void Probation::look_for_an_outage() {
+  const Time lately = scheduler_.now() - time_for_a_restore(disks_.timers());
+  DiskSet away;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    const Link& link = disks_[place];
+    const Time returned = disks_.size() == 1 ? link.session_opened() : link.returned();
+    if (link.session() != 0 && std::exchange(returns_seen_[place], returned) != returned)
+      returned_[place] = has_a_new_return_ = true;
+    const Time heard = link.last_heard().value_or(kLongAgo);
+    away[place] = heard < lately && (link.session() == 0 || link.trouble());
+    silent_since_[place] = away[place] ? heard : kNever;
+  }
+  if (!scheduler_.defends("absent-disks-count")) away.reset();
+  if (has_a_new_return_ && returned_.any() && disks_.is_majority(returned_ | away)) {
+    has_a_new_return_ = false;
+    if (scheduler_.defends("hosts-check-in")) begin(last_connected(returned_), false);
+  }
+  returned_ &= ~disks_.audited(false);
+}
+
+DiskSet Probation::caught() const {
+  return unmarked_ | disks_.where([this](size_t d) { return disks_[d].stale(); });
+}
+
+void Probation::look_for_losses() {
+  const DiskSet caught = this->caught();
+  if ((caught & ~std::exchange(caught_before_, caught)).any() && disks_.is_majority(caught) &&
+      scheduler_.defends("healing-outlasts-unseen-holders"))
+    begin(scheduler_.now(), true);
+}
+
+// Copies that have a running host's last pulse are too young to lack another host that votes.
+void Probation::begin(Time since, bool may_hide_hosts) {
+  scheduler_.reached("probation: saw a sign of a restore");
+  may_hide_hosts_ = may_hide_hosts || (is_open_ && may_hide_hosts_) || roster_.is_on_probation() ||
+                    !roster_.board().has_joined() || disks_.is_majority(caught());
+  is_open_ = saw_a_sign_ = true;
+  has_every_record_ = false;
+  since_ = since_ == kNever ? since : std::max(since_, since);
+  on_change();
+  serving_.cancel();
+  serving_.spawn(serve());
+}
+
+void Probation::on_change() {
+  note();
+  // A newcomer needs trust to join, and abstains from ballots by itself.
+  disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
+  disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo : reset_by());
+}
+
+Time Probation::last_connected(DiskSet among) const {
+  Time last = kLongAgo;
+  for (const size_t place : places_in(among & disks_.usable()))
+    last = std::max(last, disks_[place].session_opened());
+  return last != kLongAgo ? last : scheduler_.now();
+}
+
+Task<> Probation::serve() {
+  co_await disks_.changed().until(source_.has_filled_the_roster);
+  Tasks finding_out;
+  if (is_open_) {
+    if (since_ == kNever) since_ = last_connected(disks_.all());
+    on_change();
+    list_the_shown();
+    finding_out.spawn(find_out());
+  }
+  const auto needs_no_word = [this] {
+    return !is_open_ && (roster_.hidden().lost_claims().undrained & ~disks_.waived()).none();
+  };
+  if (!needs_no_word()) co_await unless(disks_.changed(), needs_no_word, listen_for_a_voter());
+}
+
+// It goes on after the probation, since a peer may drain a disk that this host cannot reach.
+Task<> Probation::listen_for_a_voter() {
+  const Timers& timers = disks_.timers();
+  Voters voters(disks_, roster_);
+  for (Time began = scheduler_.now();;) {
+    const std::optional<DiskSet> owed = co_await voters.look(listens_to_the_first());
+    const Time now = scheduler_.now();
+    // A peer that votes on disks that have been caught has yet to hear of that.
+    if (owed && !(disks_.is_majority(caught()) && scheduler_.defends("no-word-on-caught-disks")))
+      take_word(*owed);
+    // After a power loss the whole fleet waits here, and nobody has anything to say until the end.
+    if (now >= reset_by()) began = std::max(began, reset_by());
+    const Duration longest = is_served()         ? timers.refresh()
+                             : voters.are_many() ? kLongestRest
+                                                 : 0us;
+    const Duration rest =
+        std::max(timers.renew / kLooksPerRenewal, std::min((now - began) / 4, longest));
+    co_await scheduler_.sleep_until(std::min(now + rest, now < reset_by() ? reset_by() : kNever));
+  }
+}
+
+void Probation::take_word(DiskSet owed) {
+  HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
+  if (!is_served() && scheduler_.defends("a-voter-passes-on-its-drains"))
+    lost = {scheduler_.now(), disks_.all()};
+  roster_.hidden().set_lost_claims({lost.ended_by, lost.undrained & owed});
+  is_open_ = false;
+  on_change();
+}
+
+// The hosts with the lowest IDs are the first to hear the check-ins, and to outlast the rest.
+bool Probation::listens_to_the_first() const {
+  const Time now = scheduler_.now();
+  const Duration wait = kRenewalsForAWord * disks_.timers().renew;
+  return (!may_hide_hosts_ && now < since_ + wait) ||
+         (now > reset_by() - wait / 2 && now < reset_by() + wait);
+}
+
+Task<> Probation::find_out() {
+  Traces saved;
+  const bool accounted =
+      co_await with_deadline(scheduler_, reset_by(), account_for_every_host()) == true;
+  if (!accounted) {
+    co_await outlast_every_host(saved);
+  } else if (!may_hide_hosts_) {
+    co_await await_saved_records(disks_, roster_, source_.lane, saved);
+  }
+  HiddenRecords& hidden = roster_.hidden();
+  const DiskSet owed = accounted ? undrained_for_the_dead() : disks_.all();
+  if (owed.any() && scheduler_.defends("lost-claims-are-drained")) {
+    hidden.set_lost_claims({scheduler_.now(), owed | hidden.lost_claims().undrained});
+    disks_.drain_since(scheduler_.now(), hidden.lost_claims().undrained);
+  }
+  has_every_record_ = true;
+  on_change();
+
+  // A peer that takes this host's word lacks its roster.
+  co_await await_on_majority(disks_, roster_, std::move(saved), kLongAgo);
+  co_await await_quick_drains();
+  is_open_ = false;
+  on_change();
+}
+
+// This only saves work: each peer would repeat a check that is still owed, and each ballot would
+// wait for it. One sick array must not hold up the leases on the others.
+Task<> Probation::await_quick_drains() {
+  const auto lost = [this] { return roster_.hidden().lost_claims(); };
+  co_await disks_.changed().until(
+      [&] { return (lost().undrained & disks_.taking_writes()).none(); },
+      lost().ended_by + 2 * disks_.timers().drain);
+}
+
+Task<bool> Probation::account_for_every_host() {
+  if (!may_hide_hosts_) {
+    if (roster_.are_many() && !source_.goes_first())
+      co_await scheduler_.sleep(kRenewalsForAWord * disks_.timers().renew);
+    co_await await_check_ins(disks_, roster_);
+    co_return true;
+  }
+  if (saw_a_sign_) {
+    co_await disks_.changed().until([this] {
+      return disks_.is_majority(disks_.audited(false)) && !disks_.is_majority(caught());
+    });
+    list_the_shown();
+  }
+  if (saw_a_sign_ || scheduler_.defends("newcomers-wait-for-a-voter"))
+    co_await roster_.changed().until([this] { return have_all_shown_ended(); });
+  co_return true;
+}
+
+void Probation::list_the_shown() {
+  shown_.clear();
+  for (const HostId id : roster_.live_ids()) shown_[id] = roster_.record(id).stamp.epoch;
+}
+
+bool Probation::have_all_shown_ended() const {
+  return std::ranges::all_of(shown_, [this](const auto& host) {
+    return roster_.record(host.first).left || roster_.retired(host.first, host.second);
+  });
+}
+
+DiskSet Probation::undrained_for_the_dead() const {
+  DiskSet undrained;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    const Record& record = roster_.record(id);
+    const Epoch epoch = shown_.contains(id) ? shown_.at(id) : record.stamp.epoch;
+    const bool has_left = record.left && record.stamp.epoch == epoch;
+    if (epoch != 0 && roster_.retired(id, epoch) && !has_left) undrained |= ~roster_.drained(id);
+  }
+  return undrained & disks_.all();
+}
+
+Task<> Probation::outlast_every_host(Traces& saved) {
+  co_await scheduler_.sleep_until(reset_by());
+  scheduler_.reached("probation: outlasted the hosts that the disks showed");
+  if (roster_.is_on_probation() && scheduler_.defends("newcomers-follow-the-wall-clock"))
+    follow_wall_clock(disks_, roster_);
+  if (roster_.are_many() && roster_.size() > Voters::kMostIdsOfASmallFleet) {
+    const Duration turn = stagger(scheduler_, roster_.live_ids().size(), kLastTurn);
+    co_await disks_.changed().until([this] { return Voters::is_first(roster_, source_.own_id()); },
+                                    reset_by() + turn);
+  }
+  // Any read can tell of a longer span.
+  for (Time asked = kLongAgo; asked < reset_by();) {
+    co_await scheduler_.sleep_until(reset_by());
+    asked = scheduler_.now();
+    if (scheduler_.defends("probation-awaits-saved-records"))
+      co_await await_saved_records(disks_, roster_, source_.lane, saved);
+  }
+}
+
+// A snapshot with no WWID shows only once it is two renewals old. This host may have been frozen
+// since it last looked, or have connected again while it waited for an ID.
+Task<> Probation::admit_newcomer() {
+  co_await disks_.changed().until([this] { return is_served(); });
+  if (has_every_record_) co_await await_quick_drains();
+  const DiskSet unnamed = disks_.where([this](size_t d) { return disks_[d].label().wwid.empty(); });
+  if (!shown_.empty() && disks_.size() > 1 && disks_.is_majority(unnamed) &&
+      scheduler_.defends("newcomers-compare-the-disks-again")) {
+    co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
+    if (!have_all_shown_ended()) {
+      co_await scheduler_.sleep_until(last_connected(unnamed) + 2 * disks_.timers().renew);
+      Voters voters(disks_, roster_);
+      co_await voters.look(false);
+      co_await roster_.divergence().settle();
+    }
+  }
+  roster_.end_probation();
 }
 
 void follow_wall_clock(const Disks& disks, Roster& roster) {

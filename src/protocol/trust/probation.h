@@ -1,19 +1,110 @@
 #pragma once
 
-#include "protocol/core/roster.h"
+#include <map>
 
-// A host that has just started cannot tell its disks from older copies of them. Those would show
-// the same hosts, and lack their latest grants. So it joins at once, but is on *probation*, and
-// casts no ballot, until one of these is true:
-//
-// - The disks showed no running host, or those have all left or been found dead and drained for.
-// - A peer that votes has renewed twice. That peer would have found its own writes lost.
-// - A fence time has passed, and then a drain. Each host has renewed by then, or has been reset.
+#include "protocol/notebook.h"
+#include "protocol/trust/saved_records.h"
 
 namespace tenure {
 
-// Ends this host's probation, if it is on one.
-Task<> serve_probation(Disks& disks, Roster& roster, Task<> first_survey);
+// The wait for disks that may all be older copies of themselves. model/probation.pml has its rules.
+//
+// An audit finds what one disk forgot on the others. If the only disk has forgotten, or a majority
+// at once, then just the hosts still know what they hold. So a host goes on *probation*:
+//
+// - when it starts, as old copies look just as the disks would after a power loss;
+// - on a *sign* of a restore: most disks were away for long enough, or have been caught losing
+//   writes, or the only disk has a new connection.
+//
+// Meanwhile it casts no ballot. After a sign it also trusts no disk, whatever audits and vouchers
+// say. The first of these ends it:
+//
+// - A peer that votes has renewed twice.
+// - Every host is accounted for: it has checked in, left, or been found dead.
+// - A fence time has passed, so each host has renewed or has been reset.
+//
+// The last two also need the records that the hosts' pulses name. A host that died may have held
+// any lease, so grants then wait for drain checks. A peer that votes passes on those that it owes.
+class Probation {
+ public:
+  struct Source {
+    std::function<HostId()> own_id;
+    std::function<bool()> has_filled_the_roster;
+    // Whether the rest of a large fleet waits for this host's word.
+    std::function<bool()> goes_first;
+    std::function<Lane()> lane;
+  };
+
+  Probation(Disks& disks, Roster& roster, Notebook& notebook, Source source);
+
+  // Call one of these once. The last daemon's disks still answered at `renewed`.
+  void start();
+  void resume(Time renewed);
+
+  // The disks that this host has caught losing writes, until a majority has their marks.
+  DiskSet unmarked() const { return unmarked_; }
+  void set_unmarked(size_t place, bool unmarked);
+
+  // Whether this host may go by what it reads, and whether its peers may take its word for that.
+  bool is_served() const { return !is_open_ || has_every_record_; }
+  bool is_over() const { return !is_open_ && !roster_.is_on_probation(); }
+
+ private:
+  // All that a successor needs. Only append to it.
+  auto noted() {
+    return std::tie(is_open_, saw_a_sign_, may_hide_hosts_, since_, returned_, unmarked_,
+                    silent_since_, lost_claims_.ended_by, lost_claims_.undrained);
+  }
+  void note();
+
+  Task<> keep_watching();
+  void look_for_an_outage();
+  void look_for_losses();
+  DiskSet caught() const;
+  void begin(Time since, bool may_hide_hosts);
+  void on_change();
+
+  Task<> serve();
+  Task<> listen_for_a_voter();
+  void take_word(DiskSet owed);
+  bool listens_to_the_first() const;
+  Task<> find_out();
+  Task<> await_quick_drains();
+  Task<bool> account_for_every_host();
+  void list_the_shown();
+  bool have_all_shown_ended() const;
+  DiskSet undrained_for_the_dead() const;
+  Task<> outlast_every_host(Traces& saved);
+  Task<> admit_newcomer();
+
+  Time reset_by() const { return since_ + disks_.longest_span().fence_with_drift(); }
+  Time last_connected(DiskSet among) const;
+
+  Disks& disks_;
+  Roster& roster_;
+  Notebook& notebook_;
+  const Source source_;
+  Scheduler& scheduler_ = disks_.scheduler();
+
+  bool is_open_ = true;
+  bool saw_a_sign_ = false;
+  // The copies may be so old that they lack whole hosts, so check-ins prove nothing.
+  bool may_hide_hosts_ = true;
+  Time since_ = kNever;  // Any restore had been done by then. A newcomer's first audit sets it.
+  DiskSet returned_;     // From a long absence, and not audited since.
+  DiskSet unmarked_;
+  std::array<Time, kMaxDisks> silent_since_;  // kNever for a disk that is not away.
+  HiddenRecords::LostClaims lost_claims_;     // A copy of the roster's.
+
+  // The roster has them, but a majority of the disks may not.
+  bool has_every_record_ = false;
+  std::array<Time, kMaxDisks> returns_seen_;
+  bool has_a_new_return_ = false;
+  DiskSet caught_before_;
+  std::map<HostId, Epoch> shown_;  // The hosts that seemed to run as it began.
+  Tasks serving_;
+  Tasks tasks_;
+};
 
 // If no host runs, the disks may have forgotten the last generations: see wall_floor.h.
 void follow_wall_clock(const Disks& disks, Roster& roster);

@@ -4,10 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/in_quotes.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
 #include "protocol/trust/admission.h"
-#include "protocol/trust/check_ins.h"
 #include "protocol/trust/damage.h"
 #include "protocol/trust/hearing.h"
 
@@ -21,7 +18,6 @@ constexpr Duration kLongestRest = 4s;
 constexpr uint64_t kListenWhileLoadingOneIn = 3;
 constexpr size_t kFirstAuditors = 3;
 constexpr size_t kMostSecondSlots = 32;
-constexpr int kRenewalsForAVoucher = 8;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
 
@@ -33,15 +29,25 @@ bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
 
 }  // namespace
 
-Recovery::Recovery(Disks& disks, Roster& roster)
-    : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
+Recovery::Recovery(Disks& disks, Roster& roster, Notebook& notebook)
+    : disks_(disks),
+      roster_(roster),
+      scheduler_(disks.scheduler()),
+      probation_(disks, roster, notebook,
+                 {[this] { return own_id_; }, [this] { return first_audit_ != kNever; },
+                  [this] { return audits_first(); }, [this] { return audit_lane(); }}) {
   tasks_.spawn(keep_auditing());
   tasks_.spawn(keep_listening());
-  tasks_.spawn(keep_timing_outages());
   for (size_t place = 0; place < disks.size(); ++place) {
     tasks_.spawn(keep_hearing_vouchers(place));
     tasks_.spawn(keep_healing(place));
   }
+}
+
+void Recovery::resume(Time renewed) {
+  probation_.resume(renewed);
+  for (const size_t place : places_in(probation_.unmarked()))
+    marking_[place].spawn(mark_stale(place));
 }
 
 Recovery::Sessions Recovery::sessions() const {
@@ -85,19 +91,6 @@ bool Recovery::could_end_blindness() const {
   return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
 }
 
-// A peer that connects again first makes the disks look current, so this host keeps its own count.
-Task<> Recovery::keep_timing_outages() {
-  const auto is_up = [this] { return disks_.is_majority(disks_.usable()); };
-  const auto is_trusted = [this] { return disks_.is_majority(disks_.trusted()); };
-  for (;;) {
-    co_await disks_.changed().until(is_trusted);
-    had_a_long_outage_ = false;
-    co_await disks_.changed().until([&] { return !is_up(); });
-    had_a_long_outage_ =
-        !co_await disks_.changed().until(is_up, scheduler_.now() + time_for_a_restore(disks_));
-  }
-}
-
 // An audit is dropped once vouchers have made it needless, but for the first, which fills the
 // roster.
 Task<> Recovery::keep_auditing() {
@@ -130,7 +123,7 @@ Task<> Recovery::audit_until_all_pass() {
 }
 
 // The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
-// that one of them forgot can be missed. What they all forgot, only the hosts can tell.
+// that one of them forgot can be missed. For what they all forgot, see Probation.
 Task<> Recovery::audit() {
   std::optional<Disks::Hurry> hurry;
   if (audits_first()) hurry.emplace(disks_);
@@ -148,12 +141,6 @@ Task<> Recovery::audit() {
   if (disks_.is_everything(reading.answered())) {
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
-    if (scheduler_.defends("hosts-check-in") &&
-        ((had_a_long_outage_ && disks_.is_majority(passing(disks_.all()))) ||
-         may_have_forgotten_together(disks_, roster_, passing(disks_.all()), own_id_))) {
-      hurry.reset();
-      co_await hear_from_every_host(passing(disks_.all()), on_a_minority);
-    }
     const DiskSet passed = unproved() & unchanged() &
                            disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); });
     for (const size_t place : places_in(passed)) trust(place, true);
@@ -172,7 +159,10 @@ Task<> Recovery::audit() {
   const auto last_disk_returned = [this, before = disks_.answering()] {
     return !disks_.is_everything(before) && disks_.is_everything(disks_.answering());
   };
-  if (!co_await unless(disks_.changed(), last_disk_returned, await_saved_records(saved))) co_return;
+  if (!co_await unless(
+          disks_.changed(), last_disk_returned,
+          await_saved_records(disks_, roster_, [this] { return audit_lane(); }, saved)))
+    co_return;
   last_reads_.rings = rings_asked;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) {
@@ -185,15 +175,6 @@ Task<> Recovery::audit() {
 void Recovery::note_roster_filled() {
   first_audit_ = std::min(first_audit_, scheduler_.now());
   disks_.changed().notify();
-}
-
-// In a large fleet the first auditors go first, and the rest have their word by then.
-Task<> Recovery::hear_from_every_host(DiskSet untrusted, Traces& saved) {
-  scheduler_.reached("recovery: waited for every host to check in");
-  if (roster_.are_many() && own_id_ != 0 && !audits_first())
-    co_await scheduler_.sleep(kRenewalsForAVoucher * disks_.timers().renew);
-  if (!co_await await_check_ins(disks_, roster_, untrusted)) outlasted_a_host_ = scheduler_.now();
-  if (!roster_.live_ids().empty()) co_await await_saved_records(saved);
 }
 
 // A host that vouches fully for every disk knows that none has lost anything since it answered.
@@ -236,44 +217,6 @@ Task<> Recovery::look_at_pulses() {
   co_await roster_.divergence().settle();
 }
 
-// A host renews even while it cannot write its record, so the wait alone does not show that what a
-// disk lost has been written again. But each pulse names the record that its host relies on.
-// Notes those in `saved`, and returns once the roster has them all or their hosts have verdicts.
-Task<> Recovery::await_saved_records(Traces& saved) {
-  const Layout& layout = disks_.layout();
-  std::vector<HostId> ids = roster_.ids();
-  // A bad slot may hide a holder whose door is only on the other disks. By then it has been reset,
-  // or has renewed in a good one.
-  const Time holders_show = scheduler_.now() + disks_.longest_span().fence_with_drift();
-  int looks = 0;
-  for (Backoff backoff(scheduler_, kShortestRest, kLongestRest);;) {
-    Ranges ranges;
-    // Doors are needed only for a ring that is not whole, which the first look shows.
-    if (looks++ > 0) {
-      for (const HostId id : ids) ranges.add(layout.doors(id));
-    }
-    add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
-    const Reading reading = co_await roster_.read(ranges, {From::kAll, audit_lane()});
-    std::erase_if(ids, [&](HostId id) {
-      const bool is_free = roster_.retired(id, roster_.newest_epoch(id));
-      if (!is_conclusive(disks_, reading, whole_rings(reading, layout, id))) {
-        const auto [first, count] = layout.doors(id);
-        return is_free && reading.started() >= holders_show && reading.contains(first) &&
-               is_conclusive(disks_, reading, reading.intact(first) & reading.intact(first + 1));
-      }
-      if (is_free) return true;
-      const Pulse& pulse = roster_.pulse(id);
-      if (pulse.saved == 0) return true;
-      const Trace& trace = saved.try_emplace(id, 0, pulse.stamp.epoch, pulse.saved).first->second;
-      return roster_.retired(id, trace.epoch) || records_showing(reading, layout, id, trace).any();
-    });
-    if (ids.empty()) co_return;
-    scheduler_.reached("recovery: waited for a record that a pulse names");
-    co_await scheduler_.sleep(backoff.next());
-    co_await judge_due(disks_, roster_, ids);
-  }
-}
-
 void Recovery::trust(size_t place, bool complete) {
   scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
@@ -308,9 +251,6 @@ Task<> Recovery::await_another_chance(Duration rest) {
 Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
   if (passed.none()) co_return;
   const Sessions before = sessions();
-  // A voucher cannot pass on the duty to drain for a host that did not check in.
-  co_await disks_.changed().until(
-      [this] { return disks_.drain_since(outlasted_a_host_, disks_.answering()).none(); });
   const auto unchanged = [&] {
     return passed & disks_.where([&](size_t d) { return sessions()[d] == before[d]; });
   };
@@ -440,7 +380,9 @@ void Recovery::report_loss(size_t place) {
   scheduler_.log(LogLevel::kWarning,
                  "disk {} has lost writes, and will not vote until it has caught up", place);
   disks_[place].restart_session();
-  tasks_.spawn(mark_stale(place));
+  probation_.set_unmarked(place, true);
+  marking_[place].cancel();
+  marking_[place].spawn(mark_stale(place));
 }
 
 // The count must pass the one that was last healed, so it is read first.
@@ -449,6 +391,17 @@ Task<> Recovery::mark_stale(size_t place) {
   Marks marks = roster_.board().marks();
   if (!marks.stale(place)) marks.lost[place] = marks.healed[place] + 1;
   roster_.board().post(marks);
+  const SectorNo sector = disks_.layout().marks();
+  DiskSet marked;
+  for (Backoff backoff(scheduler_, kShortestRest, kLongestRest); !disks_.is_majority(marked);) {
+    co_await scheduler_.sleep(backoff.next());
+    const Reading reading = co_await roster_.read({sector}, {From::kAll, Lane::kHint});
+    marked = disks_.where([&](size_t d) {
+      return reading.intact(sector)[d] &&
+             decode_marks(reading.copy(d, sector)).lost[place] >= marks.lost[place];
+    });
+  }
+  probation_.set_unmarked(place, false);
 }
 
 // A host with no majority must still hear of a new disk, which others may need before it has been
@@ -505,8 +458,11 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   if (!is_enough(reading.answered())) co_return false;
   // Until then, a second loss could take the only copy of a running host's record.
   co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);
-  if (!disks_.is_majority(sound()) && scheduler_.defends("healing-outlasts-unseen-holders"))
-    co_await outlast_unseen_holders();
+  // A host that starts once the marks are lifted has no sign of what these disks forgot.
+  co_await disks_.changed().until([&] {
+    const DiskSet undrained = roster_.hidden().lost_claims().undrained & disks_.answering();
+    return disks_.is_majority(sound()) || (probation_.is_served() && undrained.none());
+  });
   if (!disks_[place].admitted() && !co_await all_heard_of_replacement(place)) co_return false;
   // A host that cannot join without this disk posts its notices once it has.
   if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
@@ -515,17 +471,6 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
   co_return board.answered()[place] && !roster_.board().lacking(place) &&
       disks_[place].session() == session;
-}
-
-// No disk may show a holder that joined after the copies were taken. By now it has been reset, or
-// its pulse names its record. Its image may be on any array, and a majority is enough to grant.
-Task<> Recovery::outlast_unseen_holders() {
-  const Time now = scheduler_.now();
-  roster_.hidden().note_lost_claims();
-  Traces saved;
-  co_await await_saved_records(saved);
-  co_await disks_.changed().until(
-      [&] { return disks_.drain_since(now, disks_.answering()).none(); });
 }
 
 // A claim that began before the replacement has by now left a record, or failed.

@@ -2,6 +2,7 @@
 
 #include "protocol/core/roster.h"
 #include "protocol/trust/comparer.h"
+#include "protocol/trust/probation.h"
 #include "protocol/trust/unread_disks.h"
 #include "protocol/trust/vouching.h"
 
@@ -19,7 +20,12 @@ namespace tenure {
 // It does not wait for a disk that is down for everyone.
 class Recovery {
  public:
-  Recovery(Disks& disks, Roster& roster);
+  Recovery(Disks& disks, Roster& roster, Notebook& notebook);
+
+  // Call one of these once: see Probation.
+  void start() { probation_.start(); }
+  void resume(Time renewed);
+  const Probation& probation() const { return probation_; }
 
   // The first hosts in rank audit before the others, who can then take their word.
   void set_own_id(HostId id) { own_id_ = id; }
@@ -62,14 +68,11 @@ class Recovery {
   bool audits_first() const;
   Lane audit_lane() const;
 
-  Task<> keep_timing_outages();
   Task<> keep_auditing();
   Task<> audit_until_all_pass();
   Task<> audit();
   bool could_end_blindness() const;
   Task<> look_at_pulses();
-  Task<> hear_from_every_host(DiskSet untrusted, Traces& saved);
-  Task<> await_saved_records(Traces& saved);
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
   void go_blind(Time reset_by);
@@ -86,7 +89,6 @@ class Recovery {
   Task<> keep_listening();
   Task<> keep_healing(size_t place);
   Task<bool> has_caught_up(size_t place);
-  Task<> outlast_unseen_holders();
   Task<bool> all_heard_of_replacement(size_t place);
   Duration spread() const;
 
@@ -95,12 +97,12 @@ class Recovery {
   Scheduler& scheduler_;
   HostId own_id_ = 0;
   Time first_audit_ = kNever;
-  bool had_a_long_outage_ = false;  // Of a majority, which has not been trusted since.
-  Time outlasted_a_host_ = kLongAgo;
   LastReads last_reads_;
   Time may_claim_as_of_ = kLongAgo;  // The Disks::blind_since that has been waited for.
   std::vector<bool> damaged_ = std::vector<bool>(disks_.layout().host_ids + 1);
   Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
+  Probation probation_;
+  std::array<Tasks, kMaxDisks> marking_;
   Tasks finding_disks_down_;
   Tasks tasks_;
 };

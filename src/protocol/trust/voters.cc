@@ -1,0 +1,78 @@
+#include "protocol/trust/voters.h"
+
+#include <algorithm>
+
+#include "protocol/core/rings.h"
+
+namespace tenure {
+namespace {
+
+// One look takes in the hosts among so many neighbouring IDs.
+constexpr HostId kIdsInALook = 16;
+// Hosts that have not proved to vote after so many renewals make way for others.
+constexpr int kRenewalsInATurn = 3;
+constexpr int kLooksInATurn = 3;
+
+}  // namespace
+
+Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
+  choose_hosts(at_the_first);
+  if (watched_.empty()) co_return std::nullopt;
+  const Layout& layout = disks_.layout();
+  Ranges ranges;
+  if (!roster_.are_many()) add_records(add_notices(ranges, layout, watched_), layout, watched_);
+  add_rings(ranges, layout, watched_, 2);
+  const Reading reading = co_await roster_.read(ranges, From::kAll);
+  std::optional<DiskSet> owed;
+  for (const HostId id : watched_) {
+    for (const size_t place : places_in(reading.answered())) {
+      const std::optional<Pulse> pulse = new_pulse(reading, id, place);
+      if (pulse && pulse->votes) owed = owed.value_or(disks_.all()) & pulse->owes_drains;
+    }
+  }
+  co_return owed;
+}
+
+bool Voters::is_first(const Roster& roster, HostId id) {
+  const std::vector<HostId>& live = roster.live_ids();
+  return id != 0 && !live.empty() && id / kIdsInALook == live.front() / kIdsInALook;
+}
+
+void Voters::choose_hosts(bool the_first) {
+  const std::vector<HostId>& live = roster_.live_ids();
+  if (live.empty()) return;
+  if (!are_many()) {
+    watched_ = live;
+  } else if (the_first && roster_.are_many()) {
+    // The roster may not show who has lately taken those IDs.
+    watched_ = roster_.ids();
+    std::erase_if(watched_, [this](HostId id) { return !is_first(roster_, id); });
+  } else if (--looks_left_ <= 0 && scheduler_.now() >= turn_ends_) {
+    const Timers& timers = disks_.timers();
+    looks_left_ = kLooksInATurn;
+    turn_ends_ = scheduler_.now() +
+                 kRenewalsInATurn * (disks_.slow().any() ? timers.slow_renew() : timers.renew);
+    // In a crowd, the lowest IDs are the first to vote.
+    const size_t among =
+        turns_++ % 2 == 0 ? std::min<size_t>(live.size(), 2 * kIdsInALook) : live.size();
+    const HostId part = live[scheduler_.random() % among] / kIdsInALook;
+    watched_ = live;
+    std::erase_if(watched_, [part](HostId id) { return id / kIdsInALook != part; });
+  }
+}
+
+// Disks may have been restored to different moments, so rises count on each by itself.
+std::optional<Pulse> Voters::new_pulse(const Reading& reading, HostId id, size_t place) {
+  Pulse newest;
+  for (const size_t slot : {0, 1}) {
+    const SectorNo sector = disks_.layout().pulse(id, slot);
+    if (!reading.intact(sector)[place]) return std::nullopt;
+    const SectorView copy = reading.copy(place, sector);
+    if (stamp_of(copy) > newest.stamp) newest = decode_pulse(copy);
+  }
+  Rises& rises = rises_[{id, place}];
+  rises.note(newest.stamp);
+  return rises.show_new(newest.stamp) ? std::optional(newest) : std::nullopt;
+}
+
+}  // namespace tenure

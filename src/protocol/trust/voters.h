@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/core/roster.h"
+#include "protocol/trust/rises.h"
+
+namespace tenure {
+
+// Finds a peer that votes, by a pulse that it has sent since the first look.
+class Voters {
+ public:
+  static constexpr HostId kMostIdsOfASmallFleet = 256;
+
+  Voters(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {}
+
+  // Reads a few hosts' pulses from every disk: those of the first IDs, or else others by turns.
+  // If some have proved to vote, returns the disks that they all have yet to drain.
+  Task<std::optional<DiskSet>> look(bool at_the_first);
+
+  static bool is_first(const Roster& roster, HostId id);
+  // As a fleet boots, each host knows of only a few of the others.
+  bool are_many() const { return roster_.are_many() || roster_.size() > kMostIdsOfASmallFleet; }
+
+ private:
+  void choose_hosts(bool the_first);
+  std::optional<Pulse> new_pulse(const Reading& reading, HostId id, size_t place);
+
+  Disks& disks_;
+  Roster& roster_;
+  Scheduler& scheduler_ = disks_.scheduler();
+  std::vector<HostId> watched_;
+  Time turn_ends_ = kLongAgo;
+  size_t turns_ = 0;
+  int looks_left_ = 0;
+  std::map<std::pair<HostId, size_t>, Rises> rises_;  // By ID and disk.
+};
+
+}  // namespace tenure

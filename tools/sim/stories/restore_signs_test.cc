@@ -1,0 +1,217 @@
+// K251 to K257. Every disk loses a grant, and its holder is cut off. The stage fails any grant that
+// overlaps another, or comes while an old write can land.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+class RestoreSigns : public testing::Test {
+ protected:
+  // The witness is left to start later.
+  void SetUp() override {
+    cluster.kill_host(kWitness);
+    cluster.wait(2min);
+  }
+  // They have the rival's last pulse, so it will find none of its own writes lost.
+  void copy_the_disks() {
+    cluster.wait_for_renewal(kRival);
+    cluster.wait(50ms);
+    for (const DiskNumber disk : all) copies_.push_back(cluster.contents(disk));
+  }
+  void grant() {
+    ASSERT_THAT(cluster.acquire(kHolder, vm), granted());
+    cluster.wait(5ms);  // No write of its record is still in flight.
+  }
+  void restore(DiskNumber disk, Duration offline) {
+    cluster.begin_doubt(disk);
+    cluster.crash_disk(disk, 1ms, offline);
+    cluster.contents(disk) = copies_[disk];
+  }
+  void restore_all(Duration offline) {
+    for (const DiskNumber disk : all) restore(disk, offline);
+    cluster.wait(offline + kReconnect);
+  }
+  void lose_the_grant() {
+    copy_the_disks();
+    grant();
+    cluster.hide(kHolder, all);
+    restore_all(8s);
+  }
+  // The image's array goes on serving reads.
+  void lose_the_grant_and_hold_writes() {
+    lose_the_grant();
+    cluster.stall({kC}, 3min, Traffic::kWrites);
+  }
+  void expect_a_grant_after_the_reset(HostNumber host) {
+    EXPECT_THAT(cluster.acquire(host, vm, 2min), granted());
+    EXPECT_TRUE(cluster.reset_at(kHolder));
+  }
+  void expect_a_grant_after_the_drain(HostNumber host) {
+    EXPECT_THAT(cluster.acquire(host, vm, 1min), Not(granted()));
+    EXPECT_THAT(cluster.acquire(host, image_on(kA), 5s), granted());
+    EXPECT_THAT(cluster.acquire(host, vm, 5min), granted());
+  }
+
+  Stage cluster{{.hostility = kHostile}};
+  const Disks all{kA, kB, kC};
+  const std::string vm = image_on(kC);
+
+ private:
+  std::vector<Storage> copies_;
+};
+
+// The witness is back first, so the disks do not look old.
+TEST_F(RestoreSigns, IncludeAnOutageThatBreaksNoConnectionUntilItEnds) {
+  cluster.world.start(kWitness);
+  cluster.wait(1min);
+  copy_the_disks();
+  grant();
+  cluster.hide(kHolder, all);
+  cluster.hide(kWitness, all, 8s);
+  cluster.hide(kRival, all, 10s);
+  cluster.wait(8s - 5ms);
+  restore_all(10ms);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+// The first is back before the others, and has been audited by the time they have connected.
+TEST_F(RestoreSigns, IncludeDisksThatReturnOneByOne) {
+  copy_the_disks();
+  grant();
+  cluster.hide(kHolder, all);
+  for (const DiskNumber disk : all) restore(disk, 8s + disk * 400ms);
+  cluster.slow(all, {.latency = 500ms}, 15s);
+  const auto trusts_a_disk = [&] {
+    return std::ranges::any_of(cluster.world.boot(kRival)->daemon().node().vitals().disks,
+                               [](const auto& disk) { return disk.status.is_usable(); });
+  };
+  cluster.wait(1s);
+  EXPECT_FALSE(cluster.world.run_until(trusts_a_disk, 30s));
+  expect_a_grant_after_the_reset(kRival);
+}
+
+// The newcomer vouches for A, which makes a majority with C.
+TEST_F(RestoreSigns, IncludeADiskThatHasYetToReturn) {
+  cluster.hide(kHolder, {kC});
+  cluster.wait(1min);
+  copy_the_disks();
+  grant();
+  cluster.hide(kHolder, all);
+  cluster.hide(kRival, {kB});
+  for (const DiskNumber disk : {kA, kB}) restore(disk, 8s);
+  cluster.wait(8s + kReconnect);
+  cluster.world.start(kWitness);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+TEST_F(RestoreSigns, IncludeAnOutageThatTheDaemonMissed) {
+  copy_the_disks();
+  grant();
+  cluster.kill_daemon(kRival, 9s);
+  cluster.hide(kHolder, all);
+  restore_all(8s);
+  cluster.wait(2s);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+TEST_F(RestoreSigns, AreNotUndoneByANewcomer) {
+  lose_the_grant();
+  cluster.world.start(kWitness);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+// The witness finds its own pulses lost, and cannot yet tell the rival.
+TEST_F(RestoreSigns, AreNotUndoneByAPeerThatHasSeenNone) {
+  cluster.world.start(kWitness);
+  cluster.wait(1min);
+  copy_the_disks();
+  cluster.freeze(kRival, Part::kDaemon, 2s);
+  cluster.wait(1900ms);
+  grant();
+  cluster.hide(kHolder, all);
+  cluster.fail_sectors({kWitness}, all, {cluster.layout().marks()}, 20s);
+  restore_all(10ms);
+  cluster.stall({kC}, 3min, Traffic::kWrites);
+  EXPECT_THAT(cluster.acquire(kWitness, vm, 2min), Not(granted()));
+  EXPECT_THAT(cluster.acquire(kWitness, vm, 5min), granted());
+}
+
+TEST_F(RestoreSigns, OutlastARestartWhichCostsNoTime) {
+  lose_the_grant();
+  const Instant restored = cluster.now();
+  cluster.wait(10s);
+  cluster.kill_daemon(kRival, 10ms);
+  cluster.wait(1s);
+  expect_a_grant_after_the_reset(kRival);
+  EXPECT_LT(cluster.now() - restored, kFailover);
+}
+
+TEST_F(RestoreSigns, MakeANewcomerDrainAnArrayThatHoldsWrites) {
+  lose_the_grant_and_hold_writes();
+  cluster.kill_host(kRival);
+  cluster.world.start(kWitness);
+  expect_a_grant_after_the_drain(kWitness);
+}
+
+TEST_F(RestoreSigns, MakeTheNextDaemonDrainIt) {
+  lose_the_grant_and_hold_writes();
+  cluster.wait(50s);
+  cluster.kill_daemon(kRival, 10ms);
+  cluster.wait(1s);
+  expect_a_grant_after_the_drain(kRival);
+}
+
+TEST_F(RestoreSigns, MakeAHostThatTakesAVotersWordDrainIt) {
+  lose_the_grant_and_hold_writes();
+  cluster.wait(50s);
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 20s), granted());
+  expect_a_grant_after_the_drain(kWitness);
+}
+
+// U20.
+TEST_F(RestoreSigns, LetAPeerDrainAnArrayThatThisHostHasLost) {
+  cluster.world.start(kWitness);
+  cluster.wait(1min);
+  cluster.kill_host(kHolder);
+  for (const DiskNumber disk : all) cluster.crash_disk(disk, 1ms, 8s);
+  cluster.wait(15s);
+  cluster.hide(kRival, {kC});
+  EXPECT_THAT(cluster.acquire(kRival, vm, kFailover), granted());
+}
+
+// Its next pulses cover up the loss, and no disk has taken its marks.
+TEST_F(RestoreSigns, IncludeALossThatTheLastDaemonFound) {
+  copy_the_disks();
+  grant();
+  cluster.wait(10s);
+  cluster.hide(kHolder, all);
+  cluster.fail_sectors({kRival}, all, {cluster.layout().marks()}, 4s);
+  restore_all(10ms);
+  cluster.wait(3s);
+  cluster.kill_daemon(kRival, 1s);
+  cluster.wait(10s);
+  EXPECT_EQ(cluster.state_of(kA, kRival), DiskState::kStale);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+// The holder renews, but can write neither its record nor the marks.
+TEST_F(RestoreSigns, KeepANewcomerWaitingForTheRecordThatAPulseNames) {
+  copy_the_disks();
+  grant();
+  const Layout layout = cluster.layout();
+  cluster.kill_host(kRival);
+  cluster.fail_sectors({kHolder}, all, layout.board(), 2min);
+  cluster.fail_sectors({kHolder}, all, layout.table(), 2min);
+  restore_all(10ms);
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, vm, 5min), Not(granted()));
+  EXPECT_FALSE(cluster.reset_at(kHolder));
+  EXPECT_THAT(cluster.acquire(kWitness, image_on(kA)), granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
