@@ -1,9 +1,13 @@
 #include "lvm/activity.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <atomic>
 #include <sstream>
 
 #include "images/location.h"
+#include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
 namespace tenure::lvm {
@@ -64,6 +68,28 @@ std::vector<std::string> ActiveVolumes::devices_of(std::string uuid) const {
   for (std::string& device : devices)
     device = "/dev/mapper/" + first_line(fs::path(device) / "dm/name");
   return devices;
+}
+
+void Commands::add_running() {
+  const std::vector<fs::path> processes = entries_of(system_root() / "proc");
+  are_unknown_ = processes.empty();
+  for (const fs::path& process : processes) {
+    if (const auto start = is_a_command(process) ? start_of(process) : std::nullopt)
+      starts_[process] = *start;
+  }
+}
+
+bool Commands::may_run() {
+  if (are_unknown_) add_running();
+  std::erase_if(starts_, [](const auto& each) { return start_of(each.first) != each.second; });
+  return are_unknown_ || !starts_.empty();
+}
+
+// A command locks this file after it has got lvmlockd's lock, and unlocks it first.
+bool is_being_changed(const std::string& group) {
+  const fs::path path = system_root() / "run/lock/lvm" / ("V_" + group);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return file && flock(file.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
 bool earlier_commands_run() {

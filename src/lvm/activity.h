@@ -2,6 +2,7 @@
 
 // What may be using a lock on this host without lvmlockd's knowledge.
 
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -20,6 +21,21 @@ class ActiveVolumes {
  private:
   std::map<std::string, std::vector<std::string>> folders_;  // In sysfs, by UUID with no dashes.
 };
+
+// LVM commands that ran at some moment.
+class Commands {
+ public:
+  void add_running();
+  // It is true too if /proc could not be read, and still cannot.
+  bool may_run();
+
+ private:
+  std::map<std::filesystem::path, uint64_t> starts_;  // By their folders in /proc.
+  bool are_unknown_ = false;
+};
+
+// Whether a command on this host is changing that group's metadata.
+bool is_being_changed(const std::string& group);
 
 // Whether an LVM command that is older than this process may still run, with locks that an earlier
 // lvmlockd gave it.

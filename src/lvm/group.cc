@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 using Kind = Lock::Kind;
 
 constexpr auto kWaitForDaemon = 10s;
+constexpr auto kWaitForLun = 3s;
 // At boot, tenured is ready before it has joined.
 constexpr auto kWaitForJoin = 120s;
 
@@ -38,6 +39,17 @@ auto insist(std::chrono::seconds patience, const std::set<ErrorCode>& passing, c
 bool may_be_active(const std::string& uuid) {
   const std::optional<ActiveVolumes> active = ActiveVolumes::now();
   return !active || !active->devices_of(uuid).empty();
+}
+
+std::vector<Lock> volumes_in(const std::string& group, const Held& held) {
+  std::vector<Lock> volumes;
+  for (const auto& [lease, mode] : held) {
+    if (const std::optional<std::string> name = Lock::name_in(lease)) {
+      Lock lock(group, *name);
+      if (lock.kind == Kind::kVolume && lock.lease == lease) volumes.push_back(std::move(lock));
+    }
+  }
+  return volumes;
 }
 
 }  // namespace
@@ -84,6 +96,7 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
 Expected<> Group::stop() {
   const std::scoped_lock alone(mutex_);
   lock_volume_.clear();
+  if (!wanted_.empty()) robbed_.add_running();
   wanted_.clear();
   return settle().map([](auto&&) {});
 }
@@ -91,6 +104,54 @@ Expected<> Group::stop() {
 Expected<std::optional<Mode>> Group::mode_of(const std::string& lock) {
   const std::scoped_lock alone(mutex_);
   return list().map([&](const Held& held) { return Lock(name_, lock).mode_in(held); });
+}
+
+// Whether a leftover may be.
+bool Group::may_be_a_commands() { return earlier_commands_run() || robbed_.may_run(); }
+
+LeaseRequest Group::on_storage() const {
+  return {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"};
+}
+
+std::vector<std::string> Group::missing_wholes(const Held& held) const {
+  std::vector<std::string> wholes;
+  for (const std::string& whole : storage_.leases) {
+    if (!held.contains(whole)) wholes.push_back(whole);
+  }
+  return wholes;
+}
+
+// It comes before any share of a new LUN, so that such a share shows it to have been done.
+Expected<> Group::widen_volumes(const Held& held) {
+  const std::vector<Lock> volumes = volumes_in(name_, held);
+  std::vector<LeaseRequest> all(volumes.size(), on_storage());
+  for (size_t i = 0; i < volumes.size(); ++i) {
+    all[i].name = volumes[i].lease;
+    all[i].shared = held.at(volumes[i].lease) == Mode::kShared;
+  }
+  // Usually each has all the disks, which this one call shows.
+  if (all.empty() || account_.hold(std::move(all), kNoWait)) return {};
+  settled_ = false;
+  for (const Lock& volume : volumes) {
+    if (Expected<> widened = volume.widen(account_, held, on_storage()); !widened) return widened;
+  }
+  return {};
+}
+
+// Any host may have added a LUN since this one's volumes were locked. They come to use it only by a
+// command on this host, which locks the metadata first.
+Expected<> Group::follow_growth(Mode metadata) {
+  const Expected<Held> held = list();
+  if (!held || volumes_in(name_, *held).empty()) return held.map([](const Held&) {});
+  storage_ = PhysicalVolumes::of(name_, lock_volume_, &storage_);
+  std::vector<LeaseRequest> shares;
+  for (const std::string& whole : missing_wholes(*held)) {
+    shares.push_back(on_storage());
+    shares.back().name = whole;
+    shares.back().shared = true;
+  }
+  if (shares.empty()) return metadata == Mode::kExclusive ? widen_volumes(*held) : Expected<>();
+  return widen_volumes(*held).and_then([&] { return account_.hold(shares, kWaitForLun); });
 }
 
 Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
@@ -105,12 +166,11 @@ Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
   const bool is_recent =
       lock.kind == Kind::kVolume && metadata != wanted_.end() && !metadata->second.as_leftover;
   storage_ = PhysicalVolumes::of(name_, lock_volume_, is_recent ? &storage_ : nullptr);
-  std::vector<std::string> wholes;
-  for (const std::string& whole : storage_.leases) {
-    if (lock.kind == Kind::kVolume && !held.contains(whole)) wholes.push_back(whole);
-  }
-  return lock.become(mode, account_, held,
-                     {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"}, wholes);
+  const std::vector<std::string> wholes = missing_wholes(held);
+  if (lock.kind != Kind::kVolume || lock.mode_in(held) || wholes.empty())
+    return lock.become(mode, account_, held, on_storage(), {});
+  return widen_volumes(held).and_then(
+      [&] { return lock.become(mode, account_, held, on_storage(), wholes); });
 }
 
 Expected<> Group::become(const Lock& lock, Mode mode) {
@@ -127,12 +187,20 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
   if (!held) return tl::make_unexpected(held.error());
   const std::optional<Mode> before = lock.mode_in(*held);
 
-  if (!converts && before == Mode::kExclusive && mode == Mode::kShared && earlier_commands_run()) {
+  if (!converts && before == Mode::kExclusive && mode == Mode::kShared && may_be_a_commands()) {
     settled_ = false;
   } else if (Expected<> taken = become(lock, mode, *held); !taken) {
     settled_ = false;
     if (before) (void)become(lock, *before);
     return taken;
+  }
+  if (lock.kind == Kind::kMetadata) {
+    // A command that only reads would go on without the lock.
+    if (Expected<> followed = follow_growth(mode); !followed && mode == Mode::kExclusive) {
+      settled_ = false;
+      (void)(before ? become(lock, *before) : account_.give_back({lock.lease, lock.gate}));
+      return followed;
+    }
   }
   if (converts) {
     wanted_[name] = {mode};
@@ -172,8 +240,17 @@ Expected<> Group::unlock(const std::string& name) {
   if (!entry) return refusal("this process does not have that lock");
   const Wanted& wanted = entry.mapped();
   const Lock lock(name_, name);
+  if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kExclusive) {
+    (void)follow_growth(Mode::kShared);
+    // `lvmlockctl --stop-lockspaces` releases it under its command.
+    if (is_being_changed(name_)) {
+      robbed_.add_running();
+      settled_ = false;
+      return {};
+    }
+  }
   const bool was_settled = std::exchange(settled_, false);
-  if (wanted.as_leftover && earlier_commands_run()) return {};
+  if (wanted.as_leftover && may_be_a_commands()) return {};
   if (lock.kind == Kind::kVolume && may_be_active(name))
     return wanted.as_leftover == Mode::kShared ? become(lock, Mode::kShared) : Expected<>();
   return (was_settled && lock.kind != Kind::kVolume ? Held() : list())
@@ -193,7 +270,7 @@ Expected<std::vector<std::string>> Group::sweep() {
 Expected<std::vector<std::string>> Group::settle() {
   settled_ = false;
   // In this order: such a command may be just about to activate a volume.
-  if (earlier_commands_run()) return {};
+  if (may_be_a_commands()) return {};
   const std::optional<ActiveVolumes> active = ActiveVolumes::now();
   if (!active) return refusal("sysfs does not show which volumes are active");
   Expected<Held> held = list();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "lvm/activity.h"
 #include "lvm/lock.h"
 #include "lvm/physical_volumes.h"
 
@@ -16,7 +17,7 @@ namespace tenure::lvm {
 // outlive lvmlockd. Any thread may call it.
 //
 // A lock that lvmlockd does not want, or does not know of, is a *leftover*. It stays for as long as
-// its volume is active here, or a command runs that may have got it from an earlier lvmlockd.
+// its volume is active here, or a command runs that may have got it before lvmlockd forgot it.
 class Group {
  public:
   static constexpr std::string_view kAccounts = "lvm/";
@@ -49,6 +50,11 @@ class Group {
   };
 
   Expected<Held> list() const;
+  bool may_be_a_commands();
+  LeaseRequest on_storage() const;
+  std::vector<std::string> missing_wholes(const Held& held) const;
+  Expected<> widen_volumes(const Held& held);
+  Expected<> follow_growth(Mode metadata);
   Expected<> become(const Lock& lock, Mode mode, const Held& held);
   Expected<> become(const Lock& lock, Mode mode);
   bool has_written_cleanly(const Lock& lock, const Wanted& wanted) const;
@@ -61,8 +67,9 @@ class Group {
   std::atomic<uint64_t> host_id_ = 0;
   std::mutex mutex_;
   std::string lock_volume_;  // Empty unless it is started.
-  PhysicalVolumes storage_;  // As it was for the last grant.
+  PhysicalVolumes storage_;  // As it was last read.
   std::map<std::string, Wanted> wanted_;
+  Commands robbed_;       // Those that ran when lvmlockd dropped a lock that was in use.
   bool settled_ = false;  // The account has just what is wanted.
 };
 

@@ -39,7 +39,7 @@ Expected<> take_afresh(const Lock& lock, const Account& account,
 }
 
 // It only spares a conversion that is bound to fail the release of its lease. The ballot decides.
-Expected<> check_can_convert(const std::string& lease, const Account& account) {
+Expected<> check_can_convert(const std::string& lease, Mode mode, const Account& account) {
   const auto refuse = [&](ErrorCode code, std::string why) {
     return tl::make_unexpected(Error{.code = code, .message = std::move(why), .lease = lease});
   };
@@ -47,7 +47,7 @@ Expected<> check_can_convert(const std::string& lease, const Account& account) {
   if (!seen || !seen->problem.empty() || seen->leases.empty())
     return refuse(ErrorCode::kUnavailable, "its holders cannot be read");
   for (const LeaseHolder& reader : seen->leases.front().readers) {
-    if (reader.host_id != seen->host_id)
+    if (mode == Mode::kExclusive && reader.host_id != seen->host_id)
       return refuse(ErrorCode::kBusy, "it is shared by host " + reader.host_name);
   }
   const Result<> open = libvirt::check_not_cordoned(*seen);
@@ -87,6 +87,23 @@ bool Lock::is_settled(const Held& held, Mode mode) const {
   return held.contains(gate) ? keeps_gate(mode) && held.at(gate) == mode : mode == Mode::kShared;
 }
 
+// The daemon refuses a lease that is held only if that is for other image disks.
+Expected<> Lock::widen(const Account& account, const Held& held, LeaseRequest like) const {
+  const Mode mode = held.at(lease);
+  LeaseRequest closing = like;
+  closing.name = gate;
+  like.name = lease;
+  like.shared = mode == Mode::kShared;
+  Expected<> step = account.hold({like}, kNoWait);
+  if (step || step.error().code != ErrorCode::kRefused) return step;
+  return check_can_convert(lease, mode, account)
+      .and_then([&] { return account.give_back({gate}); })
+      .and_then([&] { return account.hold({closing}, kLongWait); })
+      .and_then([&] { return account.release({lease}); })
+      .and_then([&] { return account.hold({like}, kLongWait); })
+      .and_then([&] { return like.shared ? account.give_back({gate}) : Expected<>(); });
+}
+
 Expected<> Lock::become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
                         const std::vector<std::string>& wholes) const {
   const auto request = [&](const std::string& name, Mode as) {
@@ -111,7 +128,7 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
     step = account.hold({request(gate, Mode::kExclusive)}, kWaitForGate);
   if (!step || before == mode) return step;
   if (before) {
-    step = check_can_convert(lease, account).and_then([&] {
+    step = check_can_convert(lease, mode, account).and_then([&] {
       return writes(*before) ? account.release({lease}) : account.give_back({lease});
     });
   }

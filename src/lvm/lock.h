@@ -38,6 +38,9 @@ struct Lock {
   }
   bool keeps_gate(Mode mode) const { return mode == Mode::kExclusive || kind != Kind::kVolume; }
   bool is_settled(const Held& held, Mode mode) const;
+  // For a lock that is held. If it lacks one of the image disks of `like`, it is granted anew,
+  // behind its gate as in a conversion.
+  Expected<> widen(const Account& account, const Held& held, LeaseRequest like) const;
   // From any state, even one that an earlier call left half-way. `like` has the image and its
   // disks. A fresh lock also takes a share of each of `wholes`.
   Expected<> become(Mode mode, const Account& account, const Held& held, LeaseRequest like,

@@ -1,0 +1,106 @@
+"""A group that grows, or is dropped, while its locks are in use."""
+
+import fcntl
+from errno import EAGAIN
+
+import pytest
+from small_cluster import eventually
+from test_libvirt_library import library_path  # noqa: F401
+from test_lvm import LV, OTHER_LV, machines, show_luns, write_metadata  # noqa: F401
+
+
+def start_command(machine):
+    command = machine.host.cluster.start("sleep", "600")
+    machine.link(f"proc/{command.pid}/stat", f"/proc/{command.pid}/stat")
+    machine.link(f"proc/{command.pid}/exe", "/sbin/lvm")
+    return command
+
+
+def test_a_command_keeps_the_locks_of_a_group_that_is_dropped(machines):  # noqa: F811
+    alpha, beta = machines
+    assert alpha.stop() == alpha.start() == 0  # It has seen that no command is older than itself.
+    command = start_command(alpha)
+    assert alpha.lock("VGLK", "ex") == alpha.lock(LV, "ex") == alpha.stop() == 0
+    assert alpha.start() == alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
+    assert beta.lock("VGLK", "sh") == beta.lock(LV, "sh") == -EAGAIN
+    command.kill()
+    eventually(lambda: beta.lock("VGLK", "ex") == 0)
+    eventually(lambda: beta.lock(LV, "ex") == 0)
+
+
+def test_and_one_that_lvmlockd_releases_under_it(machines):  # noqa: F811
+    alpha, beta = machines
+    command = start_command(alpha)
+    alpha.put("run/lock/lvm/V_vg", "")
+    with open(alpha.root / "run/lock/lvm/V_vg") as file:
+        assert alpha.lock("VGLK", "ex") == 0
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert alpha.unlock("VGLK") == alpha.stop() == 0
+        assert beta.lock("VGLK", "ex") == -EAGAIN
+    command.kill()
+    eventually(lambda: beta.lock("VGLK", "ex") == 0)
+
+
+def wholes(machine):
+    return {lease["name"] for lease in machine.host.status()["leases"]
+            if lease["name"].startswith("__LIBVIRT__IMAGES__/")}
+
+
+def set_luns(machine, *uuids):
+    write_metadata(machine.root / "dev/sdb", uuids)
+
+
+@pytest.mark.parametrize("mode", ["ex", "sh"])
+@pytest.mark.parametrize("step", ["vgextend", "lvextend", "refresh", "another volume"])
+def test_a_volumes_lock_comes_to_guard_a_lun_that_is_added(machines, step, mode):  # noqa: F811
+    alpha, beta = machines
+    show_luns(alpha)
+    set_luns(alpha, "pv1")
+    alpha.activate(mode)
+    before = eventually(lambda: wholes(alpha))
+    assert step != "vgextend" or alpha.lock("VGLK", "ex") == 0
+    set_luns(alpha, "pv1", "pv2")
+    calls = {"lvextend": ("VGLK", "ex"), "refresh": ("VGLK", "sh"),
+             "another volume": (OTHER_LV, "ex")}
+    assert (alpha.lock(*calls[step]) if step in calls else alpha.unlock("VGLK")) == 0
+
+    assert wholes(alpha) > before
+    assert alpha.lease()["image_disks"] == [1, 2]
+    assert beta.lock(LV, "ex") == -EAGAIN
+    assert beta.lock(LV, "sh") == (0 if mode == "sh" else -EAGAIN)
+
+
+def lease_of_the_new_lun(machine):
+    set_luns(machine, "pv2")
+    assert machine.lock(OTHER_LV, "ex") == 0
+    name = min(eventually(lambda: wholes(machine)))
+    assert machine.unlock(OTHER_LV) == 0
+    set_luns(machine, "pv1")
+    return name
+
+
+def test_no_volume_grows_while_another_host_writes_to_the_whole_new_lun(machines):  # noqa: F811
+    alpha, beta = machines
+    show_luns(alpha)
+    writer = beta.host.hold(lease_of_the_new_lun(alpha), "--wait", "20")
+    alpha.activate("ex")
+    set_luns(alpha, "pv1", "pv2")
+    assert alpha.lock("VGLK", "ex") == -EAGAIN
+    assert beta.lock("VGLK", "ex") == beta.unlock("VGLK") == 0
+    writer.stdin.close()
+    eventually(lambda: alpha.lock("VGLK", "ex") == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R502")
+def test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once(machines):  # noqa: F811
+    alpha, beta = machines
+    for machine in machines:
+        show_luns(machine)
+        set_luns(machine, "pv1")
+    lun = lease_of_the_new_lun(alpha)
+    alpha.activate("ex")
+    assert beta.lock("VGLK", "ex") == 0
+    for machine in machines:
+        set_luns(machine, "pv1", "pv2")
+    assert beta.unlock("VGLK") == 0
+    assert not beta.host.gets(lun, wait=5)
