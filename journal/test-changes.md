@@ -405,3 +405,7 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 ## Crossed faults that the one probation delays
 
 The fixes of K251 and K255 make 13 of the 800 runs miss a time: see [their cost](one-probation.md#what-it-costs). No limit changed. Each is now a strict expected failure of U20, and must pass without that one defence. Run 674 is no longer excused its refusal.
+
+## Stopping one of five disks
+
+`DiskLoss.CountsWhatEachHostWouldHaveLeftOfFiveDisks` called a stop harmless that left a host two disks that could vote, which is [K407](bugs/K407.md). It now demands that nobody is reset, and that the stale disk is named.

@@ -2,8 +2,11 @@
 
 import json
 import signal
+import subprocess
 
+import pytest
 from small_cluster import Host, eventually
+from stand_in_disk import Control
 from test_cluster_health import NO_VERDICTS
 from test_status import stop
 
@@ -46,3 +49,20 @@ def test_no_yes_is_given_without_every_hosts_word(cluster):
     assert not can_stop(beta, 0).get("can_stop")
     eventually(lambda: can_stop(beta, 0).get("silent") == ["alpha"])
     assert alpha.tenure("disk", "can-stop", "0").returncode == 69
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R503")
+def test_a_path_that_is_too_slow_for_another_host_is_noticed(cluster):
+    cluster.format("--ride-out", "10")
+    [beta] = cluster.join("beta")
+    control = Control(cluster.folder / "control")
+    path = cluster.start(cluster.bin_dir / "tenure-disk", cluster.folder / "disk0", "--size",
+                         "256MiB", "--port", 0, "--control", control.path, "--no-sync",
+                         stdout=subprocess.PIPE)
+    alpha = Host(cluster, "alpha")
+    alpha.start_daemon(disks=[path.stdout.readline().strip(), *cluster.disks[1:]])
+    eventually(lambda: alpha.event("joined"))
+
+    control.do("slow", id="slow", latency_ms=1000)
+    eventually(lambda: can_stop(alpha, 1).get("unfit_disks") == [0])
+    assert not any(can_stop(beta, 1).get("can_stop") for _ in range(20))

@@ -60,8 +60,13 @@ std::string as_text(const Status& status, uint32_t disk, const DiskLoss& loss) {
   for (const std::string& host : loss.silent)
     text += printable(host) + " is silent, and may need this disk to recover.\n";
   for (const uint32_t other : loss.unfit) {
-    text += fmt::format("Disk {} is {}, and grants would depend on it.\n", other,
-                        status.disks[other].state);
+    const Status::Disk& seen = status.disks[other];
+    text += seen.state != "ok"
+                ? fmt::format("Disk {} is {}, and grants would depend on it.\n", other, seen.state)
+                : fmt::format(
+                      "Disk {} takes {:.1f} s, so whether hosts could renew on it in time is "
+                      "unknown.\n",
+                      other, seen.latency_s.value_or(0));
   }
   return text;
 }

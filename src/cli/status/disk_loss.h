@@ -11,7 +11,7 @@ namespace tenure::cli {
 struct DiskLoss {
   std::vector<std::string> reset;   // They could no longer write to a majority.
   std::vector<std::string> silent;  // They have not said lately which disks they have.
-  // If too few of the other disks could vote, those that cannot. No lease would be granted.
+  // If some host would need them, the other disks that cannot vote or are too slow for the timers.
   std::vector<uint32_t> unfit;
 
   bool is_harmless() const { return reset.empty() && silent.empty() && unfit.empty(); }

@@ -36,7 +36,8 @@ TEST(DiskLoss, CountsWhatEachHostWouldHaveLeftOfFiveDisks) {
                   {.name = "two", .state = "live", .lacks = {1, 2}},
                   {.name = "dead", .state = "dead", .lacks = {1, 2, 3}}};
   EXPECT_THAT(loss_of_disk(status, 0).reset, testing::ElementsAre("two"));
-  EXPECT_TRUE(loss_of_disk(status, 2).is_harmless());
+  EXPECT_THAT(loss_of_disk(status, 2).reset, testing::IsEmpty());
+  EXPECT_THAT(loss_of_disk(status, 2).unfit, testing::ElementsAre(3));
 
   status.disks[4].state = "unverified";
   EXPECT_THAT(loss_of_disk(status, 2).unfit, testing::ElementsAre(3, 4));
@@ -109,6 +110,31 @@ TEST(StatusView, HealthNamesTheHostsThatLackADiskOrAreSilent) {
   for (size_t host = 100; host < 200; ++host) status.hosts[host].lacks = {2};
   status.hosts[700].renewed_ago_s = 20;
   EXPECT_THAT(health_of(status).why, HasSubstr("hv-104 and 96 more lack disk 2; hv-701 is silent"));
+}
+
+// K406.
+TEST(DiskLoss, IsNotHarmlessBesideADiskThatIsTooSlowForTheTimers) {
+  Status status = crowd(3, 0);
+  for (Status::Host& host : status.hosts) host.renewed_ago_s = 0;
+  for (const auto& [expiry, latency] : {std::pair(5.5, 0.3), {20, 1.28}, {34, 2}, {74, 2}}) {
+    status.timers->expiry_s = expiry;
+    status.disks[0].latency_s = latency;
+    EXPECT_TRUE(loss_of_disk(status, 1).is_harmless());
+    status.disks[0].latency_s = latency + 0.05;
+    EXPECT_THAT(loss_of_disk(status, 1).unfit, testing::ElementsAre(0));
+    EXPECT_TRUE(loss_of_disk(status, 0).is_harmless());
+  }
+}
+
+// K407.
+TEST(DiskLoss, AddsWhatAHostLacksToTheDisksThatCannotVote) {
+  Status status = crowd(3, 0);
+  status.disks.resize(5, status.disks[0]);
+  status.disks[0].state = "stale";
+  EXPECT_TRUE(loss_of_disk(status, 2).is_harmless());
+  status.hosts[1].lacks = {1};
+  EXPECT_THAT(loss_of_disk(status, 2).unfit, testing::ElementsAre(0));
+  EXPECT_TRUE(loss_of_disk(status, 1).is_harmless());
 }
 
 TEST(StatusView, AClusterInWhichNoHostRenewsIsUnavailable) {
