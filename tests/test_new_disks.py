@@ -37,10 +37,10 @@ def test_a_lock_disk_looks_taken(cluster, sector):
     assert cluster.join("alpha")[0].gets("vm")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J8")
-def test_a_signature_that_is_wiped_comes_back(cluster):
+@pytest.mark.parametrize("sector", ["512", "4096"])
+def test_a_signature_that_is_wiped_comes_back(cluster, sector):
     cluster.disks = [file] = blank_files(cluster, "lun")
-    cluster.format()
+    cluster.format("--sector-size", sector)
     run("/usr/sbin/wipefs", "--all", "--force", file)
     [host] = cluster.join("alpha")
     eventually(lambda: host.status() and "PMBR" in run("/usr/sbin/blkid", "-p", file).stdout)

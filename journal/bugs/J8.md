@@ -1,10 +1,9 @@
 # J8. Hosts do not put back a protective MBR that `wipefs` has erased
 
-- **Status:** open
-- **Rank:** 4
+- **Status:** fixed
+- **Rank:** 3
 - **Test:** `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py`
 - **Found by:** tests of K7's fix
-- **Known issue:** After `wipefs` has erased a lock disk's signature, the disk looks blank to `blkid` and `mkfs` again. Zero its first MiB, and the hosts put the signature back.
 
 ## How it showed
 
@@ -13,3 +12,11 @@ After `wipefs --all --force` on a disk in use, the hosts ran on, and `blkid` wen
 ## Cause
 
 `wipefs` changes two bytes. The signpost's second copy is intact, so hosts see nothing to mend.
+
+## Fix
+
+A host rewrites the signpost whenever either copy differs from what it should be.
+
+## Cost
+
+None.

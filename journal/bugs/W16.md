@@ -2,7 +2,7 @@
 
 - **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`
+- **Test:** `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`; `MovedLuns.ARepairStopsAfterTheWritesThatAreOnTheirWay`, `MovedLuns.SoDoesAFormat` in `tools/sim/stories/moved_new_luns_test.cc`
 - **Found by:** the check of the manual's limits
 - **Known issue:** If an array gives a lock LUN's number to another LUN and no path fails in between, a write that is on its way, or is sent in the next few milliseconds or while the array is silent, damages that LUN. Give each lock LUN a target of its own, which `tenure doctor` checks.
 
@@ -19,7 +19,7 @@ A write names its LUN only by a number, which the array resolves when the write 
 
 Every write of a host's to a block device, probes included, passes a `WriteGate`. That is open for 10 ms and 16 round trips after a sector with the cluster's checksum has come from the disk.
 Otherwise the host reads the header first. A file or an NBD export stays the one that was opened, so those have no gate.
-`tenure maintain` reads the headers before each write but its probes. `tenure format` and `tenure disk repair` look only before they begin to write. The stories fail under the mutations `*-a-fresh-read`.
+`tenure maintain` reads the headers before each write but its probes. `tenure format` and `tenure disk repair` read a sector of their own in the porch before each batch. The stories fail under the mutations `*-a-fresh-read`.
 
 ## Why the rest cannot be
 
@@ -42,8 +42,8 @@ Every program that has the LUN open, such as a file system, has the same gap.
 
 ## Checked
 
-A language model that wrote none of this checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`, which have no gate:
-they write without a pause, so a write is on its way at nearly every moment. A look between their batches would lessen the damage, and not prevent it.
+A language model that wrote none of this checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`:
+they write without a pause, so a write is on its way at nearly every moment. Their look between batches limits the damage to one, of up to 16 MiB of sectors.
 
 ## Cost
 

@@ -33,7 +33,9 @@ std::optional<Extent> mended_signpost(const Bytes& sectors) {
   const Signpost signpost = decode_signpost(sectors);
   if (is_overwritten(signpost)) return encode_signpost(wall_time().time_since_epoch().count());
   if (signpost.kind == Signpost::Kind::kVersion1) return encode_signpost();
-  if (signpost.version != kFormatVersion) return encode_signpost(signpost.mended_at);
+  // One copy may be bad, as `wipefs` erases two bytes of the first.
+  Extent whole = encode_signpost(signpost.mended_at);
+  if (signpost.kind == Signpost::Kind::kOurs && sectors != *whole.data) return whole;
   return std::nullopt;
 }
 

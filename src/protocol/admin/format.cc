@@ -86,6 +86,7 @@ Task<Result<>> take_all(Scheduler& scheduler, std::vector<RawDisk>& targets, uin
   Result<> result;
   for (size_t place = 0; result && place < targets.size(); ++place) {
     result = co_await porches.emplace_back(scheduler, targets[place], run).enter();
+    if (result) targets[place].recognise_by(porches.back().claim());
     if (result) result = co_await check_still_unused(targets[place]);
   }
   if (result) co_return {};
@@ -95,7 +96,9 @@ Task<Result<>> take_all(Scheduler& scheduler, std::vector<RawDisk>& targets, uin
 }
 
 Task<> write_body(RawDisk& disk, const std::vector<Extent>& body, Result<>& outcome) {
-  if (Result<> written = co_await disk.write_all(body); !written) outcome = std::move(written);
+  Result<> written = co_await disk.erase_end();
+  if (written) written = co_await disk.write_all(body);
+  if (!written) outcome = std::move(written);
 }
 
 // The headers go last, so that no host uses a disk that is half formatted.

@@ -447,6 +447,8 @@ class Maintenance {
     encode_marks(carry_copies(remains_), marks);
     extents.push_back(marks.finish());
     for (size_t index = 0; index < bench_.size(); ++index) {
+      if (const Result<> erased = co_await bench_.erase_end(index); !erased)
+        co_return as(Setback::kUnavailable, erased);
       const bool keeps_wills = bench_.label(index).cluster.layout == cluster.layout;
       keeps_events_ |= keeps_wills;
       std::vector<Extent> all =

@@ -54,6 +54,15 @@ Task<Chore<>> examine(RawDisk& disk, const Label& wanted, uint32_t newest) {
   co_return as(Setback::kRefused, check_adoptable(disk, **start, wanted, newest));
 }
 
+// Each later write looks for this one first. The last look may be many seconds old.
+Task<Chore<>> mark(RawDisk& disk, const Label& wanted, uint32_t newest) {
+  if (Chore<> fit = co_await examine(disk, wanted, newest); !fit) co_return fit;
+  const Extent trace = Porch::trace(Porch::kSpareSector, wanted.cluster.id + wanted.place);
+  const Result<> written = co_await disk.write(trace);
+  disk.recognise_by(trace);
+  co_return as(Setback::kUnavailable, written);
+}
+
 // The cluster is a disk short meanwhile, so it sends as many at once as the disk takes quickly.
 Task<Chore<>> fill(Scheduler& scheduler, RawDisk& disk, const Cluster& cluster, Wanted wanted) {
   const std::vector<Extent> filler = encode_filler(cluster.id, cluster.layout);
@@ -113,6 +122,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
         !label.cluster.allows_no_wwid)
       done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
+    if (done && disks[place].disk().is_numbered()) done = co_await mark(disk, label, newest);
     // An earlier repair may have writes on their way, its headers among them.
     if (done)
       done =
@@ -125,6 +135,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   // If this repair fails, another host's can bring the disk into use while a write may yet land.
   if (disks.scheduler().defends("a-failed-repair-is-drained"))
     disk.on_write([&] { return disks[place].note_raw_write(); });
+  if (done) done = as(Setback::kUnavailable, co_await disk.erase_end());
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
   label.wwid = disk.wwid();

@@ -46,6 +46,8 @@ class Workbench {
   // The name of a lost lease that has a definition, if there is any.
   Task<Result<std::optional<std::string>>> find_lost_guest();
   Task<Chore<>> write(size_t index, Extent extent);
+  // See RawDisk::erase_end. Nothing of ours lies there, so it may land at any time.
+  Task<Result<>> erase_end(size_t index) { return disks_[index].erase_end(); }
   Task<Chore<>> relabel(size_t index, Label label);
   // Writes only the header's second copy, which nothing goes by while the first is good. So this
   // write alone does no harm if it is late.

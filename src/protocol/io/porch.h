@@ -21,6 +21,9 @@ class Porch {
   // Lets another run in. This one must have written nothing beyond the porch.
   Task<Result<>> withdraw();
 
+  // Once it is in: a sector that it has written, and that no other run will.
+  Extent claim() const { return trace(claim_.value(), run_); }
+
   // Whether a run of `format` left that there.
   static bool is_trace(SectorView sector, SectorNo address);
   // For a sector that only shows two addresses to be one disk.

@@ -112,6 +112,23 @@ Task<Result<Buffer>> RawDisk::read_signatures() {
   return read_past_errors(Range::between(0, std::min(size(), kSignatures.end())));
 }
 
+Task<Result<>> RawDisk::check_mark() {
+  if (!mark_.data || !disk_.is_numbered()) co_return {};
+  const Result<Buffer> found = co_await read({mark_.first});
+  if (found && **found != *mark_.data)
+    co_return fault("has lost a write, so its address may now lead to another LUN");
+  co_return found.map([](const Buffer&) {});
+}
+
+Task<Result<>> RawDisk::erase_end() {
+  constexpr SectorNo kLargestBlock = 4096 / kSectorBytes;
+  const Range end = Range::between(size() - kLargestBlock, size());
+  const Result<Buffer> found = co_await read_past_errors(end);
+  if (!found || is_blank(**found)) co_return found.map([](const Buffer&) {});
+  const Extent zeros{end.first, std::make_shared<const Bytes>(end.count * kSectorBytes, 0)};
+  co_return co_await write(zeros);
+}
+
 void RawDisk::send_write(const Extent& extent, std::function<void(Result<>)> done) {
   disk_.write(extent.first, extent.data,
               [ended = on_write_(), done = std::move(done)](Result<> result) {
@@ -131,12 +148,14 @@ Task<Result<>> RawDisk::write(Extent extent) {
   Result<> written;
   for (Range rest = range_of(extent); written && rest.count > 0;) {
     const Extent part = part_of(extent, rest.take(kLargestRequest));
-    written = co_await request<void>([&](auto done) { send_write(part, done); });
+    written = co_await check_mark();
+    if (written) written = co_await request<void>([&](auto done) { send_write(part, done); });
   }
   co_return written;
 }
 
 Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
+  if (Result<> ours = co_await check_mark(); !ours) co_return ours;
   size_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.data->size();
   const auto send = [this, extents = std::move(extents)](auto done) {
@@ -150,7 +169,7 @@ Task<Result<>> RawDisk::write_together(std::vector<Extent> extents) {
     }
   };
   const auto mebibytes = static_cast<int64_t>(bytes >> 20);
-  return request<void>(send, kPatience * std::max<int64_t>(mebibytes, 1));
+  co_return co_await request<void>(send, kPatience * std::max<int64_t>(mebibytes, 1));
 }
 
 Task<Result<>> RawDisk::drain(Duration least, Range scratch, size_t writes) {

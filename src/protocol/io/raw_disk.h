@@ -24,6 +24,10 @@ class RawDisk {
   using OnWrite = std::function<std::function<void(bool ok)>()>;
   void on_write(OnWrite listener) { on_write_ = std::move(listener); }
 
+  // An array can give a LUN's number to another LUN: see WriteGate. From now on, each write to a
+  // numbered disk follows a read that finds this sector, which the caller has written.
+  void recognise_by(Extent mark) { mark_ = std::move(mark); }
+
   // Requests fail once this connection is gone.
   Task<Result<>> connect();
   SectorNo size() const { return disk_.size(); }
@@ -43,6 +47,9 @@ class RawDisk {
   Task<Result<>> write_all(std::vector<Extent> extents);
   // At once. It fails unless every one succeeds.
   Task<Result<>> write_together(std::vector<Extent> extents);
+  // A protective MBR makes Linux's tools believe the GPT header that a used LUN has in its last
+  // sector, so this must come before a signpost.
+  Task<Result<>> erase_end();
   // Runs a drain check, which overwrites sectors of `scratch`, and outlasts that many `writes`.
   Task<Result<>> drain(Duration least, Range scratch = Layout::scratch(),
                        size_t writes = kLeastQueueBound);
@@ -58,6 +65,7 @@ class RawDisk {
 
   Task<Result<>> read_into(Range range, std::span<uint8_t> bytes, size_t& unreadable);
   Task<bool> reads_elsewhere();
+  Task<Result<>> check_mark();
   void send_write(const Extent& extent, std::function<void(Result<>)> done);
   template <typename T, typename Send>
   Task<Result<T>> request(Send send, Duration patience = kPatience);
@@ -66,6 +74,7 @@ class RawDisk {
   Disk& disk_;
   size_t place_;
   OnWrite on_write_ = [] { return [](bool) {}; };
+  Extent mark_;
   uint64_t connection_ = 0;
   bool silent_ = false;  // The last request got no answer, which no bad sector explains.
 };
