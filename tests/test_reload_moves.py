@@ -61,7 +61,6 @@ def test_but_not_to_an_older_copy(cluster, host):
     assert refused.returncode == 69 and "so it is a copy" in refused.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L38")
 def test_a_host_is_led_back_from_a_blank_disk_that_has_gone(cluster, host):
     blank = cluster.add_disk("blank")
     reload(host, [*cluster.disks[:2], blank])
@@ -69,3 +68,4 @@ def test_a_host_is_led_back_from_a_blank_disk_that_has_gone(cluster, host):
     cluster.servers[blank].wait()
     host.configure(disks=cluster.disks)
     assert "may be a copy" not in host.tenure("restart").stderr
+    eventually(lambda: host.status()["health"] == "healthy")

@@ -71,3 +71,11 @@ def test_no_answer_is_never_an_empty_list(cluster, hosts):
     with ThreadPoolExecutor(len(questions)) as pool:
         for status, body in pool.map(lambda question: ask(*question), questions):
             assert (status, set(body)) == (503, {"error", "message"})
+
+
+def test_a_question_with_many_names_gets_an_answer(hosts):
+    port = serve(hosts[0])
+    assert len(listed(port, "leases", *(f"{n:0255}" for n in range(1000)))) == 1000
+    for count in 1001, 10_000:
+        status, answer = ask(port, "leases", *map(str, range(count)))
+        assert status == 400 and "1000 names" in answer["message"]

@@ -1,10 +1,9 @@
 # L38. A host is not led back to its disk once the blank LUN that it was given has gone
 
-- **Status:** open
-- **Rank:** 4
+- **Status:** fixed
+- **Rank:** 3
 - **Test:** `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py`
 - **Found by:** tests of [L37](L37.md)'s fix
-- **Known issue:** If a host was reloaded onto a blank LUN that then went away, a reload back to the true disk is refused as a possible copy, unless its header names a WWID. Do not zero that disk, as the message says to. Reload onto any other blank LUN, and then onto the true disk.
 
 ## How it showed
 
@@ -16,7 +15,9 @@ It came with the fix of L37. The daemon gives its present route with its last ac
 
 ## Fix
 
-None has been tried. The daemon could say that it never saw the cluster's header at its present route, and the pulse would then decide. L37's fix stays, as that bug gave two writers.
+The daemon notes each disk's route before its last change. A reload back to that one needs only the host's last pulse there, if the address in between has gone.
+
+The refusals no longer say to zero anything. The host cannot know which of two disks its peers use, so they tell the operator to find that out first.
 
 ## Cost
 

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/follow_mounts.h"
 #include "cli/json.h"
+#include "config/option.h"
 #include "libvirt/adoption.h"
 #include "libvirt/mounts.h"
 #include "libvirt/programs.h"
@@ -98,7 +99,7 @@ void add_adopt(CLI::App& app, Invocation& invocation) {
       "69 unavailable.");
   with_socket(command, invocation, [&invocation, follow](const std::string& socket) {
     refuse_dashes(invocation);
-    return follow->count() != 0 ? follow_mounts(socket) : adopt_all(socket);
+    return follow->count() != 0 && follow->as<bool>() ? follow_mounts(socket) : adopt_all(socket);
   });
 }
 

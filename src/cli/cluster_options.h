@@ -58,7 +58,7 @@ inline void add_will_option(CLI::App& command, std::optional<uint32_t>& sectors)
       .add_option_function<uint64_t>(
           "--will-size", [&sectors](uint64_t bytes) { sectors = bytes / kSectorBytes; },
           "Each host's room for lost leases and definitions, such as 2MiB")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->transform(size_in_bytes())
       ->check(CLI::Range(Layout::kLeastWillSectors * kSectorBytes,
                          Layout::kMostWillSectors * kSectorBytes))
       ->option_text("SIZE");

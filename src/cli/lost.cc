@@ -7,6 +7,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/status/status_json.h"
+#include "config/option.h"
 
 namespace tenure::cli {
 namespace {
@@ -84,12 +85,12 @@ int forget(Client& client, const std::vector<std::string>& names) {
 
 int lost(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
   const std::vector<std::string> names = lease_names(command, invocation.after_dashes);
-  const bool forgets = command.count("--forget") > 0;
+  const bool forgets = is_on(command, "--forget");
   if (forgets && names.empty()) throw CLI::ValidationError("--forget takes LEASE...");
   Expected<Client> client = Client::connect(socket);
   if (!client) return report(client.error());
   if (forgets) return forget(*client, names);
-  if (command.count("--watch") > 0) return watch(*client, names);
+  if (is_on(command, "--watch")) return watch(*client, names);
   const Expected<LostList> list = client->lost({.names = names});
   if (!list) return report(list.error());
   return Changes().print(*list) ? kOk : kFailed;

@@ -6,6 +6,7 @@
 
 #include "base/in_quotes.h"
 #include "cli/command.h"
+#include "config/option.h"
 
 namespace {
 
@@ -80,7 +81,7 @@ int main(int argc, char** argv) {
     return kRefused;
   }
   try {
-    app.parse(std::vector(words.rbegin(), words.rend()));  // It takes them last first.
+    tenure::parse_words(app, words);
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app.exit(error);
     say(fmt::format("{} (see --help)", wrong_command(app, words).value_or(error.what())));

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -29,6 +30,16 @@ Result<> into(const toml::node& node, Config& config) {
   return read_value(node, config.*field);
 }
 
+// Text that is pasted often brings along a character that nobody can see. TOML is always UTF-8.
+Result<> check_visible(std::string_view path) {
+  for (auto next = path.begin(); next != path.end();) {
+    const uint32_t letter = utf8::unchecked::next(next);
+    if (letter != ' ' && (is_blank(letter) || is_control(letter) || letter == kByteOrderMark))
+      return failure("holds a character that cannot be seen (U+{:04X}): type it again", letter);
+  }
+  return {};
+}
+
 // Programs start in different folders, so a relative path would mean something else to each.
 template <auto field>
 Result<> path_into(const toml::node& node, Config& config) {
@@ -36,6 +47,7 @@ Result<> path_into(const toml::node& node, Config& config) {
   const std::string& path = node.as_string()->get();
   if (!path.starts_with('/')) return failure("must be a path that starts with /");
   if (has_outer_blank(path)) return failure("ends with a blank, inside the quotes");
+  if (Result<> visible = check_visible(path); !visible) return visible;
   if (path.ends_with('/')) return failure("must name a file, and not a folder");
   return {};
 }
@@ -47,6 +59,7 @@ Result<> check_address(const std::string& disk, const std::vector<std::string>& 
   if (has_outer_blank(disk)) return failure("begins or ends with a blank");
   if (has_several_paths(disk) || has_choices(disk) || disk.find('*') != std::string::npos)
     return failure(R"(is several disks: give each its own quotes, as in ["/a", "/b", "/c"])");
+  if (Result<> visible = check_visible(disk); !visible) return visible;
   if (disk.starts_with('/') && disk.ends_with('/')) return failure("is a folder");
   if (std::ranges::count(all, disk) > 1) return failure("is listed twice");
   return {};
@@ -122,6 +135,7 @@ Result<> read_image_names(const toml::node& node, Config& config) {
     };
     if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
       return bad("must be one path that starts with /, and no pattern");
+    if (const Result<> visible = check_visible(path); !visible) return bad(visible.error());
     if (name.empty()) return bad(R"(needs a name in quotes, or "local")");
     if (const Result<> letters = check_letters(name); !letters)
       return bad("has a name that " + letters.error());
@@ -142,17 +156,11 @@ Result<> read_libvirt(const toml::node& node, Config& config) {
 
 // A bare number is refused, since nobody means bytes.
 Result<> read_memory(const toml::node& node, Config& config) {
-  const auto bad = failure(R"(must be a whole number and a unit in quotes, such as "480 GiB")");
-  const auto& plain = std::locale::classic();
-  std::string text = node.value_or(std::string());
-  if (text.empty() || !std::isdigit(text.front(), plain) || !std::isalpha(text.back(), plain))
-    return bad;
-  try {
-    CLI::AsSizeValue(/*kb_is_1000=*/false)(text);
-  } catch (const CLI::ValidationError&) {
-    return bad;
-  }
-  config.ha.memory = std::stoull(text);
+  const std::string text = node.value_or(std::string());
+  const std::optional<uint64_t> bytes = parse_size(text);
+  if (!bytes || !std::isalpha(text.back(), std::locale::classic()))
+    return failure(R"(must be a whole number and a unit in quotes, such as "480 GiB")");
+  config.ha.memory = bytes;
   return {};
 }
 
@@ -287,6 +295,20 @@ Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_k
   text.resize(file.gcount());
   if (source != nullptr) *source = text;
   return parse_config(text, chosen, bad_keys);
+}
+
+// By itself, CLI11 would read 010 as octal, and -1 as the largest size.
+std::optional<uint64_t> parse_size(std::string_view text) try {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  const std::string_view unit(end, text.end());
+  if (error != std::errc() || unit.find_first_of("xX") != std::string_view::npos)
+    return std::nullopt;
+  std::string size = fmt::format("{}{}", number, unit);
+  if (!CLI::AsSizeValue(/*kb_is_1000=*/false)(size).empty()) return std::nullopt;
+  return std::stoull(size);
+} catch (const CLI::ValidationError&) {
+  return std::nullopt;
 }
 
 std::vector<std::string_view> config_keys() {

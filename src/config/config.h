@@ -68,4 +68,7 @@ Result<Config> load_config(const std::optional<std::string>& path,
 // Every key, as in "watchdog.device".
 std::vector<std::string_view> config_keys();
 
+// Decimal digits, and perhaps a unit such as GiB.
+std::optional<uint64_t> parse_size(std::string_view text);
+
 }  // namespace tenure

@@ -36,6 +36,17 @@ TEST(Config, ReadsKeysAndSections) {
   EXPECT_EQ(config->watchdog_device, "/w");
 }
 
+TEST(Config, RefusesAPathWithACharacterThatCannotBeSeen) {
+  for (const std::string letter : {"\u200b", "\u00a0", "\u00ad", "\ufeff", "\u200e"}) {
+    for (const std::string& path : {"/dev/b" + letter, "/dev/" + letter + "b"}) {
+      EXPECT_THAT(error_in("disks = ['/a', '" + path + "', '/c']"), HasSubstr("cannot be seen"));
+      EXPECT_THAT(error_in("socket = '" + path + "'"), HasSubstr("cannot be seen"));
+    }
+    EXPECT_THAT(error_in("disks = ['" + letter + "nbd://a']"), HasSubstr("cannot be seen"));
+  }
+  EXPECT_EQ(error_in("disks = ['/my disks/é']"), "no error");
+}
+
 TEST(Config, TakesFilesAsPeopleTypeThem) {
   const Result<Config> plain = parse_config("disks = ['/a']\nwatchdog.device = '/w'\n", "f");
   ASSERT_TRUE(plain);

@@ -2,6 +2,7 @@
 
 #include <CLI/App.hpp>
 
+#include "base/printable.h"
 #include "config/config.h"
 
 namespace tenure {
@@ -39,6 +40,44 @@ inline CLI::Validator decimal() {
     return std::string();
   };
   return {drop_zeros, ""};
+}
+
+// The same, with a minus sign if need be.
+inline CLI::Validator signed_decimal() {
+  const auto drop_zeros = [](std::string& text) {
+    const size_t sign = text.starts_with('-') || text.starts_with('+') ? 1 : 0;
+    std::string digits = text.substr(sign);
+    std::string error = decimal()(digits);
+    text.replace(sign, std::string::npos, digits);
+    return error;
+  };
+  return {drop_zeros, ""};
+}
+
+// A transform for sizes, such as 4GiB.
+inline CLI::Validator size_in_bytes() {
+  const auto to_bytes = [](std::string& text) {
+    const std::optional<uint64_t> bytes = parse_size(text);
+    if (!bytes) return '"' + text + "\" is not a size, such as 4GiB";
+    text = std::to_string(*bytes);
+    return std::string();
+  };
+  return {to_bytes, ""};
+}
+
+// Use it in place of App::parse. Given --name=$UNSET, that would take the next word for the value,
+// or turn a flag on.
+inline void parse_words(CLI::App& app, const std::vector<std::string>& words) {
+  for (const std::string& word : words) {
+    if (word.starts_with("--") && word.find('=') == word.size() - 1)
+      throw CLI::ValidationError(printable(word) + " has nothing after its equals sign");
+  }
+  app.parse(std::vector(words.rbegin(), words.rend()));  // It takes them last first.
+}
+
+// For a flag that is bound to no variable. Its count includes --flag=false.
+inline bool is_on(const CLI::App& command, const std::string& flag) {
+  return command.count(flag) > 0 && command.get_option(flag)->as<bool>();
 }
 
 // Adds --socket, for the daemon's socket.

@@ -106,7 +106,7 @@ std::optional<Options> inherited_options(int argc, char** argv, const Options* g
   // The last daemon may have been of a version that accepted more.
   describe(app, kept, BadKeys::kSkip);
   try {
-    app.parse(argc, argv);
+    tenure::parse_words(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError&) {
     return std::nullopt;
   }
@@ -225,12 +225,11 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
-  Daemon daemon(
-      loop, *disks, **watchdog, node, events, std::move(*acceptor),
-      {successor,
-       {options.socket, options.watchdog_socket, routes->targets, node.demands_identities},
-       **notes,
-       **watchdog});
+  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
+                {successor,
+                 {options.socket, options.watchdog_socket, *routes, node.demands_identities},
+                 **notes,
+                 **watchdog});
   daemon.set_image_map(options.image_disks);
   daemon.set_unapplied(std::move(unapplied));
   if (options.state_dir) daemon.explain_resets(*options.state_dir);
@@ -248,7 +247,7 @@ int main(int argc, char** argv) {
   describe(app, options, BadKeys::kRefuse);
   bool parsed = true;
   try {
-    app.parse(argc, argv);
+    tenure::parse_words(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     if (app.exit(error) == 0) return 0;
     parsed = false;

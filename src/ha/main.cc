@@ -61,7 +61,7 @@ int main(int argc, char** argv) {
       "Exit status: 0 after SIGTERM, 1 if it has lost the daemon, 2 for bad settings or if it is\n"
       "not permitted.");
   try {
-    app.parse(argc, argv);
+    tenure::parse_words(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ha::kStopped : ha::kBadSettings;
   }

@@ -11,6 +11,10 @@ namespace {
 
 using Tcp = asio::ip::tcp;
 
+// The library reads a request into half of this, and takes 64 bytes of the rest for each argument.
+// It closes the connection, with no answer, if those run out.
+constexpr size_t kBytesForARequest = 2 << 20;
+
 Result<Tcp::endpoint> parse(const std::string& address) {
   const size_t colon = std::min(address.rfind(':'), address.size());
   std::string host = address.substr(0, colon);
@@ -72,7 +76,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::listen(const std::string& addres
       MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_THREAD_PER_CONNECTION | MHD_USE_ITC, 0, nullptr,
       nullptr, answer, &http->handler_, MHD_OPTION_LISTEN_SOCKET, acceptor.release(),
       MHD_OPTION_CONNECTION_LIMIT, kMostConnections, MHD_OPTION_PER_IP_CONNECTION_LIMIT,
-      kMostFromOneAddress, MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds, MHD_OPTION_END);
+      kMostFromOneAddress, MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,
+      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kBytesForARequest, MHD_OPTION_END);
   if (http->server_ == nullptr) return failure("cannot serve HTTP on {}", address);
   return http;
 } catch (const asio::system_error& error) {

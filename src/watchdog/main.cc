@@ -132,7 +132,7 @@ int main(int argc, char** argv) {
   CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.");
   describe(app, options);
   try {
-    app.parse(argc, argv);
+    tenure::parse_words(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }

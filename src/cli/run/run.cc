@@ -13,6 +13,7 @@
 #include "cli/observe.h"
 #include "cli/run/job.h"
 #include "cli/run/service_commands.h"
+#include "config/option.h"
 
 namespace tenure::cli {
 namespace {
@@ -89,7 +90,7 @@ std::vector<uint64_t> parse_generations(std::string text) {
 
 void refuse_service(const CLI::App& command, const Invocation& invocation) {
   const std::optional<std::string> asker = service_asked_by(invocation.after_dashes);
-  if (!asker || command.count("--allow-service") > 0) return;
+  if (!asker || is_on(command, "--allow-service")) return;
   throw CLI::ValidationError(fmt::format(
       "`{}` only asks another process to do the work, which could go on writing after the lease "
       "has moved. Put `tenure {}` inside the unit, container or remote command, or give "
@@ -189,7 +190,7 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
         command,
         {"--value", "--offer", "--take", "--notice", "--image", "--image-disk", "--allow-service"},
         "needs -- COMMAND");
-    if (command.count("--watch") > 0) {
+    if (is_on(command, "--watch")) {
       refuse_any(command, {"--wait"}, "does not go with --watch");
       return watch_leader(socket, names[0]);
     }
@@ -221,11 +222,12 @@ void add_run(CLI::App& app, Invocation& invocation) {
       command.add_option("--definition", "What another host needs to start it, if this one dies")
           ->type_name("FILE");
   command.add_option("--priority", "Lost guests with a higher one are started first")
+      ->transform(signed_decimal())
       ->check(CLI::TypeValidator<int32_t>())
       ->option_text("N=0")
       ->needs(definition);
   command.add_option("--memory", "What the guest needs, such as 4GiB")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->transform(size_in_bytes())
       ->option_text("SIZE")
       ->needs(definition);
   add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");

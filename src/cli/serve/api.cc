@@ -39,6 +39,9 @@ tl::unexpected<Error> error(ErrorCode code, std::string message) {
 }
 
 Expected<Names> names_in(const Api::Request& request) {
+  constexpr size_t kMostNames = 1000;
+  if (request.query.size() > kMostNames)
+    return error(ErrorCode::kRefused, fmt::format("a question may have {} names", kMostNames));
   Names names;
   for (const auto& [key, value] : request.query) {
     if (key != "name" || request.path == "/v1/hosts")

@@ -16,6 +16,7 @@ constexpr Duration kPatienceWithNames = 3s;
 struct Search {
   std::string kept_address;
   Route kept;
+  Route former;
   std::optional<Result<Route>> found;
 };
 
@@ -24,6 +25,10 @@ std::vector<std::string> split(const std::string& text, char separator) {
   std::istringstream rest(text);
   for (std::string part; std::getline(rest, part, separator);) parts.push_back(part);
   return parts;
+}
+
+std::string joined(const Route& route) {
+  return fmt::to_string(fmt::join(route, std::string_view("\0", 1)));
 }
 
 std::string start_of_line(const std::string& address) {
@@ -42,7 +47,9 @@ Route route_in(const std::string& text, const std::string& address) {
 Search search_from(Notebook::Note note) {
   Search search;
   std::string route;
-  note.get(search.kept_address, route);
+  std::string former;
+  note.get(search.kept_address, route, former);
+  search.former = split(former, '\0');
   search.kept = split(route, '\0');
   return search;
 }
@@ -106,8 +113,10 @@ Result<Routes> find_and_keep_routes(EventLoop& loop, const std::vector<std::stri
     const std::string& address =
         routes.addresses.emplace_back(found ? addresses[place] : search.kept_address);
     const Route& route = routes.targets.emplace_back(found.value_or(search.kept));
-    notebook.put(Notebook::Kind::kRoute, std::to_string(place), address,
-                 fmt::to_string(fmt::join(route, std::string_view("\0", 1))));
+    const Route& former =
+        routes.former.emplace_back(route == search.kept ? search.former : search.kept);
+    notebook.put(Notebook::Kind::kRoute, std::to_string(place), address, joined(route),
+                 joined(former));
   }
   notebook.commit();
   return routes;

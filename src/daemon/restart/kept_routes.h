@@ -15,6 +15,7 @@ namespace tenure {
 struct Routes {
   std::vector<std::string> addresses;
   std::vector<Route> targets;  // Where each leads.
+  std::vector<Route> former;   // Where it led before its last change, if it has had one.
 
   // A line for each address that had to be looked up.
   std::string as_text() const;

@@ -23,6 +23,13 @@ struct Place {
 
 std::string variable_for(size_t place) { return fmt::format("TENURE_PLACE_{}", place); }
 
+std::string former_variable_for(size_t place) { return variable_for(place) + "_BEFORE"; }
+
+bool undoes_the_last_move(size_t place, const Route& route) {
+  const char* const former = std::getenv(former_variable_for(place).c_str());
+  return former != nullptr && fmt::to_string(fmt::join(route, "\t")) == former;
+}
+
 // A daemon that has renewed nothing there gives pulse 0.
 Place described(size_t place) {
   const char* const text = std::getenv(variable_for(place).c_str());
@@ -65,7 +72,8 @@ Task<Result<bool>> are_one_disk(Scheduler& scheduler, RawDisk& before, RawDisk& 
 }
 
 // Whether hosts would take the disk at the new address for the old one, which it is not.
-Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place old) {
+Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place old,
+                             bool goes_back) {
   Link& link = disks[place];
   co_await disks.changed().until([&] { return link.label().kind != Label::Kind::kUnread; });
   const Label label = link.label();
@@ -79,10 +87,14 @@ Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place 
   const Result<bool> is_current = co_await has_pulse(moved, label.cluster, old.id, old.pulse);
   if (!is_current || !*is_current) co_return is_current.map(std::logical_not());
 
+  // A host that goes back to where its last renewal is needs no word from an address that has gone.
+  const auto without_old_address = [goes_back](const std::string& why) {
+    return goes_back ? Result<bool>(false) : tl::unexpected(why);
+  };
   const auto opened = open_disk(loop, old.route.at(0), old.route, {});
-  if (!opened) co_return tl::unexpected(opened.error());
+  if (!opened) co_return without_old_address(opened.error());
   RawDisk before(disks.scheduler(), **opened, place);
-  if (const Result<> up = co_await before.connect(); !up) co_return tl::unexpected(up.error());
+  if (const Result<> up = co_await before.connect(); !up) co_return without_old_address(up.error());
   const Result<Label> there = co_await before.read_label();
   // The host is being led back from a wrong disk, which must take no probe.
   if (!there || *there != label) co_return there.map([](const Label&) { return false; });
@@ -91,13 +103,15 @@ Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place 
 
 }  // namespace
 
-std::vector<std::string> describe_places(const Vitals& vitals, const std::vector<Route>& routes) {
+std::vector<std::string> describe_places(const Vitals& vitals, const Routes& routes) {
   std::vector<std::string> variables;
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
     const Vitals::Disk& disk = vitals.disks[place];
     variables.push_back(fmt::format("{}={} {} {} {} {}", variable_for(place), vitals.id,
                                     vitals.epoch, disk.pulse, disk.pulse_copy,
-                                    fmt::join(routes.at(place), "\t")));
+                                    fmt::join(routes.targets.at(place), "\t")));
+    variables.push_back(
+        fmt::format("{}={}", former_variable_for(place), fmt::join(routes.former.at(place), "\t")));
   }
   return variables;
 }
@@ -108,18 +122,24 @@ Task<Result<>> check_moves(EventLoop& loop, Disks& disks, std::vector<Route> rou
     const Place old = described(place);
     const bool has_moved = std::ranges::find_first_of(old.route, routes[place]) == old.route.end();
     if (!has_moved || old.pulse.count() == 0) continue;
-    const auto answer =
-        co_await with_deadline(disks.scheduler(), deadline, is_a_copy(loop, disks, place, old));
+    const auto answer = co_await with_deadline(
+        disks.scheduler(), deadline,
+        is_a_copy(loop, disks, place, old, undoes_the_last_move(place, routes[place])));
     const Result<bool> copied = answer.value_or(failure("no answer came"));
     if (copied && !*copied) continue;
+    // Which of two disks the other hosts use is not known here.
+    if (copied) {
+      co_return failure(
+          "disk {0} ({1}) lacks a write that went to its old address, so it is a copy, or that is. "
+          "If other hosts use the new address, stop tenured and start it again. Only if none does, "
+          "see \"Replace an array\" in the runbook",
+          place, disks[place].disk().address());
+    }
     co_return failure(
-        "disk {0} ({1}) {2} move every image off the old array, zero the new disk, reload, and run "
-        "`tenure disk repair {0} --vacated`",
-        place, disks[place].disk().address(),
-        copied ? "lacks a write that went to its old address, so it is a copy. To use it,"
-               : fmt::format("may be a copy, as it cannot be compared with its old address: {}. "
-                             "Reload while both addresses work. Or",
-                             copied.error()));
+        "disk {} ({}) may be a copy, as it cannot be compared with its old address: {}. Reload "
+        "while "
+        "both addresses work. Or, if other hosts use the new one, stop tenured and start it again",
+        place, disks[place].disk().address(), copied.error());
   }
   co_return {};
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/restart/kept_routes.h"
 #include "platform/disks/open_disk.h"
 #include "protocol/io/disks.h"
 #include "protocol/vitals.h"
@@ -14,7 +15,7 @@
 namespace tenure {
 
 // For the environment of the program that is vetted: where each disk is, and what it has taken.
-std::vector<std::string> describe_places(const Vitals& vitals, const std::vector<Route>& routes);
+std::vector<std::string> describe_places(const Vitals& vitals, const Routes& routes);
 // In that program, with the routes that it would use.
 Task<Result<>> check_moves(EventLoop& loop, Disks& disks, std::vector<Route> routes);
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/restart/kept_routes.h"
 #include "platform/disks/open_disk.h"
 #include "platform/event_loop.h"
 #include "protocol/layout/sector.h"
@@ -21,7 +22,7 @@ inline constexpr std::string_view kVetOption = "--could-succeed";
 struct Heritage {
   std::string socket;
   std::string watchdog_socket;
-  std::vector<Route> routes;
+  Routes routes;
   bool demands_identities = false;  // See NodeConfig.
   ClusterId cluster = 0;            // 0 until the disks have shown it.
   // The copy of each disk that takes this host's renewals, by place. A successor needs a majority

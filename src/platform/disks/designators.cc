@@ -45,6 +45,8 @@ std::string spelling_of(int kind, bool is_binary, std::string_view value) {
     kind = text.starts_with("naa_") ? 3 : 2;
     text.erase(0, 4);
   }
+  // udev keeps each such prefix, and multipath drops it.
+  if (kind == 8 && text.starts_with("iqn_")) text.erase(0, 4);
   if (kind == 2 || kind == 3)
     std::ranges::transform(text, text.begin(), [](unsigned char c) { return std::tolower(c); });
   return fmt::format("{:x}{}", kind, text);
@@ -74,6 +76,7 @@ std::vector<std::string> designators_in(std::string_view page) {
 // Empty if it has another form.
 std::string designator_of_wwid(std::string_view wwid) {
   if (wwid.empty() || kKindsInWwids.find(wwid[0]) == std::string_view::npos) return "";
+  if (wwid[0] == '8') return spelling_of(8, false, wwid.substr(1));
   return wwid[0] + simplified(wwid.substr(1));
 }
 

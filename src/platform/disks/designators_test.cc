@@ -35,6 +35,10 @@ const std::vector<Lun> kLuns{
      designator(3, 8, "iqn.2001-04.com.acme:lun2\0"s)},
     {"352004567ba64678d", designator(3, 8, "naa.52004567BA64678D"),
      designator(3, 8, "naa.52004567BA64678E")},
+    {"82001-04.com.acme:lun1", designator(3, 8, "iqn.2001-04.com.acme:lun1\0"s),
+     designator(3, 8, "iqn.2001-04.com.acme:lun2\0"s)},
+    {"8naa.52004567BA64678D", designator(3, 8, "naa.52004567BA64678D"),
+     designator(3, 8, "naa.52004567BA64678E")},
     // ID_WWN has only the half that an array's LUNs share.
     {"0x6001405a11111111", designator(1, 3, naa(1)), designator(1, 3, naa(2))},
     {"0ACME_DISK_serial-1", designator(2, 0, "serial-1"), designator(2, 0, "serial-2")},
