@@ -1,5 +1,6 @@
 #include "libvirt/notes.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <fstream>
