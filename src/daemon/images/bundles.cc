@@ -89,8 +89,8 @@ Result<Generation> Bundles::offer(const std::string& name, std::function<void()>
   const Result<Generation> offered = host_.offer(found->second.first, step_done, user, tie);
   for (const auto& companion : companions) {
     const bool is_its_own = offered && !companion->shared && companion.use_count() == 1;
-    companion->offered =
-        is_its_own && host_.offer(companion->lease, step_done, user, tie_to_offer(name, *offered));
+    companion->offered = is_its_own && host_.offer(companion->lease, step_done, user,
+                                                   tie_to_offer(found->second.first, *offered));
     if (!companion->offered) step_done();
   }
   offered ? note(name) : end_if_unused(name, [] {});

@@ -360,6 +360,7 @@ std::optional<Session::Grant> Session::take_out(const std::string& lease, uint64
   const auto found = find_grant(lease, number);
   if (found == held_.end()) return std::nullopt;
   forget_grant(found->second);
+  by_number_.erase(number);
   return held_.extract(found).mapped();
 }
 
