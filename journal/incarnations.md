@@ -16,8 +16,8 @@ Any doubt stopped every grant for a fence time ([H35](bugs/H35.md), [H54](bugs/H
 
 The first two were weighed on paper only. Two holders of one epoch draw the same salt once in 8 million times, and it takes a broken assumption for there to be two.
 
-Verdicts and doors have since been given dates, which closed [I1](bugs/I1.md) and [I3](bugs/I3.md) unless [a wall clock is wrong too](bugs/Z11.md).
-The Spin model has no dates. A draft with dated verdicts held in its small search, at 3.7 million states in place of 0.8, but could not lose a record from every disk and bring it back. Only stories check that, and the doors.
+Verdicts and doors were then given dates, which closed [I1](bugs/I1.md) and [I3](bugs/I3.md), but [moved every sector of the released format](bugs/T640.md). So the second option was taken after all. It needs no new field.
+The Spin model cannot lose a record from every disk and bring it back, so only stories check that.
 
 ## What failed
 

@@ -8,8 +8,8 @@
  * Each incarnation holds one lease, and all write to one image disk.
  *
  * No copy brings back an epoch that all three disks had lost. That is the search without
- * lost_for_good. The code also dates verdicts, which helps if wall clocks are right: see
- * journal/bugs/Z11.md.
+ * lost_for_good. The code also names hosts that were not blind: see
+ * journal/bugs/I1.md.
  *
  * small: HOSTS=2 EPOCHS=2 COPIES=1
  * large: HOSTS=3 EPOCHS=2 COPIES=0

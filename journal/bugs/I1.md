@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck` in `tools/sim/stories/undone_restores_test.cc`
+- **Test:** `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck`, `WrongWallClocks.LetNoUndoneRestoreBringBackAVerdict` in `tools/sim/stories/undone_restores_test.cc`
 - **Found by:** the Spin model of incarnations
 
 ## How it showed
@@ -16,9 +16,11 @@ Any verdict on its epoch, and any higher record, counted as the end of a host th
 
 ## Fix
 
-Each verdict has a date by the generation clock, and counts for no later record. Nor do its drain checks, and a record with lower generations is no heir. Y's generations are above all that the disks lost, as it [followed the wall clock](H19.md).
+Every verdict names its host, and counts for no other's record. Nor do its drain checks. A verdict that is only implied by a later epoch names nobody. A record with lower generations is no heir, and Y's are above all that the disks lost, as it [followed the wall clock](H19.md).
 So Y is a stray, and keeps its leases. If it reads the verdict it still expires, and they move after its reset. [Z11](Z11.md) is what remains.
+
+The first fix gave each verdict a date. That needed a right wall clock, and [did not fit the released format](T640.md). Verdicts that release 0.4 gave name nobody but blind hosts, and count as they did.
 
 ## Cost
 
-A notice has 30 bytes in place of 25, so the board is a fifth larger.
+If a verdict is lost, or its judge never saw the host's record, a reader of that record waits a fence time for its leases. So it does if a host of release 0.4 judges an ID that a later release has judged before.

@@ -1,9 +1,10 @@
 # I3. A frozen blind claimant writes over a host that has won a later epoch
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 2
-- **Test:** `FrozenClaimants.WriteNothingOverTheWinner`, `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/stories/repeated_epochs_test.cc`
+- **Test:** `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`
 - **Found by:** the work on incarnations
+- **Known issue:** If one array was restored while another was down, and two hosts claim one ID as that one returns, the loser's first write can land on the winner's record. Until the winner rewrites that, a host that starts can be granted its leases. Bring the array back before you start hosts.
 
 ## How it showed
 
@@ -16,9 +17,10 @@ A door did not say when it was closed, so W took the verdict on the lost host fo
 
 ## Fix
 
-A door has a date, as [a verdict has](I1.md). A claimant reads both doors after it has written its nonce. If the other has a later epoch, it loses. If that is later than the verdict, it closes its own door and loses, so the next verdict outlasts Y.
-Like I1's fix, it needs [a right wall clock](Z11.md).
+Dates on doors and verdicts closed it. They were taken out before any release, since a verdict's [did not fit the released format](T640.md), and a door's [wasted claims](T602.md).
+
+Left to try: a blind claimant puts its salt in the door, and the next claimant waits until it has seen that door stand for a fence time, unless the verdict names that salt. [S1](S1.md)'s wait before a claim may serve for both.
 
 ## Cost
 
-If a claim fails on a host whose wall clock is far ahead, the ID's next claim can take a fence time more.
+None so far.

@@ -44,7 +44,7 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard, date] = notice;
+  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard] = notice;
   return {{"retired", retired},
           {"drained", places_in(drained)},
           {"claimed", claimed},
@@ -52,8 +52,7 @@ Json notice(const Notice& notice) {
           {"named", named},
           {"round", round},
           {"stranded", stranded.salt},
-          {"laggard", laggard},
-          {"date", date}};
+          {"laggard", laggard}};
 }
 
 Json setting(const TimerSetting& setting) {
@@ -236,7 +235,7 @@ Json fields_of(const Part& part, SectorNo address, SectorView sector) {
     case Part::Kind::kNonce:
       return {{"epoch", stamp.epoch}, {"nonce", fmt::format("{:016x}", stamp.version)}};
     case Part::Kind::kDoor:
-      return {{"epoch", stamp.epoch}, {"date", FieldReader(sector).get<Generation>()}};
+      return {{"epoch", stamp.epoch}};
     case Part::Kind::kNotices: {
       const Notice one = decode_notices(sector)[Layout::place_in_notice_page(part.id)];
       return one == Notice() ? Json() : notice(one);

@@ -80,7 +80,7 @@ class Claim {
     // Nobody may win a half-closed epoch. Closing it everywhere lets it be retired.
     if (drained && half_closed_) {
       scheduler_.reached("claim: closed a half-closed door");
-      co_await close_door(disks_[place], false);
+      co_await close_door(disks_[place]);
     }
     const bool won = drained && !half_closed_ && co_await split(disks_[place]);
     (won && disks_[place].admitted() ? won_ : lost_).set(place);
@@ -95,16 +95,14 @@ class Claim {
     if (!co_await write(link, own)) co_return false;
     const Doors doors = co_await read_doors(link);
     if (doors == Doors::kClosed || link.session() != session) co_return false;
-    const bool may_win = doors == Doors::kOpen;
-    if (!co_await close_door(link, may_win) || !may_win) co_return false;
+    if (!co_await close_door(link) || doors != Doors::kOpen) co_return false;
     co_return co_await read(link, nonce) == nonce_&& link.session() == session;
   }
 
   // A doubtful disk is lost, but its door is closed all the same, which mends it for later claims.
   enum class Doors : uint8_t { kOpen, kDoubtful, kClosed };
 
-  // After a restore, an epoch that has had its verdict can be claimed again, by a host that does
-  // not see that. It may write for a fence time, so its door is no more use than a bad one.
+  // After a restore, the other door can show a later epoch than this host knows of.
   Task<Doors> read_doors(Link& link) {
     const Range doors = disks_.layout().doors(id_);
     const SectorNo own = disks_.layout().door(id_, door_.epoch);
@@ -118,19 +116,14 @@ class Claim {
         if (door == own) found = Doors::kDoubtful;
       } else if (stamp_of(sector).epoch >= door_.epoch) {
         co_return Doors::kClosed;
-      } else if (FieldReader(sector).get<Generation>() > roster_.board()[id_].date &&
-                 scheduler_.defends("a-door-has-a-date")) {
-        scheduler_.reached("claim: found a door that is later than its verdict");
-        found = Doors::kDoubtful;
       }
     }
     co_return found;
   }
 
-  // Only a claimant that may win dates the door.
-  Task<bool> close_door(Link& link, bool may_win) {
+  Task<bool> close_door(Link& link) {
     ExtentBuilder door(disks_.cluster().id, disks_.layout().door(id_, door_.epoch));
-    door.begin_sector(door_).put<Generation>(may_win ? roster_.clock().at(scheduler_.now()) : 0);
+    door.begin_sector(door_);
     return write(link, door.finish());
   }
 

@@ -280,9 +280,10 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
     host.renewals.note_claim({.epoch = host.door}, now);
 }
 
-// An epoch is claimed only once the one before it is retired.
+// An epoch is claimed only once the one before it is retired. That does not show whose it was.
 void Roster::note_epoch(HostId id, Epoch epoch) {
-  if (epoch > 1) board_.learn(id, {.retired = epoch - 1});
+  if (epoch > board_[id].retired + 1)
+    board_.learn(id, {.retired = epoch - 1, .named = Notice::kNobody});
 }
 
 void Roster::note_news(HostId id) {
@@ -367,11 +368,8 @@ void Roster::retire(HostId id, Generation highest) {
   verdict.highest = std::max(highest, pulse(id).saved);
   const bool was_watched = renewals(id).stamp().incarnation() == incarnation(id) ||
                            !scheduler_.defends("a-verdict-names-only-the-host-watched");
-  // A date would make this a verdict on the stray too.
-  const bool is_disputed = strays_.may_run(id) && scheduler_.defends("no-date-beside-a-stray");
-  if (!is_disputed) verdict.set_date(clock_.at(scheduler_.now()));
-  if (was_watched && (incarnation(id).is_blind() || is_disputed))
-    verdict.named = incarnation(id).salt;
+  if (was_watched || board_[id].has_verdict_on(record(id))) verdict.named = incarnation(id).salt;
+  if (verdict.named == 0) verdict.named = Notice::kNobody;
   board_.post(id, verdict);
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.

@@ -63,7 +63,7 @@ struct Layout {
   static constexpr Range kHeaders{kCordons.first + kCordons.count, 2};
   static_assert(kHeaders.first >= kMargin);
   static constexpr size_t kPulseSlots = 6;
-  static constexpr HostId kNoticesPerPage = 16;
+  static constexpr HostId kNoticesPerPage = 19;
   static constexpr size_t kRows = 48;
   static constexpr uint32_t kGates = 8;
   static constexpr uint16_t kAreaSectors = 1024;

@@ -8,21 +8,14 @@
 
 namespace tenure {
 
-static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4 + 5) + 4 <= kPayloadBytes);
+static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4) + 4 <= kPayloadBytes);
 
 constexpr uint8_t kLaggard = 0x80;  // It shares a byte with the drained disks.
-// A date has five bytes, and counts these, which are about a second.
-constexpr Generation kDateUnit = Generation{1} << 20;
-constexpr Generation kLastDate = ((Generation{1} << 40) - 1) * kDateUnit;
 
 bool Notice::has_verdict_on(const Record& record) const {
   const Incarnation host = record.stamp.incarnation();
-  return has_verdict_on(host) && (host.is_blind() || named == host.salt || record.left ||
-                                  std::min(record.highest, kLastDate) <= date);
-}
-
-void Notice::set_date(Generation clock) {
-  date = (std::min(clock, kLastDate) + kDateUnit - 1) / kDateUnit * kDateUnit;
+  return has_verdict_on(host) &&
+         (host.is_blind() || named == host.salt || named == 0 || host.epoch == 0 || record.left);
 }
 
 Notice Notice::next_verdict(Epoch epoch) const {
@@ -31,9 +24,8 @@ Notice Notice::next_verdict(Epoch epoch) const {
 }
 
 bool Notice::has_the_verdict_of(const Notice& earlier) const {
-  const bool predates_the_host = earlier.date != 0 && earlier.date < highest && highest <= date;
-  return !predates_the_host && earlier.retired == retired && earlier.round == round &&
-         earlier.named == named;
+  return earlier.retired == retired && earlier.round == round &&
+         std::max(earlier.named, kNobody) == std::max(named, kNobody);
 }
 
 void Notice::merge(const Notice& other) {
@@ -44,7 +36,6 @@ void Notice::merge(const Notice& other) {
   highest = std::max(highest, other.highest);
   stranded = std::max(stranded, other.stranded);
   laggard = laggard || other.laggard;
-  date = std::max(date, other.date);
   if (!has_the_verdict_of(own)) drained.reset();
   if (has_the_verdict_of(other)) drained |= other.drained;
 }
@@ -144,8 +135,6 @@ void encode_notices(const NoticePage& page, ExtentBuilder& out) {
     out.put(notice.claimed).put(notice.highest);
     out.put(notice.named << 8 | notice.round)
         .put(notice.stranded.salt << 8 | notice.stranded.count);
-    const Generation date = notice.date / kDateUnit;
-    out.put(static_cast<uint8_t>(date)).put(static_cast<uint32_t>(date >> 8));
   }
 }
 
@@ -161,8 +150,6 @@ static NoticePage read_notices(FieldReader& fields) {
     notice.round = static_cast<uint8_t>(verdict);
     const auto stranded = fields.get<uint32_t>();
     notice.stranded = {static_cast<uint8_t>(stranded), stranded >> 8};
-    const Generation low = fields.get<uint8_t>();
-    notice.date = (Generation{fields.get<uint32_t>()} << 8 | low) * kDateUnit;
   }
   return page;
 }

@@ -19,7 +19,9 @@ struct Notice {
   // These two stand in for doors and records that too few disks hold.
   Epoch claimed = 0;       // Somebody has tried for this epoch.
   Generation highest = 0;  // A record with this `highest` was written.
-  // The salt of the last blind or disputed holder known to have ended before those drain checks.
+  // The salt of the last holder known to have ended before those drain checks, or else kNobody.
+  // Release 0.4 names only a blind one, and otherwise leaves this as it was.
+  static constexpr uint32_t kNobody = 1;
   uint32_t named = 0;
   // Counts the verdicts that have followed the first, with no new epoch to retire.
   uint8_t round = 0;
@@ -32,8 +34,6 @@ struct Notice {
   } stranded;
   // Too few disks have the pages of some holder that has ended: see trust/page_audit.h.
   bool laggard = false;
-  // The generation clock at the last verdict, rounded up by set_date().
-  Generation date = 0;
 
   // A host that compared every disk knew of each earlier verdict, so any later one is on it too.
   bool has_verdict_on(Incarnation host) const {
@@ -41,9 +41,8 @@ struct Notice {
            (!host.is_blind() || named == host.salt || stranded.salt == host.salt);
   }
   // The same for a record's writer. If a restore is undone, a verdict can come back that every disk
-  // had lost. It is on an earlier host, so it counts for no record that is later than its date.
+  // had lost. It names an earlier host, and so does not count for this one.
   bool has_verdict_on(const Record& record) const;
-  void set_date(Generation clock);
   // A verdict on that epoch which takes the place of this one, and has no drains yet.
   Notice next_verdict(Epoch epoch) const;
   // Whether `earlier`, which has been merged into this, had its drains after the same verdict.

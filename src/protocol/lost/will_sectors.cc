@@ -17,20 +17,22 @@ constexpr size_t kMostUnpackedBytes = Layout::kMostWillSectors * kSectorBytes;
 
 enum class Kind : uint8_t { kReceipt = 1, kTrial = 2 };
 
-// An index is MessagePack. These are the order of its fields.
-using PackedDefinition = std::tuple<std::string, std::string, int32_t, uint64_t,
+// An index is MessagePack. These are the order of its fields. An item's last is its trial's slot if
+// no definition has that, and release 0.4 leaves it out.
+using PackedDefinition = std::tuple<Slot, std::string, std::string, int32_t, uint64_t,
                                     std::vector<uint32_t>, uint32_t, uint32_t, uint64_t>;
-using PackedItem = std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool,
-                              uint8_t, uint8_t, Slot, Slot, std::optional<PackedDefinition>>;
+using PackedItem =
+    std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool, uint8_t, uint8_t,
+               Slot, std::optional<PackedDefinition>, std::optional<Slot>>;
 using PackedIndex = std::tuple<Slot, std::vector<PackedItem>>;
 constexpr size_t kItemOverhead = 28;
-constexpr size_t kDefinitionOverhead = 45;
+constexpr size_t kDefinitionOverhead = 46;
 
 PackedItem pack(const Item& item) {
   const GuestFacts& guest = item.guest;
   std::optional<PackedDefinition> definition;
   if (item.was_defined) {
-    definition.emplace(guest.name, guest.kind, guest.priority, guest.memory_bytes,
+    definition.emplace(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
                        guest.image_disks, item.body.first, item.body.bytes, item.body.tag);
   }
   return {item.lease,
@@ -43,8 +45,8 @@ PackedItem pack(const Item& item) {
           item.hosts_lost,
           static_cast<uint8_t>(item.defined),
           item.receipt,
-          item.trial,
-          std::move(definition)};
+          std::move(definition),
+          item.was_defined ? std::nullopt : std::optional(item.trial)};
 }
 
 Item unpack(PackedItem packed) {
@@ -53,15 +55,18 @@ Item unpack(PackedItem packed) {
   uint8_t state = 0;
   uint8_t defined = 0;
   std::optional<PackedDefinition> definition;
+  std::optional<Slot> trial;
   std::tie(item.lease, item.generation, item.holder, item.image_disks, state, item.inherited,
-           item.sure, item.hosts_lost, defined, item.receipt, item.trial, definition) =
+           item.sure, item.hosts_lost, defined, item.receipt, definition, trial) =
       std::move(packed);
   item.state = std::min(Item::State{state}, Item::State::kDropped);
   item.defined = std::min(Defined{defined}, Defined::kReady);
+  item.trial = trial.value_or(kNoSlot);
   item.was_defined = definition.has_value();
   if (definition) {
-    std::tie(guest.name, guest.kind, guest.priority, guest.memory_bytes, guest.image_disks,
-             item.body.first, item.body.bytes, item.body.tag) = std::move(*definition);
+    std::tie(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
+             guest.image_disks, item.body.first, item.body.bytes, item.body.tag) =
+        std::move(*definition);
   }
   return item;
 }

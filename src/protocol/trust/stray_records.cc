@@ -66,7 +66,7 @@ bool StrayRecords::is_known_to_have_ended(HostId id) const {
   if (record.stamp.incarnation().is_blind()) return false;
   const Pulse& pulse = roster_.pulse(id);
   return (pulse.stamp.epoch > record.stamp.epoch && pulse.clock > record.highest) ||
-         !scheduler_.defends("a-verdict-has-a-date");
+         !scheduler_.defends("a-verdict-names-every-host");
 }
 
 void StrayRecords::look_at(const Reading& reading, HostId id) {

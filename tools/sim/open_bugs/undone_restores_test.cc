@@ -5,7 +5,7 @@
 namespace tenure::sim {
 namespace {
 
-TEST(UndoneRestores, BringBackNoVerdictThoughAWallClockIsWrong) {
+TEST(UndoneRestores, BringBackNoHeirThoughAWallClockIsWrong) {
   Stage cluster({.hostility = kHostile});
   const HostId id = cluster.unused_id();
   cluster.kill_host(kHolder);
@@ -13,6 +13,8 @@ TEST(UndoneRestores, BringBackNoVerdictThoughAWallClockIsWrong) {
   const std::array old{cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
   cluster.world.start(kHolder, {.host_id = id});
   cluster.wait(1min);
+  cluster.reboot(kHolder, {.host_id = id});
+  cluster.wait(2min);
   cluster.kill_host(kHolder);
   cluster.wait(2min);
   cluster.kill_host(kWitness);

@@ -164,19 +164,7 @@ TEST_P(OvertakenClaims, LeaveOneHostWithTheId) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, OvertakenClaims, testing::Range<uint64_t>(0, every_step().size()));
 
-// I3. The rival wakes, and writes its first record and pulse.
-TEST(FrozenClaimants, WriteNothingOverTheWinner) {
-  struct Story : RepeatedEpochs {
-    explicit Story(Point point) : RepeatedEpochs(1) { overtake_the_rival_at(point); }
-    void TestBody() override {
-      cluster.wait(15s);
-      EXPECT_NE(cluster.state_of(kB, kWitness), DiskState::kStale);
-    }
-  };
-  for (const Point point : every_step(12)) Story(point).TestBody();
-}
-
-// I3. That write would hide the winner's lease from a host that has lost A.
+// I3. The rival's first write must not hide the winner's lease from a host that has lost A.
 TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
   struct Story : RepeatedEpochs {
     explicit Story(Point point) : RepeatedEpochs(1) {

@@ -1,0 +1,39 @@
+"""Disks that release 0.4.0 wrote open as they are. format3/make.py says what they hold."""
+
+import json
+import lzma
+from pathlib import Path
+
+import pytest
+from small_cluster import eventually
+from test_lost import finish, lost
+
+RELEASED = Path(__file__).parent / "format3"
+GENERATIONS = json.loads((RELEASED / "generations.json").read_text())
+
+
+@pytest.fixture
+def disks(cluster):
+    cluster.disks = [cluster.folder / f"lock{number}" for number in range(3)]
+    for file in cluster.disks:
+        file.write_bytes(lzma.decompress((RELEASED / f"{file.name}.xz").read_bytes()))
+    return cluster.disks
+
+
+@pytest.mark.parametrize("maintained", [False, True], ids=["as they are", "maintained"])
+def test_no_guest_and_no_generation_is_lost(cluster, disks, python, maintained):
+    if maintained:
+        done = cluster.tenure("maintain", *disks)
+        assert done.returncode == 0, done.stderr
+    [host] = cluster.join("alpha", until="joined")
+    assert host.gets("new", wait=55)
+
+    eventually(lambda: "web" in lost(host))
+    assert {name: lease["generation"] for name, lease in lost(host).items()} == GENERATIONS
+    finish(python(host, f"""
+        for guest in "db", "web":
+            definition = client.definition(guest)
+            assert definition.body.decode() == "<" + guest + "/>"
+            assert definition.guest.memory_bytes == 2 << 30
+        assert client.acquire("plain", wait=30).generation > {max(GENERATIONS.values())}
+        """))
