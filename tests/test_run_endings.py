@@ -127,6 +127,9 @@ def test_a_run_releases_though_the_sockets_file_is_gone(hosts):
     ("systemctl --user start db", "systemctl start"), ("/usr/bin/ssh db true", "ssh"),
     ("sudo -u qemu env A=b timeout 5 docker run db", "docker run"), ("at now", "at"),
     ("podman container start db", "podman start"), ("systemd-run db", "systemd-run"),
+    ("env -C / --unset X ssh db", "ssh"), ("timeout -k 1 .5 ionice -c idle ssh db", "ssh"),
+    ("sudo -iu qemu taskset ff systemctl try-restart db", "systemctl try-restart"),
+    ("sudo -u docker true run", None), ("timeout -s", None),
     ("systemctl status db", None), ("systemd-run --scope db", None), ("env true ssh", None)])
 def test_a_command_that_only_asks_a_service_is_refused(cluster, command, asker):
     """There is no daemon, so no command runs, and one that is let through ends with 69."""

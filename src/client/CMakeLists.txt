@@ -8,6 +8,8 @@ target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_test.cc
   LIBRARIES libtenure wire)
 
-add_executable(scope_client scope_client_test.cc)
-target_link_libraries(scope_client PRIVATE libtenure)
-set_target_properties(scope_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program proxy_manager scope_client)
+  add_executable(${program} ${program}_test.cc)
+  target_link_libraries(${program} PRIVATE libtenure)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()

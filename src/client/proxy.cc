@@ -9,6 +9,7 @@
 #include "client/conversation.h"
 #include "client/errors.h"
 #include "client/locations.h"
+#include "wire/mark.h"
 
 namespace tenure {
 namespace {
@@ -47,6 +48,8 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
   };
   std::optional<Expected<Answer>> answer;
   request.asker = getpid();
+  if (request.pid > 0 && !request.leases.empty() && request.action != Action::kRelease)
+    wire::give_own_mark(request.pid);
   if (request.images.empty()) request.images = locate_devices(request.leases);
   const auto asked =
       conversation.ask<Answer>(std::move(request), [&](auto given) { answer = std::move(given); });

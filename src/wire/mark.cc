@@ -7,10 +7,13 @@
 #include <cerrno>
 #include <cmath>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
+#include <map>
 #include <mutex>
 #include <random>
 #include <sstream>
+#include <vector>
 
 namespace tenure::wire {
 namespace {
@@ -55,7 +58,59 @@ Result<std::optional<Mark>> read_mark_from_proc(pid_t pid) {
   return std::nullopt;
 }
 
+// 0 if it has gone.
+pid_t parent_of(pid_t pid) {
+  constexpr std::string_view kLabel = "PPid:";
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  pid_t parent = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kLabel)) std::istringstream(line.substr(kLabel.size())) >> parent;
+  }
+  return parent;
+}
+
+std::multimap<pid_t, pid_t> children_by_parent() {
+  std::multimap<pid_t, pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator next("/proc", error), end; next != end;
+       next.increment(error)) {
+    if (pid_t pid = 0; std::istringstream(next->path().filename()) >> pid)
+      children.emplace(parent_of(pid), pid);
+  }
+  return children;
+}
+
+bool set_mark(pid_t pid, const Mark& mark) {
+  const rlimit limit{mark.low, mark.high};
+  return prlimit(pid, RLIMIT_LOCKS, &limit, nullptr) == 0;
+}
+
+// Returns whether any of them had the old one.
+bool pass_to_descendants(pid_t pid, const Result<std::optional<Mark>>& old, const Mark& mark) {
+  std::multimap<pid_t, pid_t> children = children_by_parent();
+  bool any = false;
+  for (std::vector<pid_t> left{pid}; !left.empty();) {
+    const auto child = children.extract(left.back());
+    child ? left.push_back(child.mapped()) : left.pop_back();
+    if (child && read_mark(child.mapped()) == old) any |= set_mark(child.mapped(), mark);
+  }
+  return any;
+}
+
 }  // namespace
+
+void give_own_mark(pid_t pid) {
+  // A process can fork just before it is marked.
+  constexpr int kMostRounds = 10;
+  const Result<std::optional<Mark>> old = read_mark(pid);
+  if (!old) return;
+  const bool is_inherited =
+      old == read_mark(parent_of(pid)) || (pid != getpid() && old == read_mark(getpid()));
+  if (*old && !is_inherited) return;
+  const Mark mark = pick_inside(old->value_or(kAllMarks));
+  if (!set_mark(pid, mark)) return;
+  for (int round = 0; round < kMostRounds && pass_to_descendants(pid, old, mark);) ++round;
+}
 
 Result<> mark_this_process() {
   static pid_t marked = 0;
@@ -63,9 +118,7 @@ Result<> mark_this_process() {
   if (marked == getpid()) return {};
 
   return read_mark(getpid()).and_then([](std::optional<Mark> inherited) -> Result<> {
-    const Mark mark = pick_inside(inherited.value_or(kAllMarks));
-    const rlimit limit{mark.low, mark.high};
-    if (setrlimit(RLIMIT_LOCKS, &limit) != 0) {
+    if (!set_mark(getpid(), pick_inside(inherited.value_or(kAllMarks)))) {
       return failure("cannot set RLIMIT_LOCKS, which must start as unlimited (ulimit -x): {}",
                      std::strerror(errno));
     }

@@ -27,6 +27,10 @@ struct Mark {
 // Gives this process a mark of its own. Later calls change nothing.
 Result<> mark_this_process();
 
+// The same for another process and its descendants, if it has no mark, or that of its parent or of
+// this process. Without CAP_SYS_RESOURCE, another user's process stays as it is.
+void give_own_mark(pid_t pid);
+
 // Unset if the process has no mark, or does not exist.
 Result<std::optional<Mark>> read_mark(pid_t pid);
 

@@ -22,28 +22,64 @@ const std::map<std::string, Words>& askers() {
       {"machinectl", {"shell", "start"}},
       {"nerdctl", kContainer},
       {"podman", kContainer},
-      {"service", {"restart", "start"}},
+      {"service", {"--full-restart", "force-reload", "restart", "start", "try-restart"}},
       {"ssh", {}},
-      {"systemctl", {"--now", "isolate", "reload-or-restart", "restart", "start"}},
+      {"systemctl",
+       {"--now", "condrestart", "force-reload", "isolate", "reload-or-restart", "restart", "start",
+        "try-reload-or-restart", "try-restart"}},
       {"systemd-run", {}}};
   return kAskers;
 }
 
 std::string program_of(const std::string& word) { return std::filesystem::path(word).filename(); }
 
-// The words that are left when those programs, and what can only be their own arguments, are gone.
-std::span<const std::string> unwrapped(std::span<const std::string> command) {
-  const Words wrappers{"doas", "env", "ionice", "nice", "nohup", "setsid", "sudo", "timeout"};
-  const Words with_a_name{"-g", "-s", "-u", "--group", "--signal", "--user"};
-  if (command.empty() || !wrappers.contains(program_of(command[0]))) return command;
-  for (size_t next = 1; next < command.size(); ++next) {
-    const std::string& word = command[next];
-    if (!word.starts_with('-') && word.find_first_of("0123456789") != 0 &&
-        word.find('=') == std::string::npos && !wrappers.contains(program_of(word)) &&
-        (!with_a_name.contains(command[next - 1]) || askers().contains(word)))
-      return command.subspan(next);
+// A program that runs the rest of its command line.
+struct Wrapper {
+  std::string letters;  // Of its short options that take a value.
+  Words options;        // The long ones that do.
+  size_t operands = 0;  // Before the command.
+
+  // Whether the option's value is the next word. A long one may be cut short.
+  bool takes_next(const std::string& option) const {
+    if (!option.starts_with("--")) return option.find_first_of(letters) == option.size() - 1;
+    const auto found = options.lower_bound(option);
+    return option != "--" && found != options.end() && found->starts_with(option);
   }
-  return {};
+};
+
+const std::map<std::string, Wrapper>& wrappers() {
+  static const std::map<std::string, Wrapper> kWrappers{
+      {"chrt", {"DPT", {"--sched-deadline", "--sched-period", "--sched-runtime"}, 1}},
+      {"doas", {"Cu"}},
+      {"env", {"Cu", {"--chdir", "--unset"}}},
+      {"flock", {"Ew", {"--conflict-exit-code", "--timeout", "--wait"}, 1}},
+      {"ionice", {"cn", {"--class", "--classdata"}}},
+      {"nice", {"n", {"--adjustment"}}},
+      {"nohup", {}},
+      {"setsid", {}},
+      {"stdbuf", {"eio", {"--error", "--input", "--output"}}},
+      {"sudo",
+       {"CDRTghprtu",
+        {"--chdir", "--chroot", "--close-from", "--command-timeout", "--group", "--host",
+         "--prompt", "--role", "--type", "--user"}}},
+      {"taskset", {"", {}, 1}},
+      {"time", {"fo", {"--format", "--output"}}},
+      {"timeout", {"ks", {"--kill-after", "--signal"}, 1}}};
+  return kWrappers;
+}
+
+// The words that are left when those programs and their own arguments are gone.
+std::span<const std::string> unwrapped(std::span<const std::string> command) {
+  while (!command.empty() && wrappers().contains(program_of(command[0]))) {
+    const Wrapper& wrapper = wrappers().at(program_of(command[0]));
+    size_t next = 1;
+    while (next < command.size() && command[next].starts_with('-'))
+      next += wrapper.takes_next(command[next]) ? 2 : 1;
+    next += wrapper.operands;
+    while (next < command.size() && command[next].find('=') != std::string::npos) ++next;
+    command = command.subspan(std::min(next, command.size()));
+  }
+  return command;
 }
 
 }  // namespace
