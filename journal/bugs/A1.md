@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

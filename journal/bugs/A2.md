@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

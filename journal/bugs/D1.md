@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_child_cannot_use_the_socket_that_it_inherits`, `test_a_process_that_drops_root_has_its_new_users_rights`, `test_a_program_that_is_set_user_id_root_keeps_its_rights` in `tests/test_dropped_root.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

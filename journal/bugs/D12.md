@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

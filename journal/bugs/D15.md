@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_reload_outlasts_the_reader_of_the_events`, `test_a_reload_is_refused_once_the_sockets_folder_has_gone` in `tests/test_reload_hazards.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

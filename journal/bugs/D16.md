@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_cancelled_acquire_leaves_nothing_held_though_its_client_closes_at_once` in `tests/test_given_up_calls.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_cancelled_release_takes_effect_though_the_daemon_was_reloaded_long_ago`, `test_a_cancelled_release_takes_effect_though_it_is_larger_than_the_socket`, `test_a_cancelled_release_takes_effect_though_no_daemon_runs` in `tests/test_given_up_calls.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

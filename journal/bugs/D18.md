@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_holder_that_has_dropped_root_outlasts_restarts`, `test_a_holders_door_lets_no_other_process_in` in `tests/test_dropped_root.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

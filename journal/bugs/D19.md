@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_closing_a_client_closes_its_offers_though_it_has_started_a_program` in `tests/test_given_up_calls.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_notice_of_a_loss_comes_in_time_while_ntp_slews_the_clock` in `tests/test_slewed_clock.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

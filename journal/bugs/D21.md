@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_forked_child_can_connect_while_another_thread_does`, `test_a_cancel_in_one_process_leaves_the_others_waits_asleep` in `tests/test_forks_and_threads.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

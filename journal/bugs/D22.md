@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_tenure_cancel_is_no_point_of_thread_cancellation` in `tests/test_forks_and_threads.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

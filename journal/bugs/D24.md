@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_full_backlog_does_not_shut_root_out` in `tests/test_floods.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

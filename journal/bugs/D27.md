@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 5
 - **Test:** `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `Admission.StartsTheFenceTimeAfreshOnTheNewDisk` in `tools/sim/stories/late_admission_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

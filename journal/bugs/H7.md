@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `LateHeader.DoesNotUndoAMaintenance`, `LateHeader.LeavesDisksThatMaintenanceCanMend` in `tools/sim/stories/late_header_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

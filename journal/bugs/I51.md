@@ -5,6 +5,10 @@
 - **Test:** `Rescues.ThoseThatQueueDoNotEachWaitForTheListInTurn` in `tools/sim/stories/rescues_test.cc`
 - **Found by:** a seed with guests
 
+## How it showed
+
+A seed's rescues were answered long after their deadlines.
+
 ## Cause
 
 The patience with a list that cannot be read counted from each request's own turn.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_health_names_a_host_that_has_lost_its_path_to_an_array`, `test_health_names_a_host_whose_writes_an_array_refuses` in `tests/test_cluster_health.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_with_every_host_off_the_disks_show_no_age` in `tests/test_cluster_health.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `Config.ASocketThatIsAddedAtTheEndIsNotTakenForTheWatchdogs`, `Config.AFolderInTheMapCoversAllThatIsInIt`, `Config.AMistypedListOrPathIsRefusedWithItsLine` in `src/config/config_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

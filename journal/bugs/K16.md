@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

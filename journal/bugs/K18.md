@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

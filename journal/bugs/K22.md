@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py`
+- **Found by:** the history does not say
 - **Known issue:** If dozens of hosts die together and every other host waits for all their leases, the last can move up to 6 s late on narrow arrays. Let only a few hosts wait for each lease.
 
 ## How it showed

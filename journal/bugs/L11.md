@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc`
+- **Found by:** the history does not say
 - **Known issue:** If a holder with more image disks than its successor has crashed, and one of those arrays is down, then on that host the lease cannot be shared or migrated away until the array returns. Give every request for a lease the same image disks, as a map does. Meanwhile release it and start the guest elsewhere.
 
 ## How it showed

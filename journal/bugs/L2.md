@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

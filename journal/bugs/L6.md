@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `GoneGuard.IsRefusedWhileOtherHostsReachAnArrayThatMaintenanceLeftOut`, `GoneGuard.IsRefusedWhileAHostRenewsOnThatArrayInASpareSlot`, `GoneGuard.IsRefusedWhileAPeerReachesABlankLunOnThatArray` in `tools/sim/stories/gone_guard_test.cc`; `Repair.IsRefusedWhileTheOnlyHostOnTheOldArrayRenewsThereInASpareSlot` in `tools/sim/stories/repairs_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `ReusedId.DoesNotTakeItsOwnClaimForAPredecessors`, `ReusedId.DoesNotTakeItsOwnClaimForAPredecessorsWhoseAreaIsLost` in `tools/sim/stories/reused_ids_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `UnsavedRecord.HoldsUpNoNewName`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandover`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBack`, `UnsavedRecordAndOffer.HoldsUpNoLaterHandoverOnceAnAuditHasPostedIt`, `UnsavedRecordAndOffer.HoldsUpNoLaterTakeBackOnceAnAuditHasPostedIt` in `tools/sim/stories/unsaved_records_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

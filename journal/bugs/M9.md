@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 5
 - **Test:** `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `PulseCosts.ASlowSpellIsNoReasonToRideOutLessOfAStallOrAHang`, `PulseCosts.NorIsAWriteThatFailedDuringThatSpell`, `PulseCosts.FewHostsSurveyADiskThatSlowsDownJustAfterAnotherStalls` in `tools/sim/stories/pulse_costs_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py`
+- **Found by:** the history does not say
 - **Known issue:** After many overlapping faults, a restarted host's requests for its leases can wait for over a minute. Ask again for a lease whose wait has ended.
 
 ## How it showed

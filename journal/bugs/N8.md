@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py`
+- **Found by:** the history does not say
 - **Known issue:** Under constant faults and load, a busy daemon's memory can grow by several MiB in an hour, and it is not known whether that stops. Watch its size: `tenure restart` starts it afresh, and keeps the leases.
 
 ## How it showed

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`
+- **Found by:** the history does not say
 - **Known issue:** While one array is down and another is slow and restarts or fails about once a minute, a dead host's leases may not move until that ends. Rarer bouts of errors delay a failover by up to 15 s. Mend either array.
 
 ## How it showed

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_the_fleet_leaves_room_on_arrays_that_have_just_restarted` in `tests/slow/test_crowded_arrays.py`; `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py`
+- **Found by:** the history does not say
 - **Known issue:** After every array restarts, or every daemon does on slow arrays, acquires can take up to 15 s for a while, as all hosts compare the disks. Let requests wait that long.
 
 ## How it showed

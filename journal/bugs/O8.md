@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_takeover_does_not_give_way_to_itself` in `tests/slow/test_crowded_arrays.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_hot_leases_keep_moving_on_full_arrays` in `tests/slow/test_crowded_arrays.py`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
+- **Found by:** the history does not say
 - **Known issue:** On full arrays, about 4 in 1,000 requests for leases that many hosts want at once are not granted within their wait. Ask again, or wait longer.
 
 ## How it showed

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Rank:** 4
 - **Test:** `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`
+- **Found by:** the history does not say
 - **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops all grants for a fence time and can double a failover. Put off work on the other arrays until the lost one is back or replaced.
 
 ## How it showed

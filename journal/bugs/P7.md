@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `ReusedId.HoldsUpNoNameThatItsPredecessorNeverHad`, `ReusedId.HoldsUpNoLeaseWhoseImageWasOnAnotherArray`, `ReusedId.KeepsTheNamesThroughRestartsAndFurtherDeaths` in `tools/sim/stories/reused_ids_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

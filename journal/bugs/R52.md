@@ -5,6 +5,10 @@
 - **Test:** `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py`
 - **Found by:** the work on `tenure-ha`
 
+## How it showed
+
+By reading: a start that had been given up could still boot the guest, from its old definition.
+
 ## Cause
 
 To end `virsh create` does not end its call in libvirtd. That start asked for its leases as any other does, so it got them once they were free, and booted the old definition.

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-520 fixed, 45 open, 14 no fix possible.
+591 fixed, 44 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -34,6 +34,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K2](K2.md) | 1 | fixed | A command is granted a running guest's LUN | `test_a_running_guest_keeps_a_command_out`, `test_a_command_keeps_a_guest_out_until_it_ends`, `test_a_file_on_a_server_has_one_lease_too`, `test_an_offer_keeps_the_image_for_its_taker` in `tests/test_images.py` |
 | [K3](K3.md) | 1 | fixed | A revert deletes an overlay that another host is using | `test_every_call_that_harms_a_file_asks_first`, `test_the_snapshots_of_a_guest_that_runs_elsewhere_stay` in `tests/test_libvirt_writes.py`; `test_a_revert_deletes_no_overlay_that_another_host_uses` in `tests/libvirt/write_stories.py` |
 | [K4](K4.md) | 1 | fixed | An undefine or a refused create deletes a running guest's TPM state | `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py` |
+| [K201](K201.md) | 1 | fixed | A call that has one name twice frees another holder's lease | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
+| [K202](K202.md) | 1 | fixed | `tenure run --shared F --shared-image F` ends another reader's share | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py` |
+| [K205](K205.md) | 1 | fixed | Two spellings of one network disk are both granted | `test_a_network_disk_has_one_writer_however_it_is_spelt`, `test_an_address_that_may_be_only_a_server_is_refused` in `tests/test_image_spellings.py`; `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes` in `src/images/network_disks_test.cc` |
+| [K206](K206.md) | 1 | fixed | A hard link or a rename gives a file a second writer | `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py` |
+| [K207](K207.md) | 1 | fixed | A `forkserver` child writes on after its thread's `with` block has freed the lease | `test_a_process_from_another_threads_fork_server_keeps_the_lease` in `tests/test_scopes.py` |
+| [K208](K208.md) | 1 | fixed | A LUN that `vgextend` added is granted whole to another host, under an active volume | `test_a_volumes_lock_comes_to_guard_a_lun_that_is_added`, `test_no_volume_grows_while_another_host_writes_to_the_whole_new_lun` in `tests/test_lvm_changes.py` |
+| [K215](K215.md) | 1 | fixed | After `--add-disks`, a restore of one disk lets in a host with the old list | `test_running_hosts_close_a_disk_from_before_others_were_added`, `test_a_host_that_was_refused_for_its_list_joins_no_restored_disk`, `test_no_host_joins_beside_one_that_runs_on_the_old_list` in `tests/test_restored_backups.py` |
+| [K216](K216.md) | 1 | fixed | One offer is won twice, the second time after another host has rewritten the image | `test_an_offer_whose_image_has_moved_on_is_outdated` in `tests/test_bundles.py` |
+| [K217](K217.md) | 1 | fixed | A presenter is granted another process's offered image | `test_a_presenter_takes_no_image_that_was_offered_apart` in `tests/test_bundles.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
@@ -44,6 +53,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
+| [R501](R501.md) | 1 | open | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -76,6 +86,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T260](T260.md) | 1 | fixed | A guest's definition goes stale under a libvirtd that marks no changes | `test_a_change_is_marked_though_the_lock_manager_has_been_turned_off`, `test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library` in `tests/test_libvirt_definitions.py` |
 | [T330](T330.md) | 1 | fixed | The audit of pages skips an unpaged host's, and the cache later hides that holder | `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc` |
 | [T333](T333.md) | 1 | fixed | An heir that joins in a crowd drops the drain for a record that every disk has lost | `BootingCrowd.InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf` in `tools/sim/stories/boots_test.cc` |
+| [T620](T620.md) | 1 | fixed | `Proxy` frees a lease while its process's child writes on | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
+| [T640](T640.md) | 1 | fixed | Unreleased fixes changed format 3 without changing its number | `test_no_guest_and_no_generation_is_lost` in `tests/test_released_disks.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -140,8 +152,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H57](H57.md) | 2 | fixed | A stray's drains count for a blind claimant once its ID is used again | `ClaimantsOnFiveDisks.AreDrainedOnceAnAuditHasClearedTheirFlag`, `ClaimantsOnFiveDisks.AreDrainedIfTheStrayRanLonger` in `tools/sim/stories/succeeded_claimants_test.cc` |
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [I1](I1.md) | 2 | fixed | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck` in `tools/sim/stories/undone_restores_test.cc` |
-| [I3](I3.md) | 2 | fixed | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner`, `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/stories/repeated_epochs_test.cc` |
+| [I1](I1.md) | 2 | fixed | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck`, `WrongWallClocks.LetNoUndoneRestoreBringBackAVerdict` in `tools/sim/stories/undone_restores_test.cc` |
+| [I3](I3.md) | 2 | open | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc` |
 | [J1](J1.md) | 2 | fixed | The expiry spares a process that has outlived its scope | `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py` |
 | [J4](J4.md) | 2 | fixed | A host covers up the loss of its last pulse, and grants a lease that the only disk has forgotten | `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
@@ -150,6 +162,28 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
 | [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
 | [K10](K10.md) | 2 | fixed | The checks for a wrong LUN are silently off for some WWIDs | `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc`; `Doctor.SaysWhenAPathsIdentityCannotBeChecked` in `src/cli/doctor/doctor_test.cc` |
+| [K106](K106.md) | 2 | fixed | A volume grows onto another array, which its takeover does not drain | `test_a_volumes_lock_comes_to_guard_a_lun_that_is_added` in `tests/test_lvm_changes.py` |
+| [K112](K112.md) | 2 | fixed | A file with no identity is guarded only by a key | `test_no_key_stands_in_for_a_files_identity` in `tests/test_image_spellings.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py` |
+| [K113](K113.md) | 2 | fixed | A guest gets the second device of a mounted F2FS | `test_nor_that_of_an_f2fs_which_only_its_superblock_lists` in `tests/test_libvirt_mounted_devices.py` |
+| [K114](K114.md) | 2 | fixed | Writes that are sent twice are not watched on a host whose lock disks are all NBD | `NbdDiskTest.TellsOfABreakInAConnectionThatOnlyImagesUse` in `src/platform/disks/nbd_disk_test.cc` |
+| [K204](K204.md) | 2 | fixed | `tenure::Guard` skips the drain on a cancelled thread or an early return | `test_a_guard_drains_unless_it_is_told_that_the_writes_have_ended` in `tests/test_scopes.py` |
+| [K209](K209.md) | 2 | fixed | `lvmlockctl --drop` frees a running command's lock | `test_a_command_keeps_the_locks_of_a_group_that_is_dropped`, `test_and_one_that_lvmlockd_releases_under_it` in `tests/test_lvm_changes.py` |
+| [K210](K210.md) | 2 | fixed | A cordoned host accepts a migration, and then refuses its leases | `test_a_migration_is_refused_as_it_begins`, `test_a_migration_that_has_begun_arrives` in `tests/test_libvirt_cordons.py` |
+| [K211](K211.md) | 2 | fixed | A save on a cordoned host hangs, succeeds, and cannot be restored | `test_a_guest_that_has_a_share_is_saved_and_restored` in `tests/test_libvirt_cordons.py` |
+| [K212](K212.md) | 2 | fixed | Generations fall after the runbook's restore of every disk | `RestoredBackups.LetNoGenerationFallHoweverManyMaintenancesTheyMissed`, `RestoredBackups.LetNoneFallThoughTheWallClockIsUnset` in `tools/sim/stories/restored_backups_test.cc`; `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` in `tests/test_restored_backups.py` |
+| [K213](K213.md) | 2 | fixed | An interrupted maintenance takes a retired LUN back | `InterruptedMaintenance.TakesNoRetiredLunBack`, `InterruptedMaintenance.TakesNoWordOfADrainFromADiskThatMayBeRetired` in `tools/sim/stories/interrupted_maintenance_test.cc` |
+| [K214](K214.md) | 2 | fixed | A maintenance that is interrupted twice advises a flag that erases the lost guests | `InterruptedMaintenance.KeepsTheLostGuestsThoughADiskMissedTheLastOne` in `tools/sim/stories/interrupted_maintenance_test.cc` |
+| [K218](K218.md) | 2 | fixed | A holder that came and went makes a taker with other image disks skip a drain | `DisputedDisks.AReaderThatCameAndWentHidesNoKilledReadersDisk`, `DisputedDisks.NorADeadHosts`, `DisputedDisks.NorOneThatTheNextHolderOfItsIdAnswersFor`, `DisputedDisks.NorDoesAnEarlierWriterThatIsStillDraining` in `tools/sim/stories/disputed_disks_test.cc` |
+| [K219](K219.md) | 2 | fixed | `--forget=false` forgets a guest, and an empty `--shared=` makes the next lease shared | `test_a_flag_that_is_false_is_off_and_numbers_are_decimal`, `test_it_is_bad_usage`, `test_no_program_takes_the_next_word_for_an_empty_value` in `tests/test_misread_words.py` |
+| [K220](K220.md) | 2 | fixed | `tenure format` revives a used LUN's old partitions | `test_a_format_brings_no_partition_back`, `test_nor_does_a_repair`, `test_a_maintenance_removes_those_that_are_back` in `tests/test_used_luns.py` |
+| [K251](K251.md) | 2 | fixed | A silent outage before a restore causes no check-ins | `RestoreSigns.IncludeAnOutageThatBreaksNoConnectionUntilItEnds`, `RestoreSigns.IncludeAnOutageThatTheDaemonMissed` in `tools/sim/stories/restore_signs_test.cc` |
+| [K252](K252.md) | 2 | fixed | Restored disks that return one after another are trusted with no check-ins | `RestoreSigns.IncludeDisksThatReturnOneByOne`, `RestoreSigns.IncludeADiskThatHasYetToReturn` in `tools/sim/stories/restore_signs_test.cc` |
+| [K253](K253.md) | 2 | fixed | A host that boots after a restore ends a running rival's check-ins | `RestoreSigns.AreNotUndoneByANewcomer`, `RestoreSigns.AreNotUndoneByAPeerThatHasSeenNone` in `tools/sim/stories/restore_signs_test.cc` |
+| [K254](K254.md) | 2 | fixed | A restart of a rival's daemon ends its check-ins | `RestoreSigns.OutlastARestartWhichCostsNoTime` in `tools/sim/stories/restore_signs_test.cc` |
+| [K255](K255.md) | 2 | fixed | After a restore, a host that boots or reloads does not drain the dead holder's array | `RestoreSigns.MakeANewcomerDrainAnArrayThatHoldsWrites`, `RestoreSigns.MakeTheNextDaemonDrainIt`, `RestoreSigns.MakeAHostThatTakesAVotersWordDrainIt` in `tools/sim/stories/restore_signs_test.cc` |
+| [K256](K256.md) | 2 | fixed | A daemon that crashes just after finding its writes lost forgets it | `RestoreSigns.IncludeALossThatTheLastDaemonFound` in `tools/sim/stories/restore_signs_test.cc` |
+| [K257](K257.md) | 2 | fixed | Probation waits for no saved record | `RestoreSigns.KeepANewcomerWaitingForTheRecordThatAPulseNames` in `tools/sim/stories/restore_signs_test.cc` |
+| [K417](K417.md) | 2 | fixed | A guest with local NVRAM is restarted on another host's copy | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -164,6 +198,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
+| [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py` |
+| [R502](R502.md) | 2 | open | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once` in `tests/test_lvm_changes.py` |
 | [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -242,7 +278,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V88](V88.md) | 2 | fixed | A pull writes a read-only disk under a share | `test_a_pull_is_only_for_a_disk_that_the_guest_writes` in `tests/test_libvirt_preload.py`; `test_nothing_is_pulled_into_a_read_only_disk` in `tests/libvirt/image_stories.py` |
 | [W10](W10.md) | 2 | fixed | On NFS, a renamed disk is not noticed at the next request | `rename_on_nfs` in `tools/san/hidden_outages.py` |
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
-| [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc` |
+| [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`; `MovedLuns.ARepairStopsAfterTheWritesThatAreOnTheirWay`, `MovedLuns.SoDoesAFormat` in `tools/sim/stories/moved_new_luns_test.cc` |
 | [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.SoItDoesIfTheyGrewAfterTheLastRenewal`, `Drains.SoItDoesIfTheRivalsDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
 | [W20](W20.md) | 2 | no fix possible | A host has more writes in flight than the cluster's queue bound, and cannot know it | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py` |
 | [W24](W24.md) | 2 | fixed | Lowering the NFS slots after mounting shortens the drain check, and not the queue | `HostQueuesTest.ATransportKeepsTheSlotsThatItWasMadeWith` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
@@ -255,7 +291,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
 | [Z10](Z10.md) | 2 | open | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/open_bugs/slow_witnesses_test.cc` |
-| [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoVerdictThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
+| [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoHeirThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
@@ -300,6 +336,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [J5](J5.md) | 3 | fixed | A host that has waited for its ID leaps to the wall clock in a running cluster | `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc` |
 | [J6](J6.md) | 3 | fixed | An upgrade that is interrupted loses its queue bound | `Upgrade.KeepsTheQueueBoundThatAnInterruptedRunChose` in `tools/sim/stories/upgrade_test.cc` |
 | [J7](J7.md) | 3 | fixed | After the only disk is restored, an unseen host's ID can be taken without a drain check | `RestoredOnlyDisk.AnUnseenHostsIdIsTakenOnlyOnceItsWritesHaveEnded` in `tools/sim/stories/restored_together_test.cc` |
+| [J8](J8.md) | 3 | fixed | Hosts do not put back a protective MBR that `wipefs` has erased | `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py` |
 | [K11](K11.md) | 3 | fixed | Status and the doctor call the cluster healthy while a peer lacks an array | `test_health_names_a_host_that_has_lost_its_path_to_an_array`, `test_health_names_a_host_whose_writes_an_array_refuses` in `tests/test_cluster_health.py` |
 | [K12](K12.md) | 3 | fixed | With every host off, status from the disks calls them live and the cluster healthy | `test_with_every_host_off_the_disks_show_no_age` in `tests/test_cluster_health.py` |
 | [K13](K13.md) | 3 | fixed | A holder that has been dead for 25 s is described exactly as a live one | `test_every_answer_says_that_a_holder_is_silent`, `test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one` in `tests/test_cluster_health.py`; `SilentHolders.AreToldFromThoseWhosePulsesNobodyHereHasRead`, `SilentHolders.LoseTheirLeasesWhenTheRefusalSaid`, `UnseenHolders.KeepANameFromBeingShownAsFree` in `tools/sim/stories/silent_holders_test.cc` |
@@ -307,6 +344,36 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K15](K15.md) | 3 | fixed | Settings as people type them are taken to mean something else | `Config.ASocketThatIsAddedAtTheEndIsNotTakenForTheWatchdogs`, `Config.AFolderInTheMapCoversAllThatIsInIt`, `Config.AMistypedListOrPathIsRefusedWithItsLine` in `src/config/config_test.cc` |
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
+| [K104](K104.md) | 3 | fixed | A guest that stops while libvirtd hangs is restarted as lost | `test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again` in `tests/libvirt/comeback_stories.py` |
+| [K301](K301.md) | 3 | fixed | `who_holds` with an empty name crashes the daemon | `test_a_status_with_an_empty_name_beside_an_image_is_refused` in `tests/test_user_limits.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
+| [K303](K303.md) | 3 | fixed | A take-back runs as root, so a user takes root's offered image | `test_a_take_back_gives_no_right_to_anothers_offer` in `tests/test_bundles.py` |
+| [K304](K304.md) | 3 | fixed | A user fills the host's will, so root can define no guest | `test_users_leave_root_room_for_definitions` in `tests/test_user_limits.py` |
+| [K305](K305.md) | 3 | fixed | A user with 1,000 leases fills the host, so root is refused free ones | `test_released_handovers_count_against_users_until_their_entries_go` in `tests/test_user_limits.py`; `FullHosts.WaitForTheEntryOfAReleasedHandoverToGo` in `tools/sim/stories/full_hosts_test.cc` |
+| [K306](K306.md) | 3 | fixed | A user's long image locations take 850 MiB of the daemon's memory | `test_long_fields_are_not_kept` in `tests/test_user_limits.py` |
+| [K307](K307.md) | 3 | fixed | A user's 32 statuses take 1.1 GiB | `test_many_statuses_at_once_take_little_more_memory_than_one` in `tests/test_user_limits.py` |
+| [K359](K359.md) | 3 | fixed | After `disk gone`, `tenure-ha` waits for that array for good | `View.NoHostLacksAnArrayThatWasDeclaredGone` in `src/ha/fleet_test.cc` |
+| [K360](K360.md) | 3 | fixed | A guest whose destination dies in post-copy has no definition | `test_it_is_published_while_memory_still_arrives` in `tests/test_libvirt_definitions.py` |
+| [K364](K364.md) | 3 | fixed | `tenure-ha` sees no room on a host whose memory is in huge pages | `test_free_huge_pages_are_room` in `tests/test_ha_room.py` |
+| [K406](K406.md) | 3 | fixed | `can-stop` says yes beside a slow array, and every host is reset | `DiskLoss.IsNotHarmlessBesideADiskThatIsTooSlowForTheTimers` in `src/cli/status/status_view_test.cc` |
+| [K407](K407.md) | 3 | fixed | With five disks, `can-stop` says yes though a host loses its majority | `DiskLoss.AddsWhatAHostLacksToTheDisksThatCannotVote` in `src/cli/status/status_view_test.cc` |
+| [K408](K408.md) | 3 | fixed | Every plain maintenance clears `--allow-no-wwid` | `test_a_maintenance_keeps_what_was_said_of_wwids` in `tests/test_restored_backups.py` |
+| [K409](K409.md) | 3 | fixed | An interrupted maintenance undoes `timers set` and `disk gone` | `InterruptedMaintenance.KeepsTheTimersThatWereSet`, `InterruptedMaintenance.KeepsAnArrayGone`, `InterruptedMaintenance.KeepsTheSizeOfTheWills` in `tools/sim/stories/interrupted_maintenance_test.cc` |
+| [K413](K413.md) | 3 | fixed | A reboot hangs once `tenure-ha` has started a guest that is not libvirt's | `test_only_a_shutdown_ends_the_guests_that_tenure_ha_started_here`, `test_one_that_does_not_end_is_killed` in `tests/test_shutdowns.py` |
+| [K414](K414.md) | 3 | fixed | With over 30 leases in the cluster, a shutdown never unmounts what keeps a lease | `test_a_shutdown_finds_a_mount_among_many_leases` in `tests/test_shutdowns.py` |
+| [K415](K415.md) | 3 | fixed | A holder that reads promptly is cut off as slow, and can never release | `test_long_statuses_do_not_get_a_holder_disconnected` in `tests/test_user_limits.py` |
+| [K416](K416.md) | 3 | fixed | A guest that arrived or started paused is booted after its host dies | `test_a_guest_that_came_paused_has_none_until_it_runs` in `tests/test_libvirt_definitions.py` |
+| [K418](K418.md) | 3 | fixed | `tenure-ha` starts a guest on a host that has filled up meanwhile | `Fleet.AHostThatFillsUpAfterItsClaimsStartsNoMoreThanFit` in `src/ha/fleet_test.cc` |
+| [K421](K421.md) | 3 | fixed | A cordoned host is granted alone a lease that it was sharing | `Cordons.RefuseAWriterOfWhatTheHostSharesButNoFurtherReader` in `tools/sim/stories/cordons_test.cc` |
+| [K422](K422.md) | 3 | fixed | A waiter makes a handover fail, and takes the image | `test_a_waiter_for_the_whole_does_not_stop_a_parts_handover`, `test_nor_a_take_back_on_another_host`, `test_a_presenter_of_a_share_overtakes_only_for_its_givers_image` in `tests/test_bundles.py` |
+| [K423](K423.md) | 3 | fixed | A call waits for itself, past its deadline | `test_a_call_does_not_wait_for_itself` in `tests/test_bundles.py` |
+| [K424](K424.md) | 3 | fixed | Waiting requests use up a host's room, so free leases are refused | `FullHosts.GiveUpPlacesInLineForFreeLeases` in `tools/sim/stories/full_hosts_test.cc` |
+| [K425](K425.md) | 3 | fixed | Root wins a share that was never offered | `OwnShares.ArePresentedOnlyOnceTheyAreOffered` in `tools/sim/stories/own_shares_test.cc` |
+| [K426](K426.md) | 3 | fixed | A user cannot wait for its own share's offer | `test_a_user_may_wait_for_its_own_share_to_be_offered` in `tests/test_user_limits.py` |
+| [K428](K428.md) | 3 | fixed | A refusal names the wrong holder | `DisputedDisks.TheEntryNamesNoHolderWhoseWritesHaveEnded` in `tools/sim/stories/disputed_disks_test.cc` |
+| [K429](K429.md) | 3 | fixed | The guard on services misses commands behind some wrappers | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
+| [K431](K431.md) | 3 | fixed | After most disks are restored to before their repairs, a maintenance's advice goes in a circle | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.AreToldFromRetiredLunsByTheirWwids` in `tools/sim/stories/restored_backups_test.cc` |
+| [K432](K432.md) | 3 | fixed | A list of disks with an invisible character is accepted | `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
+| [K433](K433.md) | 3 | fixed | Numbers are misread, a long question gets no reply, an upgrade can hang, and two WWIDs are missed | `test_a_flag_that_is_false_is_off_and_numbers_are_decimal` in `tests/test_misread_words.py`; `test_a_question_with_many_names_gets_an_answer` in `tests/test_serve.py`; `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py`; `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
@@ -318,6 +385,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L24](L24.md) | 3 | fixed | A watch shows an offer that waits for a drain as a holder with no value | `OfferOverStrays.ShowsToAWatch`, `OfferThatAwaitsItsGiversWrites.KeepsItsValueUntilItIsMade` in `tools/sim/stories/covered_offers_test.cc` |
 | [L27](L27.md) | 3 | fixed | On slow disks, a reader beside early presenters gets no answer | `ShareHandover.EarlyPresentersCutNoFirstBallotShort` in `tools/sim/stories/shares_test.cc` |
 | [L29](L29.md) | 3 | fixed | A watch says for good that a held lease is free | `test_a_watch_keeps_a_holder_that_an_older_record_lacks` in `tests/test_past_seeds.py` |
+| [L38](L38.md) | 3 | fixed | A host is not led back to its disk once the blank LUN that it was given has gone | `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py` |
 | [M3](M3.md) | 3 | fixed | A host with no rival loses the claim of its ID, every fence time | `ShortOfADisk.AHostGetsItsIdBackThoughOneDiskIsSlowToDrain` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M4](M4.md) | 3 | fixed | A ballot's roll call never waits for a slow disk | `LameBallots.WaitForTheRollCallOfASlowDiskThatTheReadPassedOver` in `tools/sim/stories/lame_ballots_test.cc` |
 | [M5](M5.md) | 3 | fixed | A host that cannot vote still claims, and keeps everybody out | `HostThatCannotVote.MakesNoClaim`, `HostThatCannotVote.WithdrawsAClaimThatItHadMade`, `HostThatCannotVote.LeavesItsPlaceInLine` in `tools/sim/stories/lame_ballots_test.cc` |
@@ -333,6 +401,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc` |
 | [P20](P20.md) | 3 | fixed | Status calls hosts silent that renew on time | `SilentHosts.AreNotThoseThatRenewInSpareSlots`, `SilentHosts.AreNotThoseOnSlowDisks` in `tools/sim/stories/silent_holders_test.cc` |
 | [P25](P25.md) | 3 | fixed | With the shortest timers, a host notices snapshots only by chance | `Snapshots.AreNoticedAfterFourRenewalsWithTheShortestTimers` in `tools/sim/stories/young_snapshots_test.cc` |
+| [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
+| [R503](R503.md) | 3 | open | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -386,6 +456,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_past_seeds.py` |
 | [T422](T422.md) | 3 | fixed | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/stories/spare_wills_test.cc` |
 | [T500](T500.md) | 3 | fixed | With an array down, a large fleet takes a minute to join after a power loss | `BootingCrowd.WaitsOutOnlyOneFenceTimeIfADiskStaysDown` in `tools/sim/stories/boots_test.cc` |
+| [T621](T621.md) | 3 | fixed | A dead guest's lease stays held while its manager or another guest runs | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -413,12 +484,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
-| [Z20](Z20.md) | 3 | open | In a will that is over half full, a refused request can take a lost lease off the list | `FullWill.KeepsALeaseListedWhoseRequestWasRefused` in `tools/sim/open_bugs/full_wills_test.cc` |
 | [Z21](Z21.md) | 3 | fixed | A host that dies just after taking a lost guest's lease leaves the old definition listed | `LateReceipt.ThatIsNeverWrittenLeavesNoOldDefinition` in `tools/sim/stories/late_receipts_test.cc` |
-| [Z22](Z22.md) | 3 | open | A host that dies just before it takes a lost guest's lease leaves it with no definition | `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc` |
 | [Z23](Z23.md) | 3 | fixed | A rescued guest that dies before it hears of its grant stays down | `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
-| [Z96](Z96.md) | 3 | open | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
@@ -440,13 +508,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc` |
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H60](H60.md) | 4 | open | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/open_bugs/spent_rings_test.cc` |
-| [J8](J8.md) | 4 | open | Hosts do not put back a protective MBR that `wipefs` has erased | `test_a_signature_that_is_wiped_comes_back` in `tests/test_new_disks.py` |
 | [K17](K17.md) | 4 | fixed | With one array down, a restart of a second stops every lease with default image disks until the first returns | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `StatusFromTheDisks.CallsNoLeaseFreeThatADiskHasForgotten` in `tools/sim/stories/one_array_down_test.cc` |
 | [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
 | [K19](K19.md) | 4 | fixed | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
 | [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripOnceADeadHostHasItsVerdict` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
+| [K507](K507.md) | 4 | fixed | A release of many shares of one lease stalls the daemon until its host is reset | `test_a_release_of_many_shares_of_one_lease_is_no_more_work_than_of_many_leases` in `tests/test_user_limits.py` |
+| [K508](K508.md) | 4 | fixed | 200 `tenure lost` at once take 6 GiB, and reset a `quick` host | `test_roots_lists_of_lost_leases_count_as_open_reports` in `tests/test_user_limits.py` |
+| [K510](K510.md) | 4 | fixed | When many holders end together, their leases move late | `Borrowers.AreSoughtOnceForHoldersThatEndTogether` in `src/daemon/holders/borrowers_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
@@ -455,7 +525,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L28](L28.md) | 4 | fixed | A handover can take over half a second on healthy disks | `RestingClaims.DoNotRestOnOneOfTwoDisksThatWereSlow` in `tools/sim/stories/resting_claims_test.cc` |
 | [L31](L31.md) | 4 | fixed | A disk that is wiped while a replaced one waits to vote resets hosts | `BadSlots.KeepNoNewDiskFromVoting` in `tools/sim/stories/bad_slots_test.cc` |
 | [L33](L33.md) | 4 | fixed | A host with no ID is reset for a notice that it sends to an array whose writes hang | `StuckPosts.AHostWithNoIdWritesNoNoticeToAnArrayWhoseWritesHang` in `tools/sim/stories/stuck_claims_test.cc` |
-| [L38](L38.md) | 4 | open | A host is not led back to its disk once the blank LUN that it was given has gone | `test_a_host_is_led_back_from_a_blank_disk_that_has_gone` in `tests/test_reload_moves.py` |
 | [M1](M1.md) | 4 | fixed | A failover crawls if the verdict's giver cannot reach the image's slow array | `test_a_bystander_that_lacks_the_slow_image_disk_does_not_delay_the_failover` in `tests/test_late_failovers.py` |
 | [M7](M7.md) | 4 | fixed | A read that has waited long waits as long again before it passes over a hung disk | `ShortOfADisk.AReadThatHasWaitedLongSoonPassesOverAHungDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [M8](M8.md) | 4 | fixed | A host that joins just after a restore never renews on that disk | `ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` in `tools/sim/stories/short_of_a_disk_test.cc` |
@@ -533,8 +602,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
 | [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
+| [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
-| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py` |
+| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
@@ -571,7 +641,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z91](Z91.md) | 4 | fixed | If one disk is 3 s late as a fleet boots, every host audits the disks | `BootingCrowd.JoinsWithNoAuditThoughADiskIsLate` in `tools/sim/stories/boots_test.cc` |
 | [Z92](Z92.md) | 4 | fixed | If one array pauses while the others are busy, every host surveys all pulses | `Laggards.AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy` in `tools/sim/stories/laggards_test.cc` |
 | [Z94](Z94.md) | 4 | fixed | A joiner that has a voucher before its first audit waits for minutes | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` in `tools/sim/stories/boots_test.cc` |
-| [Z95](Z95.md) | 4 | open | A failover is late while one array flaps and some host lacks another | `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
@@ -580,6 +649,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [G11](G11.md) | 5 | fixed | The black-box check can crash a daemon before its client has connected | `test_a_host_that_is_slow_to_take_its_leases_holds_back_every_crash` in `tests/test_blackbox_restarts.py` |
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [K24](K24.md) | 5 | fixed | The simulator fails a run that sends the same sectors again in requests of other sizes | `SimulatedDisk.TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes`, `SimulatedDisk.OneSectorThatDiffersInAnOverlapFailsTheRun`, `SimulatedDisk.SoDoTheSameBytesAtAnotherPlace` in `tools/sim/world/connection_test.cc` |
+| [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
+| [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |

@@ -9,6 +9,10 @@
 
 The watcher dropped a ring from an ID that it did not know to be open, and went on showing no leader. No release had this.
 
+## Cause
+
+It took its own view of the gates for the cluster's.
+
 ## Fix
 
 A ring shows that its ringer's gate is open.

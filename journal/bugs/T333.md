@@ -9,6 +9,10 @@
 
 Only an audit noted that a record was behind the board. An heir with no audit inherited nothing, and a rival was granted the lease while the dead holder's write was still queued. No release had this.
 
+## Cause
+
+A host in a crowd joins with no audit.
+
 ## Fix
 
 Before its claim, such a host reads the ID's notice and record from every disk, and treats a record that is behind as hidden.

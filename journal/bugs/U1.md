@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

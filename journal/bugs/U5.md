@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `Config.MatchesTheMapsPatternsByCharacter`, `Config.RefusesPatternsThatWouldSilentlyMatchNothing` in `src/config/config_test.cc`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

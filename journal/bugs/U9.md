@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_it_is_bad_usage`, `test_a_lease_can_be_called_plus_plus` in `tests/test_misread_words.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_doctor_objects_to_a_libvirtd_without_the_preload` in `tests/test_libvirt_guards.py`; `test_a_snapshot_command_leaves_alone_an_image_that_runs_elsewhere` in `tests/libvirt/offline_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

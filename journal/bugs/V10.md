@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

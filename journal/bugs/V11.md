@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_lease_that_was_gained_in_a_pause_stops_a_migration` in `tests/test_libvirt_guards.py`; `test_a_guest_that_gained_a_lease_in_a_pause_migrates_only_after_a_resume` in `tests/libvirt/snapshot_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

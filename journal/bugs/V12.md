@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_guests_leases_name_the_array_that_it_is_seen_on`, `test_a_lease_names_the_array_of_each_of_its_guests_disks`, `test_a_guest_does_not_start_where_nothing_shows_the_array` in `tests/test_libvirt_guards.py`; `test_a_guest_starts_only_on_an_array_that_a_takeover_would_drain`, `test_with_no_map_a_guest_fails_over_while_another_array_is_lost` in `tests/libvirt/array_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

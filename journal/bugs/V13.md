@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_transient_disk_that_qemu_opens_for_writing_is_not_shared` in `tests/test_libvirt_guards.py`; `test_a_transient_disk_is_not_opened_for_writing_without_its_lease` in `tests/libvirt/image_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_guest_is_seen_whatever_its_name` in `tests/test_libvirt_guards.py`; `test_a_guest_starts_and_is_seen_whatever_its_name` in `tests/libvirt/start_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_tenure_run_keeps_its_lease_for_its_guest_under_the_lock_manager_too` in `tests/test_libvirt_guards.py`; `test_tenure_run_keeps_its_lease_on_a_host_that_has_turned_on_the_lock_manager` in `tests/libvirt/adoption_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

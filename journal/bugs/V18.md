@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_guest_whose_offers_were_used_up_resumes_only_on_the_operators_word` in `tests/test_libvirt_guards.py`; `test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in` in `tests/libvirt/migration_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

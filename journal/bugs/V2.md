@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_an_offer_opens_only_once_the_source_has_drained`, `test_a_destination_drains_too_before_its_guest_runs`, `test_a_guest_resumes_with_no_drain_but_a_waiting_destination_never_runs` in `tests/test_libvirt_handovers.py`; `test_a_write_that_failed_at_the_source_does_not_land_after_the_migration` in `tests/libvirt/late_write_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

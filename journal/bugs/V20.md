@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_volume_in_use_is_not_rewritten`, `test_no_guest_starts_on_a_volume_while_it_is_rewritten` in `tests/test_libvirt_preload.py`; `test_a_volume_that_is_in_use_elsewhere_is_not_overwritten`, `test_a_guest_does_not_start_on_a_volume_that_is_being_uploaded` in `tests/libvirt/offline_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_nor_is_the_base_that_only_a_network_disks_header_names` in `tests/libvirt/unnamed_plug_stories.py`; `test_a_disk_whose_base_cannot_be_found_is_refused` in `tests/test_libvirt_overwrites.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

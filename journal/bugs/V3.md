@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_cache_mode_that_loses_writes_is_refused` in `tests/test_libvirt_guards.py`; `test_a_guest_whose_writes_would_stay_in_the_cache_does_not_start`, `test_nor_does_one_that_would_read_pages_which_cannot_be_dropped` in `tests/libvirt/late_write_stories.py`; `test_a_guest_that_returns_reads_what_another_host_wrote` in `tests/libvirt/image_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_the_old_image_stays_guarded_after_a_snapshot_and_a_migration`, `test_a_commit_does_not_rewrite_the_base_of_another_running_guest` in `tests/libvirt/snapshot_stories.py`; `test_readers_share_an_image_and_keep_a_writer_out` in `tests/test_libvirt_images.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_managed_save_is_not_restored_if_its_image_could_not_be_compared`, `test_a_managed_save_is_checked_once_the_lease_is_held`, `test_an_edit_of_a_managed_save_does_not_renew_its_note`, `test_a_managed_save_sees_a_change_at_the_end_of_a_lun`, `test_a_saved_file_is_not_restored_once_the_guest_has_run` in `tests/libvirt/save_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_running_guest_keeps_its_last_lease` in `tests/test_libvirt_guards.py`; `test_a_running_guest_keeps_its_only_lease`, `test_an_unplug_that_outlasts_the_librarys_wait_does_not_fail` in `tests/libvirt/plug_stories.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_two_paths_to_one_image_keep_each_other_out`, `test_two_paths_to_one_lun_keep_each_other_out` in `tests/libvirt/image_stories.py`; `test_two_paths_and_two_keys_lead_to_one_lease` in `tests/test_libvirt_images.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 5
 - **Test:** `shut_down` in `tools/qemu/endurance.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_reload_ends_as_soon_as_the_daemon_has_crashed` in `tests/test_reload_hazards.py`; `crash_during_a_reload` in `tools/qemu/crashes.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `ParkingTest.AParkedDeviceIsFedThoughItIsUnfitToBeArmed` in `src/watchdog/devices/device_test.cc`; `install_under_systemds_watchdog`, `remove_with_nowayout`, `upgrade_a_parked_host_that_needs_a_reboot`, `upgrade_a_parked_host_with_bad_settings` in `tools/qemu/nowayout.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

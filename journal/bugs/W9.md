@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `remove_while_the_daemon_is_down` in `tools/qemu/crashes.py`; `refused_removal_keeps_the_libvirt_package` in `tools/qemu/service.py`
+- **Found by:** the history does not say
 
 ## How it showed
 

@@ -5,6 +5,10 @@
 - **Test:** `test_nor_is_one_that_powered_off_while_libvirtd_was_down` in `tests/libvirt/comeback_stories.py`
 - **Found by:** reading the code
 
+## How it showed
+
+By reading: such a guest stayed listed, and was booted when its host died.
+
 ## Cause
 
 libvirt runs QEMU with `-no-shutdown`, and ends it when it hears that the guest has powered off. Until then QEMU has the lease, and the lease its definition.

@@ -5,6 +5,10 @@
 - **Test:** `LateReceipt.OfARequestThatWasRefusedLeavesALeaseWithNoDefinitionListed`, `LateReceipt.OfAWinnerThatDiesDuringTheDrainLeavesTheLeaseListed` in `tools/sim/stories/late_receipts_test.cc`
 - **Found by:** the fix of [T331](T331.md)
 
+## How it showed
+
+By reading: the lease left the list, though nobody had been granted it.
+
 ## Cause
 
 Its receipt came before its grant, and is final on any one disk. On slow disks it came a whole drain before.

@@ -5,6 +5,10 @@
 - **Test:** `LateReceipt.ThatIsNeverWrittenLeavesNoOldDefinition` in `tools/sim/stories/late_receipts_test.cc`
 - **Found by:** the seeds
 
+## How it showed
+
+A seed listed a guest with a definition that was older than its last holder.
+
 ## Cause
 
 Since the fix of [T331](T331.md), a receipt follows its grant. If the host died between them, its trial looked like a failed rescue's. So the guest could be restarted from a definition that was older than its last holder. No release had this.

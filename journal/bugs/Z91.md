@@ -10,6 +10,10 @@
 Two boots of 2,000 real hosts took over 100 s, where others had taken 15. A host in a crowd gave up on joining without an audit as soon as one disk was silent for 3 s.
 Its audit read 4 MiB from each other disk, and those reads made more disks seem silent to more hosts. No release had this.
 
+## Cause
+
+The fallback to an audit added to the load that set it off.
+
 ## Fix
 
 Such a host waits up to half a fence time for the disk, unless peers have vouched for a majority by then. An audit could not pass any sooner without that disk.

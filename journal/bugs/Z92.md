@@ -10,6 +10,10 @@
 In a cold start, all 40 traced hosts began to read 2.6 MiB of pulses within 1.5 s, and those reads took half of the arrays' time for 12 s.
 Hosts take turns over 0.6 s to get leave to pass over a laggard. A survey took seconds, so nobody saw another's result in time. No release had this.
 
+## Cause
+
+The turns were shorter than a survey.
+
 ## Fix
 
 A host surveys only if the other disks' delays let it finish in a quarter of the turns. Otherwise ballots wait for the laggard, for up to 1.5 s as before.
