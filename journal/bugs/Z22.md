@@ -8,6 +8,10 @@
 
 **This is the price of Z21's fix.** It showed in 3 of 5,800 seeds with guests.
 
+## How it showed
+
+By reading, and then in its story.
+
 ## Cause
 
 The disks look the same whether the host died just before the grant or just after it. Only in the first case is the old definition still right.

@@ -8,6 +8,10 @@
 
 ## How it showed
 
-Run 600 of the sweep passes only by its seed: with 8 of 24 others, the lease moved after it was due. The verdict and the drain were on time. The waiter then kept reading the record of the host that lacks an array, for half a minute. The cause is not traced further.
+Run 600 of the sweep passes only by its seed: with 8 of 24 others, the lease moved after it was due.
+
+## Cause
+
+The verdict and the drain were on time. The waiter then kept reading the record of the host that lacks an array, for half a minute. The cause is not traced further.
 
 A presenter's second look shifted that run into failing. It now looks again only while it trusts every disk, which shifted the run back and mends nothing.

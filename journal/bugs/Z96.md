@@ -6,4 +6,10 @@
 - **Found by:** the seeds
 - **Known issue:** Under faults, a request for a lease can, rarely, have no answer 15 s after its wait has ended. Cancel it and ask again.
 
-Seeds 710675 and 714324 show it at `f29adb4e`. The cause is not traced, and it needs a story.
+## How it showed
+
+Seeds 710675 and 714324 show it at `f29adb4e`.
+
+## Cause
+
+It is not traced, and it needs a story.

@@ -1,0 +1,28 @@
+"""Where the tests are still looser than they should be."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+from simulated import open_bug
+
+LATE_WITH_THE_CACHE = ["Storm.OnNarrowDisksTheWinnersDoNotWaitForTheLosers",
+                       "FairArrays.LetNoOverloadDelayAFailover",
+                       "OneSlowDisk.LeavesAFailoverWithinItsPromise",
+                       "PulseCosts.NarrowArraysGetFewerPulsesUntilTheyAreWell",
+                       "PulseCosts.OneNarrowArrayGetsFewerWhileTheOthersGetAll"]
+
+
+@open_bug("K124: the cache makes these late")
+def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir):
+    done = subprocess.run(
+        [bin_dir.parent / "tests/story_test", f"--gtest_filter={':'.join(LATE_WITH_THE_CACHE)}"],
+        env={**os.environ, "TENURE_SIM_CACHE": "1"})
+    assert done.returncode == 0
+
+
+@open_bug("K126: some open bugs show only now and then")
+def test_every_expected_failure_is_strict():
+    assert not [path for path in Path(__file__).parent.rglob("*.py")
+                if re.search(r"strict=(False)", path.read_text())]
