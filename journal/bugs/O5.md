@@ -16,6 +16,8 @@ At `f5355df`, 65 of 80 random simulated runs within the manual's limits missed t
 | 2 IOPS a host, one standby and no fault | Fixed by `0541cdf`: 38 and 44 s on two seeds, against 90 to 111 s |
 | Bouts of errors on slow arrays | **Open.** [Five simulated runs](../results/sick-arrays.md) miss their targets, by up to 10 s. |
 
+At `be8ad42e`, `FairArrays.LetNoOverloadDelayAFailover` moved only 17 of 20 leases in 55 s. It passed on 16 other seeds, and on its own after the next change. That run is not traced.
+
 ## Cause
 
 In the first, a disk that has restarted is trusted blind only after a fence time and then a long read, and each restart begins that again: see [P5](P5.md).

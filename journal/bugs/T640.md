@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_no_guest_and_no_generation_is_lost` in `tests/test_released_disks.py`
-- **Found by:** a tester of the operator's tools, who wrote none of the code
+- **Found by:** a tester of the operator's tools and, as T604, one of the core. Neither wrote any of the code.
 
 ## How it showed
 
