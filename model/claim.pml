@@ -23,6 +23,7 @@
  * without drain_after_verdict breaks record_stays
  * without abort_before_disarm breaks one_owner EPOCHS=3 CONTESTED=3
  * without drain_before_record breaks record_stays
+ * without outlast_claimants breaks one_owner EPOCHS=3 CONTESTED=3
  * without only_owners_mend breaks door_stays EPOCHS=3 CONTESTED=3
  *
  * reach won_past_a_rival
@@ -34,7 +35,7 @@
 
 mtype = { fresh_nonce, read_door, read_nonce, win_majority, look_while_armed, door_per_parity,
           closed_on_majority, wait_fence_time, drain_before_claim, drain_after_verdict,
-          abort_before_disarm, drain_before_record, only_owners_mend };
+          abort_before_disarm, drain_before_record, only_owners_mend, outlast_claimants };
 mtype = { one_owner, one_winner_per_epoch, door_stays, record_stays };
 mtype = { won_past_a_rival, reused_after_a_holder, reused_after_no_winner,
           reused_with_a_late_write_about };
@@ -65,8 +66,10 @@ Disk disk[DISKS];
 byte phase[HOSTS];
 byte epoch[HOSTS];
 byte timed;          /* The hosts, as bits, that armed before the roster began to time `watched`. */
+byte stragglers;     /* Those of them that still ran at a verdict which `tenure fence` hastened. */
 byte watched;
 byte retired;
+byte ordered;        /* The owner, as a bit, if it obeys an order. */
 byte last_won;       /* For the checks only. */
 hidden byte i, j;
 
@@ -149,7 +152,10 @@ proctype host(byte h) {
          when(phase[h] == CLOSING && drained_for(i), abandon_door(i));
          when(phase[h] == OWNER && may_record(i), abandon_record(i); abandon_mending(i))
        }
-       phase[h] = IDLE; epoch[h] = 0; remove(timed, h))
+       phase[h] = IDLE; epoch[h] = 0; remove(timed, h); remove(stragglers, h); remove(ordered, h))
+  /* Membership::take_order. Only the owner's own reset then holds up the verdict. */
+  :: STEP(phase[h] == OWNER && epoch[h] == watched && watched > retired && ordered == 0,
+       add(ordered, h); when(watched > 1, stragglers = stragglers | timed); timed = ordered)
   :: STEP(!with(abort_before_disarm) && phase[h] != OWNER, remove(timed, h))
   od
 }
@@ -177,12 +183,14 @@ proctype link(byte h; byte d) {
   od
 }
 
-/* An abandoned write may land, even more than once, until a drain check that began after it. */
+/* An abandoned write may land, even more than once, until a drain check that began after it.
+ * Roster::vacated counts only a check that began after the stragglers had stopped. */
 proctype backlog(byte d; byte e) {
   do
   :: STEP(has(disk[d].late_door, e), land_door(e))
   :: STEP(e == 1 && disk[d].nonce != 0, disk[d].nonce = 0)
-  :: STEP(e == (with(drain_after_verdict) -> retired : watched) && disk[d].drained < e,
+  :: STEP(e == (with(drain_after_verdict) -> retired : watched) && disk[d].drained < e &&
+          (stragglers == 0 || !with(outlast_claimants)),
        for (i : 1 .. e) { remove(disk[d].late_door, i); remove(disk[d].late_record, i) }
        disk[d].drained = e)
   od

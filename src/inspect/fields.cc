@@ -95,7 +95,7 @@ Json marks(const Marks& marks) {
 
 Json record(const Record& record) {
   const auto& [stamp, renewal, left, inherited, unpaged, area_lags, misses_a_disk, replacements,
-               area_sectors, changes, floor, highest, renewed, fence, vouched, stripe_ages,
+               area_sectors, changes, floor, highest, renewed, fence, vouched, ordered, stripe_ages,
                page_ages, filter, host_name, timers] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
@@ -118,6 +118,7 @@ Json record(const Record& record) {
           {"fence", to_seconds(fence)},
           {"timers", setting(timers)},
           {"vouched", vouched},
+          {"ordered", ordered ? Json(to_seconds(*ordered)) : Json()},
           {"filter_bits", filter_bits},
           {"pages", Layout::kRows - std::ranges::count(page_ages, 0)}};
 }

@@ -25,7 +25,10 @@ class Watchdog {
   // the host is reset all the same.
   virtual void extend(Time deadline, const Timers& timers) = 0;
 
-  // Has the host reset soon, and refuses every later extension. It gives the new deadline.
+  // Returns once the watchdog has answered, or has gone.
+  virtual void ping(std::function<void()> done) = 0;
+
+  // Has the host reset soon, and refuses to extend or disarm from then on. It gives the deadline.
   virtual void hasten(std::function<void(Result<Time>)> done) = 0;
 
   // Ends the incarnation. The caller has no holders and no writes in flight.

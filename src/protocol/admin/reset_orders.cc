@@ -12,37 +12,59 @@ constexpr Duration kListenOnSlowDisksEvery = 6s;
 // A host that was frozen must not be reset long after the command has said that it did not obey.
 constexpr Duration kOrderLasts = 10s;
 constexpr Duration kTimeToObey = 4s;
+// An order lasts longer on slow disks, for its post, the host's read and the host's answer.
+constexpr int kRoundTripsOfAnOrder = 8;
 constexpr Duration kLookEvery = 100ms;
 
+Duration life_of_an_order(const Disks& disks) {
+  return kOrderLasts + kRoundTripsOfAnOrder * disks.latency();
+}
+
+bool is_a_number(const std::string& text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == std::string::npos;
+}
+
+std::vector<HostId> live_ids_named(const Roster& roster, const std::string& name) {
+  std::vector<HostId> ids = roster.live_ids();
+  std::erase_if(ids, [&](HostId id) { return roster.record(id).host_name != name; });
+  return ids;
+}
+
 Chore<HostId> find_host(const Roster& roster, const std::string& host) {
-  std::vector<HostId> named;
-  std::optional<HostId> numbered;
-  for (const HostId id : roster.live_ids()) {
-    if (roster.record(id).host_name == host) named.push_back(id);
-    if (std::to_string(id) == host) numbered = id;
-  }
+  const std::vector<HostId> named = live_ids_named(roster, host);
   if (named.size() == 1) return named[0];
-  if (named.empty() && numbered) return *numbered;
+  if (named.size() > 1)
+    return setback(Setback::kRefused,
+                   "give an ID, as several hosts have the name " + in_quotes(host));
+
+  const std::vector<HostId>& live = roster.live_ids();
+  const auto id = std::ranges::find(live, host, [](HostId one) { return std::to_string(one); });
+  if (id == live.end())
+    return setback(Setback::kRefused, "no live host has the name or ID " + in_quotes(host));
+  // The number may be the name of a host that is down. So beside such names, it is an ID only for a
+  // host that cannot be named.
+  const std::string& name = roster.record(*id).host_name;
+  const bool needs_its_id = live_ids_named(roster, name).size() > 1;
+  const auto confuses = [&](const HostStatus& other) {
+    return other.name == host || (is_a_number(other.name) && !needs_its_id);
+  };
+  if (std::ranges::none_of(roster.hosts(), confuses)) return *id;
   return setback(Setback::kRefused,
-                 named.empty() ? "no live host has the name or ID " + in_quotes(host)
-                               : "give an ID, as several hosts have the name " + in_quotes(host));
+                 fmt::format("no live host has the name {}. Some hosts' names are numbers, so for "
+                             "the host with that ID give its name, {}",
+                             in_quotes(host), in_quotes(name)));
 }
 
 // The marks have room for one order, so this waits until the last has had its effect or lapsed.
-Task<Chore<ResetOrder>> post_order(Disks& disks, Roster& roster, HostId own_id, std::string host) {
-  co_await roster.read(disks.layout().table(), From::kMajority);
-  const Chore<HostId> id = find_host(roster, host);
-  if (!id) co_return tl::unexpected(id.error());
-  if (*id == own_id) co_return setback(Setback::kRefused, "that is this host: run it on another");
-  const Incarnation target = roster.incarnation(*id);
+Task<ResetOrder> post_order(Disks& disks, Roster& roster, HostId id, Incarnation host) {
   for (;;) {
     const ResetOrder last = roster.board().marks().order;
     const Generation now = roster.clock().at(disks.scheduler().now());
     const bool is_done =
         last.id < 1 || last.id > roster.size() || roster.retired(last.id, last.host.epoch);
     if (now >= last.lapses || is_done) {
-      const ResetOrder order{std::max<Generation>(now + kOrderLasts.count(), last.lapses + 1), *id,
-                             target};
+      const Generation lapses = now + life_of_an_order(disks).count();
+      const ResetOrder order{std::max(lapses, last.lapses + 1), id, host};
       roster.board().post(Marks{.order = order});
       co_return order;
     }
@@ -51,20 +73,90 @@ Task<Chore<ResetOrder>> post_order(Disks& disks, Roster& roster, HostId own_id, 
   }
 }
 
-Task<bool> await_verdict(Disks& disks, Roster& roster, ResetOrder order, bool& was_displaced) {
-  const std::vector ids{order.id};
-  while (!roster.retired(order.id, order.host.epoch)) {
-    co_await disks.scheduler().sleep(kLookEvery);
-    Ranges ranges;
-    add_rings(add_notices(ranges, disks.layout(), ids).add({disks.layout().marks()}),
-              disks.layout(), ids);
-    co_await roster.read(ranges, From::kAll);
-    roster.board().mend();
-    was_displaced |= roster.board().marks().order.id != order.id &&
-                     roster.clock().at(disks.scheduler().now()) < order.lapses;
-    co_await judge_expiries(disks, roster, ids);
+// Watches a host, until the disks show what has become of an order to it.
+class OrderWatch {
+ public:
+  enum class Outcome : uint8_t {
+    kReset,
+    kLeft,
+    kSilent,     // It has had its verdict, but nothing shows that it took the order.
+    kIgnored,    // It has not obeyed, and never will.
+    kDisplaced,  // The same, and another order took this one's place before it lapsed.
+  };
+
+  OrderWatch(Disks& disks, Roster& roster, ResetOrder order)
+      : disks_(disks), roster_(roster), scheduler_(disks.scheduler()), order_(order) {}
+
+  Task<Outcome> await_outcome() {
+    for (;;) {
+      co_await scheduler_.sleep(kLookEvery);
+      co_await look();
+      const bool is_dead = has_verdict();
+      if (is_dead && has_obeyed_) co_return Outcome::kReset;
+      if (!is_dead && !has_left() && (has_heard() || !is_too_late())) continue;
+
+      const Range record{disks_.layout().record(order_.id)};
+      const Reading reading = co_await roster_.read(record, {From::kMajority, Lane::kUrgent});
+      const bool is_sure = reading.proves(record);
+      if (has_left()) co_return Outcome::kLeft;
+      if (is_dead) co_return (is_sure && has_heard()) ? Outcome::kReset : Outcome::kSilent;
+      if (is_sure && !has_heard() && !has_verdict())
+        co_return was_displaced_ ? Outcome::kDisplaced : Outcome::kIgnored;
+    }
   }
-  co_return true;
+
+  bool has_heard() const {
+    return has_obeyed_ || (has_the_record() && roster_.record(order_.id).ordered);
+  }
+
+ private:
+  bool has_the_record() const { return roster_.incarnation(order_.id) == order_.host; }
+  bool has_left() const { return has_the_record() && roster_.record(order_.id).left; }
+  bool has_verdict() const { return roster_.retired(order_.id, order_.host.epoch); }
+
+  // The host goes by its own clock, which has at least kept time since its last pulse.
+  bool is_too_late() const {
+    const Duration since = scheduler_.now() - roster_.renewals(order_.id).newest();
+    return roster_.pulse(order_.id).clock + (since - drift_allowance(since)).count() >=
+           order_.lapses + kTimeToObey.count();
+  }
+
+  Task<> look() {
+    const Layout& layout = disks_.layout();
+    const std::vector ids{order_.id};
+    Ranges ranges(layout.marks());
+    add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
+    co_await roster_.read(ranges, From::kAll);
+    roster_.board().mend();
+    was_displaced_ |= roster_.board().marks().order.id != order_.id &&
+                      roster_.clock().at(scheduler_.now()) < order_.lapses;
+    const Pulse& pulse = roster_.pulse(order_.id);
+    has_obeyed_ |= pulse.stamp.incarnation() == order_.host && pulse.obeys_an_order();
+    co_await judge_expiries(disks_, roster_, ids);
+  }
+
+  Disks& disks_;
+  Roster& roster_;
+  Scheduler& scheduler_;
+  const ResetOrder order_;
+  bool has_obeyed_ = false;
+  bool was_displaced_ = false;
+};
+
+Chore<> report(OrderWatch::Outcome outcome, const std::string& host) {
+  using enum OrderWatch::Outcome;
+  const auto say = [&](Setback::Kind kind, std::string_view what) {
+    return setback(kind, fmt::format("host {} {}", in_quotes(host), what));
+  };
+  if (outcome == kReset) return {};
+  if (outcome == kLeft) return say(Setback::kRefused, "has left the cluster, and was not reset");
+  if (outcome == kSilent) {
+    return say(Setback::kUnavailable,
+               "has stopped renewing and lost its leases. It did not answer the order, so it is "
+               "unknown whether it was reset");
+  }
+  return say(Setback::kBusy,
+             "did not obey, so it keeps its leases until a fence time after it stops renewing");
 }
 
 }  // namespace
@@ -72,43 +164,43 @@ Task<bool> await_verdict(Disks& disks, Roster& roster, ResetOrder order, bool& w
 Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
                           std::string host) {
   Scheduler& scheduler = disks.scheduler();
-  const auto posted = co_await with_deadline(scheduler, scheduler.now() + 3 * kOrderLasts,
-                                             post_order(disks, roster, own_id, host));
-  if (!posted)
-    co_return setback(Setback::kUnavailable,
-                      "no order was given: too few disks answer, or other orders are in the way");
-  if (!*posted) co_return tl::unexpected(posted->error());
-  const ResetOrder order = **posted;
-  scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
-                order.id);
-  chronicle.record({"order", roster.record(order.id).host_name, "ordered to reset itself"});
-
-  bool was_displaced = false;
-  const auto verdict_within = [&](Duration time) {
-    return with_deadline(scheduler, scheduler.now() + time,
-                         await_verdict(disks, roster, order, was_displaced));
+  const auto within = [&](Duration time, auto task) {
+    return with_deadline(scheduler, scheduler.now() + time, std::move(task));
   };
-  if (co_await verdict_within(kOrderLasts + kTimeToObey)) co_return {};
-  if (!roster.pulse(order.id).obeys_an_order()) {
-    // Of two that are given at once, one is never seen.
-    if (was_displaced)
-      co_return co_await order_reset(disks, roster, chronicle, own_id, std::move(host));
-    co_return setback(Setback::kBusy,
-                      fmt::format("host {} did not obey, so it keeps its leases until a fence time "
-                                  "after it stops renewing",
-                                  in_quotes(host)));
+  const auto not_given =
+      setback(Setback::kUnavailable,
+              "no order was given: too few disks answer, or other orders are in the way");
+  const Duration patience = 3 * life_of_an_order(disks);
+  if (!co_await within(patience, roster.read(disks.layout().table(), From::kMajority)))
+    co_return not_given;
+  const Chore<HostId> id = find_host(roster, host);
+  if (!id) co_return tl::unexpected(id.error());
+  if (*id == own_id) co_return setback(Setback::kRefused, "that is this host: run it on another");
+
+  // Of two orders that are given at once, one is never seen, and is given again.
+  for (const Incarnation target = roster.incarnation(*id);;) {
+    const auto order = co_await within(patience, post_order(disks, roster, *id, target));
+    if (!order) co_return not_given;
+    scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
+                  *id);
+    chronicle.record({"order", roster.record(*id).host_name, "ordered to reset itself"});
+
+    OrderWatch watch(disks, roster, *order);
+    const auto outcome = co_await within(
+        life_of_an_order(disks) + kTimeToObey + disks.time_to_settle(), watch.await_outcome());
+    if (outcome == OrderWatch::Outcome::kDisplaced) continue;
+    if (outcome) co_return report(*outcome, host);
+    co_return setback(Setback::kUnavailable,
+                      fmt::format("host {} {} the order, but the disks do not show whether it has "
+                                  "been reset: see `tenure status`",
+                                  in_quotes(host), watch.has_heard() ? "has heard" : "was sent"));
   }
-  if (co_await verdict_within(disks.time_to_settle())) co_return {};
-  co_return setback(
-      Setback::kUnavailable,
-      fmt::format("host {} has obeyed, but the disks do not yet show that it has been reset",
-                  in_quotes(host)));
 }
 
 Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member) {
   Scheduler& scheduler = disks.scheduler();
   const SectorNo marks = disks.layout().marks();
-  for (Time looked = kLongAgo;;) {
+  for (Time looked = kLongAgo; !member.obeys_an_order();) {
     const Duration period =
         member.pulses().needs_a_slow_disk() ? kListenOnSlowDisksEvery : kListenEvery;
     const Time due = std::max(looked, roster.board().marks_read()) + period;
@@ -122,10 +214,15 @@ Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member) {
       co_await scheduler.sleep_until(std::min(due, scheduler.now() + 1s));
     }
     const ResetOrder& order = roster.board().marks().order;
-    if (order.id == member.id() && order.host == member.incarnation() &&
-        roster.clock().at(scheduler.now()) < order.lapses)
-      co_await member.hasten_reset();
+    if (order.id != member.id() || order.host != member.incarnation()) continue;
+    const Time now = scheduler.now();
+    const Generation clock = roster.clock().at(now);
+    if (clock >= order.lapses) continue;
+    // A forged order must not overflow a time.
+    const Duration left(std::min<Generation>(order.lapses - clock, Duration(1h).count()));
+    co_await member.take_order(now + left + kTimeToObey);
   }
+  co_await member.hasten_reset();
 }
 
 }  // namespace tenure

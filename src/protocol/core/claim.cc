@@ -37,7 +37,8 @@ class Claim {
   bool won() const { return disks_.is_majority(won_); }
 
   Task<> contend() {
-    // Having seen the next door open while armed, we are reset before the one after it is used.
+    // Having seen the next door open while armed, we are reset before the one after it is used:
+    // see Joiner::have_claimants_ended.
     // A disk that forgets after this look may have reopened a door, so only these sessions count.
     for (size_t place = 0; place < disks_.size(); ++place)
       sessions_[place] = disks_[place].session();

@@ -377,8 +377,24 @@ Task<Result<>> Joiner::arm(Time start) {
   co_return armed;
 }
 
+// This epoch has the door of the one before last, whose claimants could reopen it. They have been
+// reset by the last verdict, unless an order brought that forward. The ID's record then says so.
+Task<bool> Joiner::have_claimants_ended(HostId id, Epoch epoch) {
+  if (epoch <= 2) co_return true;
+  const Range record{disks_.layout().record(id)};
+  const Reading reading = co_await roster_.read(record, {From::kMajority, Lane::kUrgent});
+  // A claim takes less than its span, so those of a host that lived for two have all ended.
+  const Duration span = disks_.claim_span().fence;
+  const Pulse& last = roster_.pulse(id);
+  const bool was_old = last.stamp.epoch == epoch - 1 && last.age >= 2 * span;
+  if (!reading.proves(record) && !was_old && std::exchange(doubted_[id], epoch) != epoch)
+    roster_.note_claimants(id, span);
+  co_return disks_.is_majority(roster_.vacated(id));
+}
+
 Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
   const Epoch epoch = roster_.board()[id].retired + 1;
+  if (!co_await have_claimants_ended(id, epoch)) co_return nullptr;
   const Time start = scheduler_.now();
   if (const Result<> armed = co_await arm(start); !armed)
     co_return failure("the watchdog cannot be armed: {}", armed.error());

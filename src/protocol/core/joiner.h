@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -44,6 +45,7 @@ class Joiner {
   Task<> wait_for_an_id();
   Task<> pass_on_losses();
   Task<> post_while_armed();
+  Task<bool> have_claimants_ended(HostId id, Epoch epoch);
   Task<Result<>> arm(Time start);
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
@@ -62,7 +64,8 @@ class Joiner {
   const std::string host_name_;
   const std::optional<HostId> wanted_id_;
   Growth growth_{disks_, roster_};
-  std::vector<HostId> watched_;  // The candidates that this host judges for itself.
+  std::vector<HostId> watched_;      // The candidates that this host judges for itself.
+  std::map<HostId, Epoch> doubted_;  // The last epoch whose claim has waited for a bad record.
   Time surveyed_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
   Time board_read_ = kLongAgo;

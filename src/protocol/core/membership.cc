@@ -10,7 +10,6 @@ namespace tenure {
 namespace {
 
 constexpr Duration kSignOffPatience = 2s;
-constexpr Duration kObeyPatience = 2s;
 constexpr Duration kVouchedLag = 1s;
 constexpr int kEarlyLooks = 8;
 // Each is a request, which the claims of that version would wait for.
@@ -63,7 +62,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
       renewed_(scheduler_.now()),
       mirror_(disks,
               {[this](Mirror::Version version) { return compose(version); },
-               [this](size_t place) { return may_write(place); },
+               [this](size_t place) { return may_renew(place); },
                [this](size_t d) {
                  return !note_filler()[d] && std::ranges::all_of(own_sectors(), [&](Range range) {
                    return disks_[d].has_ended(range);
@@ -75,7 +74,7 @@ Membership::Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recover
                  return publisher_.is_taking_up_pages() ? Rows().set() : ledger_.rows_with_claims();
                }}),
       pulses_(disks, id,
-              {[this](size_t place) { return may_write(place); }, [this] { return expiry(); },
+              {[this](size_t place) { return may_renew(place); }, [this] { return expiry(); },
                [&recovery](size_t place) { recovery.report_loss(place); },
                [this] { commit_progress(); }}) {}
 
@@ -97,7 +96,7 @@ Task<> Membership::note_early_testimony() {
   }
 }
 
-bool Membership::may_write(size_t place) const {
+bool Membership::may_renew(size_t place) const {
   return !paused_ && !withheld_[place] && live() && (drained_ | roster_.drained(id_))[place];
 }
 
@@ -156,7 +155,7 @@ void Membership::begin_pages() {
 }
 
 void Membership::vouch() {
-  if (vouches_ && record_.vouched + kVouchedLag.count() < vouched_by(record_)) mirror_.touch();
+  if (!ordered_ && record_.vouched + kVouchedLag.count() < vouched_by(record_)) mirror_.touch();
 }
 
 Task<> Membership::vouch_for_renewal() {
@@ -252,7 +251,9 @@ Task<bool> Membership::live_until(Time time) {
 
 void Membership::begin_renewal() {
   ++record_.renewal;
-  renewed_ = scheduler_.now();
+  // The first counts from the win and not from the arming, so that an epoch outlasts every host
+  // that saw its door open.
+  const Time before = std::exchange(renewed_, scheduler_.now());
   renewals_while_deserted_ =
       disks_.is_majority(disks_.deserted()) ? renewals_while_deserted_ + 1 : 0;
   renewals_since_hastened_ += hastened_ ? 1 : 0;
@@ -264,7 +265,7 @@ void Membership::begin_renewal() {
   const bool is_allowed = wanted.fence <= allowed.fence || !scheduler_.defends("spans-are-bounded");
   const Span capped{std::min(wanted.expiry, allowed.expiry), allowed.fence};
   span_.begin_pulse(is_allowed ? wanted : capped,
-                    scheduler_.defends("spans-shrink-slowly") ? renewed_ - date_ : 24h);
+                    scheduler_.defends("spans-shrink-slowly") ? renewed_ - before : 24h);
 }
 
 // The pulse that is read back is the one before last, and a loss that takes an older record takes
@@ -330,26 +331,6 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   }
 }
 
-Task<> Membership::hasten_reset() {
-  if (hastened_) co_return;
-  // A presenter would take this host's offers to stand until the old deadline.
-  vouches_ = !scheduler_.defends("ordered-host-stops-vouching");
-  if (!co_await mirror_.await_majority(mirror_.touch(), scheduler_.now() + kObeyPatience)) {
-    vouches_ = true;
-    co_return;
-  }
-  const auto answer = std::make_shared<Answer<Result<Time>>>(scheduler_);
-  watchdog_.hasten([answer](Result<Time> deadline) { answer->set(std::move(deadline)); });
-  const Result<Time> deadline = co_await answer->get();
-  if (!deadline || *deadline <= scheduler_.now()) co_return;
-  scheduler_.log(LogLevel::kError, "an operator has ordered this host to be reset");
-  hastened_ = true;
-  span_.cut_short(*deadline - date_, renewed_ - date_);
-  commit_progress();
-  mirror_.touch();
-  roster_.changed().notify();
-}
-
 Task<> Membership::sign_off() {
   record_.left = true;
   co_await mirror_.await_majority(mirror_.touch(), scheduler_.now() + kSignOffPatience);
@@ -377,13 +358,19 @@ std::vector<Extent> Membership::compose(Mirror::Version version) {
   if (const Extent& saved = mirror_.saved(); saved.data)
     record_.vouched =
         std::max(record_.vouched, vouched_by(decode_record(sector_at(*saved.data, 0))));
-  if (!vouches_) record_.vouched = 0;
   record_.stamp.version = version;
   record_.inherited = !inherited_.empty();
   record_.misses_a_disk = !disks_.is_everything(disks_.taking_writes());
   record_.filter = inherited_;
   record_.replacements = roster_.board().marks().replacements();
   record_.highest = roster_.clock().next();
+  record_.ordered.reset();
+  if (ordered_ && scheduler_.defends("ordered-host-stops-vouching")) {
+    const Time claimants_end = won_ + disks_.claim_span().fence_with_drift();
+    record_.ordered = in_tenths(std::max(claimants_end - scheduler_.now(), 0us));
+    record_.vouched = 0;
+    last_ordered_ = record_.highest;
+  }
   record_.renewed = std::max(record_.renewed, roster_.clock().at(renewed_));
   record_.fence = in_tenths(span_.newest.fence);
   record_.setting = disks_.setting();

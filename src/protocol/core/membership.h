@@ -37,7 +37,7 @@ class Membership {
   const SpanChoice& span_choice() const { return span_choice_; }
   // A verdict on a running host means that some disk has lied. Its leases may have moved already.
   bool has_verdict() const { return roster_.board()[id_].has_verdict_on(incarnation()); }
-  bool obeys_an_order() const { return hastened_; }
+  bool obeys_an_order() const { return obeys_; }
   bool live() const { return scheduler_.now() < expiry() && !has_verdict(); }
   Holder as_holder(Generation generation, bool shared = false) const {
     return {id_, epoch(), record_.host_name, generation, shared};
@@ -55,7 +55,8 @@ class Membership {
   void raise_floor(Generation floor);
   // Writes again if the record, now on a majority, vouches for much less than it could.
   void vouch();
-  bool may_write(size_t place) const;
+  // A host that obeys an order leaves its will as it is, as one that has lost power does.
+  bool may_write(size_t place) const { return !obeys_ && may_renew(place); }
   Mirror& mirror() { return mirror_; }
   Cells& cells() { return cells_; }
   Announcer& announcer() { return announcer_; }
@@ -68,10 +69,14 @@ class Membership {
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
-  // Obeys a ResetOrder: brings the watchdog's deadline forward, and then tells the peers. It does
-  // nothing if the disks or the watchdog do not allow it.
+  // Says in its record that it has heard a ResetOrder. It obeys, for good, only if a majority has
+  // that by `limit`. So a later read of the record can prove that it never will.
+  Task<> take_order(Time limit);
+  // For a host that obeys: brings the watchdog's deadline forward, and then tells the peers.
   Task<> hasten_reset();
 
+  // From then on it takes no order. It fails if a peer may be counting on this host's reset.
+  bool begin_to_leave();
   // Says that this host has left, if the disks allow it soon.
   Task<> sign_off();
   // From now on it begins no write to those disks, and may to the others.
@@ -101,6 +106,7 @@ class Membership {
   void unpause();
 
  private:
+  bool may_renew(size_t place) const;
   void begin_pages();
   bool is_cheaper_without_pages() const;
   void note_sectors();
@@ -144,8 +150,13 @@ class Membership {
   bool renewing_ = false;  // The newest is not acknowledged yet.
   DiskSet disowned_;       // As the pulses tell it.
   uint64_t renewals_while_deserted_ = 0;
-  bool vouches_ = true;
+  Time won_ = renewed_;  // Its door was closed on a majority by then.
+  bool leaving_ = false;
+  // The three steps of a ResetOrder.
+  bool ordered_ = false;
+  bool obeys_ = false;
   bool hastened_ = false;
+  Generation last_ordered_ = 0;  // The `highest` of the last record that told of one.
   uint64_t renewals_since_hastened_ = 0;
   // When the chores that need not follow every pulse were last done.
   Time record_read_back_ = kLongAgo;

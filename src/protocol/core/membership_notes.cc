@@ -78,7 +78,7 @@ void Membership::note_progress() {
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
-                 note_filler());
+                 note_filler(), won_, obeys_, last_ordered_);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -99,11 +99,12 @@ void Membership::resume(Notebook& notebook) {
   bool on_probation = false;
   HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
-                                           enrolled, on_probation, open_ids, filling_);
+                                           enrolled, on_probation, open_ids, filling_, won_, obeys_,
+                                           last_ordered_);
   if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));
   if (enrolled) roster_.note_enrolled();
   if (!on_probation) roster_.end_probation();
-  vouches_ = !hastened_;
+  ordered_ = obeys_ = obeys_ || hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
   roster_.board().learn(marks);

@@ -245,6 +245,8 @@ void Roster::take_record(HostId id, Record record, Time now) {
   floor_ = std::max(floor_, record.floor);
   clock_.observe(record.highest, now);
   hear_of(record.setting);
+  // The second epoch is the first to use its door.
+  if (record.ordered > 0s && epoch > 1) note_claimants(id, *record.ordered);
   const Record& kept = records_.set(id, std::move(record));
   if (has_a_new_filter) filters_.track(id, kept.filter);
   note_epoch(id, epoch);
@@ -394,12 +396,20 @@ DiskSet Roster::vacated(HostId id) const {
   if (scheduler_.defends("a-stray-keeps-its-id")) disks &= strays_.drained(id);
   if (scheduler_.defends("an-id-is-drained-of-unseen-holders"))
     disks &= hidden_.drained_of_the_unseen();
-  return disks;
+  return disks & disks_.drained_since(hosts_[id].claimants_end);
+}
+
+void Roster::note_claimants(HostId id, Duration left) {
+  if (!scheduler_.defends("an-id-outlasts-its-claimants")) return;
+  Time& end = hosts_[id].claimants_end;
+  end = std::max(end, scheduler_.now() + left + drift_allowance(left));
 }
 
 void Roster::vacate(HostId id) {
   drain_for(id, disks_.all());
   strays_.drain(id);
+  if (const Time end = hosts_[id].claimants_end; end <= scheduler_.now())
+    disks_.drain_since(end, disks_.all());
   hidden_.drain_for_the_unseen();
 }
 

@@ -103,9 +103,12 @@ class Roster {
   DiskSet drained(HostId id) const { return drains_.drained(id); }
   DiskSet checked(HostId id) const { return drains_.checked(id); }
   // The disks on which the ID may be claimed: they have drained for its strays too, and for holders
-  // that every disk may have forgotten. `vacate` starts those checks.
+  // that every disk may have forgotten, and since earlier claimants ended. `vacate` starts those
+  // checks.
   DiskSet vacated(HostId id) const;
   void vacate(HostId id);
+  // A host that tried for an earlier epoch of the ID may run for that much longer.
+  void note_claimants(HostId id, Duration left);
   void limit_drains(HostId id, Epoch retired, DiskSet known) { drains_.limit(id, retired, known); }
   // Only a joiner can be waiting for the drain of such an ID, and it makes its own check.
   bool is_only_a_lost_claim(HostId id) const;
@@ -158,6 +161,7 @@ class Roster {
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
     Generation stood_at = 0;
+    Time claimants_end = kLongAgo;  // If that may be after the ID's verdict.
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);

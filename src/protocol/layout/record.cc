@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace tenure {
 
@@ -12,6 +13,8 @@ static_assert(4 + 1 + 2 + 4 + 4 * 8 + Record::kStripes + Layout::kRows + sizeof(
 // These are stored beside the count of the area's sectors.
 constexpr uint16_t kUnpaged = 1 << 15;
 constexpr uint16_t kAreaLags = 1 << 14;
+// Record::ordered is stored in the place of `vouched`, plus one. No deadline is that low.
+constexpr Generation kMostOrdered = 1 << 16;
 
 uint32_t Record::stripe_sectors() const {
   return std::bit_ceil((area_sectors + kStripes - 1) / kStripes);
@@ -32,7 +35,7 @@ void encode_record(const Record& record, ExtentBuilder& out) {
       .put(record.floor)
       .put(record.highest)
       .put(record.renewed)
-      .put(record.vouched);
+      .put<Generation>(record.ordered ? record.ordered->count() + 1 : record.vouched);
   out.put_bytes(record.stripe_ages).put_bytes(record.page_ages);
   for (const uint64_t word : record.filter.words) out.put(word);
   out.put_text(record.host_name);
@@ -60,6 +63,8 @@ Record decode_record(SectorView sector) {
                 .renewed = fields.get<Generation>(),
                 .fence = fence,
                 .vouched = fields.get<Generation>()};
+  if (record.vouched != 0 && record.vouched <= kMostOrdered)
+    record.ordered = Tenths(std::exchange(record.vouched, 0) - 1);
   // Every ballot decodes most of the table, so the arrays are copied whole.
   const auto get_array = [&fields](auto& array) {
     std::memcpy(array.data(), fields.get_bytes(sizeof array).data(), sizeof array);

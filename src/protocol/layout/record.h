@@ -51,6 +51,9 @@ struct Record {
   Tenths fence{};          // Of that renewal's span.
   // At most the deadline() of an earlier version, which a majority acknowledged, and of any since.
   Generation vouched = 0;
+  // Set once its host has heard a ResetOrder, and then nothing is vouched for. The verdict may come
+  // early, so this says for how much longer a host that tried for an earlier epoch can be running.
+  std::optional<Tenths> ordered;
   std::array<uint8_t, kStripes> stripe_ages{};
   std::array<uint8_t, Layout::kRows> page_ages{};  // One more than each, or 0 for no page.
   Filter filter;

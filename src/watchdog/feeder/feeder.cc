@@ -88,6 +88,7 @@ void Feeder::disarm(Client client, Done done) {
   if (owner_ != client || !promised_) {
     return done(failure("this connection has not armed the watchdog"));
   }
+  if (hastened_) return done(failure("this host has been ordered to reset"));
   promised_ = false;
   done_ = std::move(done);
   outcome_ = {};

@@ -69,6 +69,10 @@ void FeederClient::extend(Time deadline, const Timers& timers) {
   ask(fmt::format("extend {}", deadline.time_since_epoch().count()), log_failure);
 }
 
+void FeederClient::ping(std::function<void()> done) {
+  ask("ping", [done = std::move(done)](const Result<int64_t>&) { done(); });
+}
+
 void FeederClient::hasten(std::function<void(Result<Time>)> done) {
   ask("hasten", [done = std::move(done)](const Result<int64_t>& answer) {
     done(answer.map([](int64_t deadline) { return Time(Duration(deadline)); }));

@@ -34,6 +34,7 @@ class FeederClient final : public Watchdog {
   void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
   Duration shortest_reset() const override { return shortest_reset_; }
   void extend(Time deadline, const Timers& timers) override;
+  void ping(std::function<void()> done) override;
   void hasten(std::function<void(Result<Time>)> done) override;
   void disarm(std::function<void()> done) override;
 

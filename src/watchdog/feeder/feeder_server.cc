@@ -101,6 +101,7 @@ Result<> FeederServer::serve(Client client, const Command& command) {
     const std::lock_guard lock(mutex_);
     return feeder_.retime(client, Duration(numbers[0]), Seconds(numbers[1]));
   }
+  if (command.is("ping", 0)) return {};
   if (command.is("hasten", 0)) {
     return complete("hastened", [&](auto done) { feeder_.hasten(client, done); });
   }

@@ -201,6 +201,14 @@ TEST(Feeder, OnlyTheClientThatArmedMayExtendOrDisarm) {
   EXPECT_LE(host.run_to_reset(), kStart + 24s);
 }
 
+TEST(Feeder, CannotBeDisarmedOnceItIsHastened) {
+  Host host(profile("fast"));
+  ASSERT_TRUE(host.arm());
+  host.feeder->hasten(kDaemon, [](const Result<>&) {});
+  EXPECT_FALSE(host.disarm());
+  EXPECT_LE(host.run_to_reset(), kStart + 4s);
+}
+
 TEST(Feeder, ALastRenewalDoesNotArmAgain) {
   Host host(profile("fast"));
   ASSERT_TRUE(host.arm());

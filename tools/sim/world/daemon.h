@@ -64,6 +64,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
   void arm(Time deadline, const Timers& timers, std::function<void(Result<>)> done) override;
   Duration shortest_reset() const override { return fence_.shortest_reset(); }
   void extend(Time deadline, const Timers& timers) override;
+  void ping(std::function<void()> done) override { fence_.ping(process(), std::move(done)); }
   void hasten(std::function<void(Result<Time>)> done) override;
   void disarm(std::function<void()> done) override;
 

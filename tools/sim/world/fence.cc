@@ -69,6 +69,11 @@ void Fence::extend(Process& daemon, Feeder::Client client, Time deadline, const 
   });
 }
 
+void Fence::ping(Process& daemon, Step done) {
+  Process& process = feeder();
+  daemon.send(process, [&process, &daemon, done = std::move(done)] { process.send(daemon, done); });
+}
+
 void Fence::hasten(Process& daemon, Feeder::Client client, std::function<void(Time)> done) {
   Run& run = runs_.back();
   daemon.send(run.process, [=, this, &daemon, &run] {

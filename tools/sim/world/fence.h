@@ -30,6 +30,7 @@ class Fence {
               const std::function<void(Result<NotebookFile>)>& answer);
   void extend(Process& daemon, Feeder::Client client, Time deadline, const Timers& timers);
   Duration shortest_reset() const { return runs_.back().feeder.shortest_reset(); }
+  void ping(Process& daemon, Step done);
   void hasten(Process& daemon, Feeder::Client client, std::function<void(Time)> done);
   void disarm(Process& daemon, Feeder::Client client, Step done);
 
