@@ -144,8 +144,8 @@ void add_fence(CLI::App& app, Invocation& invocation) {
       "The host is reset uncleanly, with all its guests. It returns once that is certain.\n"
       "A host that does not obey keeps its leases.\n\n"
       "Example:\n  tenure fence hv-17\n\n"
-      "Exit status: 0 it has been reset, 2 no such host or not permitted, 69 the disks are in\n"
-      "trouble, 75 it did not obey.");
+      "Exit status: 0 it has been reset, 2 no such host or not permitted, 69 the outcome is\n"
+      "unknown or the disks are in trouble, 75 it did not obey.");
   with_chore(command, invocation, [host](const std::string& socket) {
     return Client::connect(socket)
         .and_then([&](Client&& client) { return client.fence(*host); })

@@ -1,5 +1,6 @@
 #include "client/daemon_link.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -15,6 +16,7 @@
 
 #include "client/lease_time.h"
 #include "client/socket_calls.h"
+#include "wire/commands.h"
 #include "wire/door.h"
 
 namespace tenure {
@@ -105,6 +107,10 @@ Result<> DaemonLink::send(const wire::Request& request) {
     output_.resize(before);
     return failure("the request is over the limit of {} bytes", wire::kMaxRequestBytes);
   }
+  // The next daemon must not refuse a command that the last one cannot have heard.
+  if (pollfd event{socket_.get(), 0, 0};
+      runs_at_most_once(request) && !last_heard_ && poll(&event, 1, 0) == 1)
+    last_heard_ = unanswered_.last_id();
   unanswered_.add(request, std::string_view(output_).substr(before), lease_time());
   socket_ ? flush() : output_.clear();
   return {};
@@ -164,7 +170,8 @@ Result<> DaemonLink::lose_daemon() {
   output_.clear();
   sent_ = 0;
   watching_output_ = false;
-  hello_.resent = std::exchange(settled_, false) ? 0 : unanswered_.last_id();
+  const wire::Id heard = std::exchange(last_heard_, {}).value_or(unanswered_.last_id());
+  hello_.resent = std::exchange(settled_, false) ? 0 : heard;
   lost_ = lease_time();
   if (retry_timer_) return {};
   retry_timer_.reset(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));

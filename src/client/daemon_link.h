@@ -63,6 +63,7 @@ class DaemonLink {
   std::vector<uint64_t> doors_;  // The last that a daemon is known to have noted, and all since.
   bool shut_out_ = false;
 
+  std::optional<wire::Id> last_heard_;  // If the daemon is known to have gone before the next.
   bool ended_ = false;
   bool settled_ = false;  // The daemon has left with nothing held, and no request half done.
   FileDescriptor retry_timer_;

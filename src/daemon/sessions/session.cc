@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "daemon/sessions/request_checks.h"
+#include "wire/commands.h"
 #include "wire/translate.h"
 
 namespace tenure {
@@ -84,6 +85,12 @@ void Session::on_request(wire::Request& request) {
   if (const Result<> sound = check_request(request); !sound)
     return refuse_if_failed(id_of(request), sound);
   if (!peer_->privileged()) shorten_hints(request);
+  if (const wire::Id id = id_of(request); id != 0 && id <= resent_ && runs_at_most_once(request)) {
+    return connection_.send(wire::Done{
+        id,
+        Error{ErrorCode::kUnavailable,
+              "the daemon has restarted, and may have done it before that: see `tenure status`"}});
+  }
   std::visit([this](auto& message) { handle(message); }, request);
   // The client takes a later answer as proof that this request has been dealt with.
   host_.notebook().commit();

@@ -107,23 +107,12 @@ void Session::handle(wire::DeclareDiskGone& request) {
 
 void Session::run_errand(wire::Id id, const Host::Errand& errand) {
   if (refuse_if_expired(id)) return;
-  if (const Result<> allowed = check_privileged(); !allowed) return refuse_if_failed(id, allowed);
-  const auto fail = [this, id](Error error) {
-    // A refusal would say that nothing has changed.
-    if (id != 0 && id <= resent_ && error.code == ErrorCode::kRefused) {
-      error = {ErrorCode::kUnavailable,
-               "the daemon has restarted, and may have done it before that: see `tenure status`. A "
-               "second try was refused: " +
-                   error.message};
-    }
-    connection_.send(wire::Done{id, std::move(error)});
-  };
-  const auto done = lifetime_.guard([this, id, fail](const Chore<>& result) {
-    result ? connection_.send(wire::Done{id}) : fail(to_error(result.error()));
+  const auto done = lifetime_.guard([this, id](const Chore<>& result) {
+    connection_.send(result ? wire::Done{id} : wire::Done{id, to_error(result.error())});
   });
   const auto wanted = [this, alive = lifetime_.watch()] { return !alive.expired() && !ended_; };
-  if (const Result<> begun = host_.run_errand(errand, wanted, done); !begun)
-    fail({ErrorCode::kRefused, begun.error()});
+  refuse_if_failed(
+      id, check_privileged().and_then([&] { return host_.run_errand(errand, wanted, done); }));
 }
 
 Result<> Session::check_privileged() const {
