@@ -4,7 +4,7 @@ from small_cluster import PATIENCE
 from test_restart import TokenClient, crash_and_resume
 
 UNAVAILABLE = 3
-FORGET = 11
+FORGET_VM = [11, "vm", 0, [[], [], False, False], [["", "", 0, 0, []], ""], [], 0]
 
 
 class Operator(TokenClient):
@@ -16,7 +16,7 @@ def test_a_command_that_is_sent_again_is_not_run(cluster):
     cluster.format()
     alpha, beta = cluster.join("alpha", "beta")
     commands = [("fence", "beta"), ("cordon", "beta", True), ("timers", 70_000),
-                ("lost", FORGET, "vm"), ("gone", 2), ("repair", 2)]
+                ("lost", *FORGET_VM), ("gone", 2), ("repair", 2)]
     client = Operator(alpha, resent=len(commands))
     for number, (kind, *fields) in enumerate(commands, 1):
         client.send(kind, number, *fields)

@@ -1,10 +1,9 @@
 # H60. A daemon that has crashed several times on slow disks can be reset at its next crash
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/open_bugs/spent_rings_test.cc`
+- **Test:** `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/stories/spent_rings_test.cc`
 - **Found by:** the seeds
-- **Known issue:** With short timers, while one disk is down or blank and another is slow, a host whose daemon crashes five times in half a minute can be reset. Repair the first disk promptly.
 
 ## How it showed
 
@@ -18,8 +17,8 @@ The check for the others goes in rounds of two, so that it takes over 15 s there
 
 ## Fix
 
-None yet. Six slots in place of four put it off by a crash or two. Wider rounds would bring slots back sooner, but a whole fleet can be short of slots at once.
+A daemon that finds three slots spent makes an urgent check with the widest rounds. Write errors, which can strike a whole fleet, keep the narrow ones. See [K302](K302.md), and [R300](R300.md) for what is left.
 
 ## Cost
 
-None.
+Such a daemon sends each of those disks about 260 probes.

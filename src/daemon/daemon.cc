@@ -31,12 +31,24 @@ void Daemon::explain_resets(const std::string& state_dir) {
 
 Result<> Daemon::run() {
   if (Result<> restored = server_.restore(); !restored) return restored;
+  tasks_.spawn(hold_clients_until_fit());
   await_signal();
   hold_back_signals(false);
   events_.write("listening");
   notify_ready(loop_.io());
   loop_.run();
   return outcome_;
+}
+
+// A client may be what has crashed the last daemons, and more crashes now would reset the host.
+Task<> Daemon::hold_clients_until_fit() {
+  constexpr Duration kLookEvery = 50ms;
+  const auto is_unfit = [this] { return !host_.expired() && host_.vitals().regains_slots; };
+  if (!is_unfit()) co_return;
+  loop_.log(LogLevel::kWarning, "after several crashes, clients wait until the disks have drained");
+  server_.set_held(true);
+  while (is_unfit()) co_await loop_.scheduler().sleep(kLookEvery);
+  server_.set_held(false);
 }
 
 void Daemon::await_signal() {

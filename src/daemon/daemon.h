@@ -45,6 +45,7 @@ class Daemon {
     Host::Refused refused;
   };
 
+  Task<> hold_clients_until_fit();
   void await_signal();
   void restart(std::string request, Host::Refused refused);
   void begin_restart();
@@ -64,6 +65,7 @@ class Daemon {
   std::optional<Witness> witness_;
   asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
   Result<> outcome_;
+  Tasks tasks_;
 };
 
 }  // namespace tenure

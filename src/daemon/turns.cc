@@ -5,6 +5,7 @@
 namespace tenure {
 
 void Turns::run() {
+  if (held_) return alarm_.set(kNever);
   const Time end = host_now() + 1ms;
   while (!jobs_.empty() && host_now() < end) {
     auto next = jobs_.upper_bound(served_last_);

@@ -21,12 +21,18 @@ class Turns {
     jobs_[user].push_back(std::move(job));
     alarm_.set(kLongAgo);
   }
+  // No job runs meanwhile.
+  void set_held(bool held) {
+    held_ = held;
+    alarm_.set(kLongAgo);
+  }
 
  private:
   void run();
 
   std::map<uid_t, std::deque<std::function<void()>>> jobs_;
   uid_t served_last_ = 0;
+  bool held_ = false;
   Alarm alarm_;
 };
 

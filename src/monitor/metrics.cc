@@ -44,17 +44,27 @@ void add_renewals(const Figures& figures, Exposition& out) {
 }
 
 // Every host exports these, so a mass death must not multiply them by the fleet.
-void add_deaths(std::vector<HostStatus> hosts, Duration fence, Exposition& out) {
+void add_deaths(const Figures& figures, Exposition& out) {
   constexpr size_t kMostNamed = 32;
   constexpr Duration kNamedFor = 10min;
+  std::vector<HostStatus> hosts = figures.hosts;
+  std::ranges::copy(figures.vitals.succeeded, std::back_inserter(hosts));
   std::erase_if(hosts, [&](const HostStatus& host) {
-    return host.state != HostStatus::State::kDead || host.silence > fence + kNamedFor;
+    return host.state != HostStatus::State::kDead || host.silence > host.span.fence + kNamedFor;
   });
   std::ranges::sort(hosts, {}, &HostStatus::silence);
   hosts.resize(std::min(hosts.size(), kMostNamed));
   out.gauge("dead_host", "1 for each host that has died in the last 10 minutes, up to 32.");
-  for (const HostStatus& host : hosts)
-    out.add(1, {{"name", host.name}, {"host_id", std::to_string(host.id)}});
+  for (const HostStatus& host : hosts) {
+    Exposition::Labels labels{{"name", host.name}, {"host_id", std::to_string(host.id)}};
+    // A host may die again and again with one ID, and each death needs a series.
+    const auto is_an_heir = [&](const HostStatus& other) {
+      return other.id == host.id && other.epoch != host.epoch;
+    };
+    if (std::ranges::any_of(figures.hosts, is_an_heir))
+      labels.emplace_back("epoch", std::to_string(host.epoch));
+    out.add(1, labels);
+  }
 }
 
 void add_cluster(const Figures& figures, Exposition& out) {
@@ -76,7 +86,7 @@ void add_cluster(const Figures& figures, Exposition& out) {
     out.add(std::ranges::count(figures.hosts, state, &HostStatus::state),
             {{"state", name_of(state)}});
   }
-  add_deaths(figures.hosts, cluster->timers.fence, out);
+  add_deaths(figures, out);
 }
 
 void add_leases(const Figures& figures, Exposition& out) {

@@ -74,6 +74,8 @@ class Node::Impl {
     if (const size_t held = leases_.held(); held > 0) {
       return failure("this host still holds {} lease{}", held, held == 1 ? "" : "s");
     }
+    if (member_ && !member_->begin_to_leave())
+      return failure("an operator has ordered this host to be reset");
     leaving_ = true;
     end("this host is leaving");
     errands_.spawn(depart(std::move(done)));
@@ -105,6 +107,8 @@ class Node::Impl {
     vitals.on_probation = roster_->is_on_probation();
     vitals.found_dead = member_->has_verdict();
     vitals.obeys_an_order = member_->obeys_an_order();
+    vitals.regains_slots = member_->pulses().is_regaining_slots();
+    vitals.succeeded = roster_->succeeded_hosts();
     vitals.id = member_->id();
     vitals.epoch = member_->epoch();
     vitals.entries = member_->ledger().size();
@@ -336,9 +340,12 @@ class Node::Impl {
     DiskStatus status = status_of(disks_, place);
     if (const Result<> within = check_queue_bound(disks_); !within && status.is_usable())
       return {status.address, DiskStatus::State::kDegraded, within.error()};
-    if (!status.is_usable() || !member_ || disks_.timers().drain <= kDrain ||
-        !member_->draining()[place])
-      return status;
+    if (!status.is_usable() || !member_ || disks_.timers().drain <= kDrain) return status;
+    if (member_->unvacated()[place]) {
+      return {status.address, DiskStatus::State::kDegraded,
+              "this host cannot renew there until it has drained for the last holder of its ID"};
+    }
+    if (!member_->draining()[place]) return status;
     return {status.address, DiskStatus::State::kDegraded, describe_own_drain(disks_)};
   }
 

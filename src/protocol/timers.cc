@@ -31,6 +31,11 @@ Timers derive(Duration renew, Duration fence, std::chrono::seconds least) {
 
 }  // namespace
 
+Span Span::on_a_chip(Duration shortest_reset) const {
+  const Duration early = in_tenths(std::max(2 * shortest_reset - kChipsError, 0us));
+  return {std::min(expiry, fence - early), fence};
+}
+
 Result<Timers> Timers::profile(std::string_view name) {
   if (name == "default") return riding_out(30s);
   if (name == "fast") return riding_out(16s);
@@ -80,8 +85,7 @@ Span Timers::claim_span() const {
 }
 
 Duration Timers::ride_out(Equipment equipment) const {
-  const Duration lives =
-      std::min<Duration>(expiry, fence - in_tenths(2 * equipment.shortest_reset - kChipsError));
+  const Duration lives = span().on_a_chip(equipment.shortest_reset).expiry;
   const Duration stall = std::max(lives - renew - kTimeToRecover, 0us);
   return std::max(stall - equipment.reconnection_lag, std::min(stall, kShortestCut));
 }

@@ -32,6 +32,8 @@ struct Span {
   // How long an observer waits to be sure that those have passed on another host.
   Duration expiry_with_drift() const { return expiry + drift_allowance(expiry); }
   Duration fence_with_drift() const { return fence + drift_allowance(fence); }
+  // A coarse watchdog resets its host well before the fence time, and the expiry must come first.
+  Span on_a_chip(Duration shortest_reset) const;
 
   bool operator==(const Span&) const = default;
 };

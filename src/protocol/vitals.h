@@ -47,11 +47,13 @@ struct Vitals {
   bool found_dead = false;      // It has read another host's verdict on itself.
   bool obeys_an_order = false;  // To be reset.
   bool on_probation = false;    // It has joined, but casts no ballot yet.
+  bool regains_slots = false;   // See Pulses::is_regaining_slots.
   HostId id = 0;
   Epoch epoch = 0;
   size_t entries = 0;                       // How much of its room for leases this host is using.
   size_t most_entries = kMaxLeasesPerHost;  // See Ledger::capacity.
   uint64_t verdicts = 0;                    // How many hosts this one has found dead.
+  std::vector<HostStatus> succeeded;        // See Roster::succeeded_hosts.
   LeaseCensus leases;
 };
 

@@ -10,7 +10,8 @@ inline bool runs_at_most_once(const Request& request) {
   if (const auto* lost = std::get_if<AboutLost>(&request))
     return lost->action == AboutLost::Action::kForget;
   return std::holds_alternative<Fence>(request) || std::holds_alternative<Cordon>(request) ||
-         std::holds_alternative<SetTimers>(request) || std::holds_alternative<RepairDisk>(request) ||
+         std::holds_alternative<SetTimers>(request) ||
+         std::holds_alternative<RepairDisk>(request) ||
          std::holds_alternative<DeclareDiskGone>(request);
 }
 

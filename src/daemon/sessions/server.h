@@ -21,6 +21,8 @@ class Server {
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();
   void stop_holders();
+  // Clients can connect meanwhile, and their requests wait.
+  void set_held(bool held) { turns_.set_held(held); }
   void dismiss_all(const std::string& why);
 
  private:

@@ -16,9 +16,13 @@ constexpr Duration kReviewEvery = 5min;
 constexpr Duration kPatience = 15s;
 constexpr size_t kMostNamed = 20;
 // Two hosts must not give one number to different settings.
-constexpr uint64_t kLongestStep = uint64_t{1} << 40;
+constexpr uint64_t kLongestStep = uint64_t{1} << 24;
 // An operator's setting must outrank those that hosts propose for their own needs meanwhile.
 constexpr uint64_t kOperatorsLead = 16 * kLongestStep;
+// It must also outrank any earlier one that only a minority has. So its number follows the
+// generation clock, which at this rate gains that lead in a second.
+constexpr uint64_t kNumbersInATick = 256;
+constexpr Generation kLastTick = UINT64_MAX / kNumbersInATick / 16 * 15;
 
 }  // namespace
 
@@ -134,7 +138,11 @@ Task<Chore<>> Retimer::set(Duration ride_out, events::Chronicle& chronicle) {
                     places_in(missing_disks()).front()));
   }
   // Only a census can tell that no host needs the old bound any more.
-  propose(in_tenths(ride_out), std::max<Duration>(needed, setting().wanted), kOperatorsLead);
+  const uint64_t dated = scheduler_.defends("settings-are-dated")
+                             ? std::min(roster_.clock().next(), kLastTick) * kNumbersInATick
+                             : 0;
+  propose(in_tenths(ride_out), std::max<Duration>(needed, setting().wanted),
+          std::max(setting().number + kOperatorsLead, dated) - setting().number);
   scheduler_.log(LogLevel::kWarning, "the timers are set to ride out {} s",
                  to_seconds(setting().ride_out));
   chronicle.record(

@@ -263,7 +263,7 @@ Task<> Joiner::open_a_gate() {
     } while (growth_.usable_ids() < layout.last_behind(*gate) && growth_.can_open());
     co_return true;
   };
-  co_await with_deadline(scheduler_, start + disks_.claim_span().expiry / 2, open());
+  co_await with_deadline(scheduler_, start + time_to_live() / 2, open());
   co_await stand_down();
 }
 
@@ -361,7 +361,7 @@ Task<> Joiner::post_while_armed() {
     const DiskSet writing = disks_.where([this](size_t d) { return disks_[d].is_writing(); });
     return roster_.board().owes_a_loss() || (writing & disks_.answering()).any();
   };
-  while (posting() && scheduler_.now() < start + disks_.claim_span().expiry / 2)
+  while (posting() && scheduler_.now() < start + time_to_live() / 2)
     co_await scheduler_.sleep(kWritePoll);
   co_await stand_down();
 }
@@ -401,7 +401,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
 
   // A claim waits out a stall, as one that is given up cannot disarm while a
   // write is stuck. Otherwise the rest of the expiry is time enough to disarm.
-  const Time give_up = start + disks_.claim_span().expiry * 3 / 4;
+  const Time give_up = start + time_to_live() * 3 / 4;
   auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
   if (member && *member) co_return std::move(*member);
   co_await stand_down();

@@ -47,6 +47,10 @@ class Joiner {
   Task<> post_while_armed();
   Task<bool> have_claimants_ended(HostId id, Epoch epoch);
   Task<Result<>> arm(Time start);
+  // From arming until its watchdog may reset this host.
+  Duration time_to_live() const {
+    return disks_.claim_span().on_a_chip(watchdog_.shortest_reset()).expiry;
+  }
   Task<Result<std::unique_ptr<Membership>>> try_for(HostId id);
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
   Task<std::optional<HostId>> await_own_old_id();

@@ -97,7 +97,7 @@ Task<> Membership::note_early_testimony() {
 }
 
 bool Membership::may_renew(size_t place) const {
-  return !paused_ && !withheld_[place] && live() && (drained_ | roster_.drained(id_))[place];
+  return !paused_ && !withheld_[place] && live() && !unvacated()[place];
 }
 
 std::array<Range, 3> Membership::own_sectors() const {
@@ -189,6 +189,8 @@ void Membership::send_pulse() {
        .seen_on = word.disks,
        .watches = parts_watched(disks_, roster_),
        .lately_used = disks_lately_used(disks_, roster_),
+       // The usual drain is over before anybody could act on the news.
+       .lacks = disks_.timers().drain > kDrain ? unvacated() : DiskSet(),
        .level = kFeatureLevel,
        .deepest_queue = disks_.deepest_queue(),
        .skips = disks_skipped(disks_),
@@ -302,6 +304,13 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
   while (co_await live_until(due - read_back_lead(disks_))) {
     read_back();
     if (!co_await live_until(due)) break;
+    // Each pulse risks one of the last slots.
+    if (pulses_.is_regaining_slots()) {
+      const auto may_pulse = [this] {
+        return !pulses_.is_regaining_slots() || must_renew_at_once();
+      };
+      co_await disks_.changed().until(may_pulse, date_ + span_.counted.expiry / 4);
+    }
     // The next pulse must be able to name every disk. A span that is cut short leaves no time.
     const auto has_spread = [this] { return (disks_.answering() & ~pulses_.holders()).none(); };
     if (must_renew_at_once() && !renewing_ && !hastened_)

@@ -31,9 +31,9 @@ class Membership {
   Incarnation incarnation() const { return record_.stamp.incarnation(); }
   // When the last renewal that a majority acknowledged was first sent.
   Time date() const { return date_; }
-  Time expiry() const { return date_ + span_.counted.expiry; }
+  Time expiry() const { return date_ + span().expiry; }
   // The cluster's, with the span of that renewal.
-  Timers timers() const { return disks_.timers().with(span_.counted); }
+  Timers timers() const { return disks_.timers().with(span()); }
   const SpanChoice& span_choice() const { return span_choice_; }
   // A verdict on a running host means that some disk has lied. Its leases may have moved already.
   bool has_verdict() const { return roster_.board()[id_].has_verdict_on(incarnation()); }
@@ -63,6 +63,8 @@ class Membership {
   const Pulses& pulses() const { return pulses_; }
   // The disks on which its entries cannot change until a write that failed has drained.
   DiskSet draining() const;
+  // Those that it does not write at all, until they have drained for the ID's earlier holders.
+  DiskSet unvacated() const { return disks_.all() & ~(drained_ | roster_.drained(id_)); }
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish();
@@ -106,6 +108,7 @@ class Membership {
   void unpause();
 
  private:
+  Span span() const { return span_.counted.on_a_chip(span_choice_.shortest_reset()); }
   bool may_renew(size_t place) const;
   void begin_pages();
   bool is_cheaper_without_pages() const;

@@ -78,7 +78,7 @@ void Membership::note_progress() {
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
-                 note_filler(), won_, obeys_, last_ordered_);
+                 note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -100,7 +100,9 @@ void Membership::resume(Notebook& notebook) {
   HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
                                            enrolled, on_probation, open_ids, filling_, won_, obeys_,
-                                           last_ordered_);
+                                           last_ordered_, span_choice_.slow_spell());
+  // The time with no daemon shows nothing of the disks' pace.
+  if (span_choice_.slow_spell().since != kNever) span_choice_.slow_spell().last += now - noted;
   if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));
   if (enrolled) roster_.note_enrolled();
   if (!on_probation) roster_.end_probation();

@@ -13,6 +13,9 @@ constexpr Duration kLeastSilence = 500ms;
 // Pulses need two slots to take turns in. Of the other four, two may go at any pace.
 constexpr size_t kLostBeforeRationing = 2;
 constexpr int kRationedPauses = Layout::kPulseSlots - 2 - kLostBeforeRationing + 1;
+// A crash during a late pulse costs two slots.
+constexpr size_t kSpentBeforeRegaining = 3;
+constexpr Duration kTimeToConnect = 3s;
 // A stall delays only a pulse or two, so it takes several such answers to make a disk slow.
 constexpr Duration kSlowAnswer = 250ms;
 constexpr int kSlowAnswersInARow = 3;
@@ -57,13 +60,35 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
 
 void Pulses::resume(const Progress& progress) {
   progress_ = progress;
+  resumed_ = scheduler_.now();
   for (size_t place = 0; place < disks_.size(); ++place) {
     // The expiry is running, and what the last daemon knew of the disk's pace is lost.
     disks_[place].queue().be_wary();
     for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
       if (progress.disks[place].unended[slot]) disks_[place].assume_unended({sector(slot)});
     }
+    if (lost(place).count() >= kSpentBeforeRegaining &&
+        scheduler_.defends("a-new-daemon-regains-its-slots"))
+      tasks_.spawn(regain_slots(place));
   }
+}
+
+// The next crash would start the check again, so it has the widest rounds, and its end is noted at
+// once. Unlike write errors, crashes seldom strike the whole fleet.
+Task<> Pulses::regain_slots(size_t place) {
+  Slots& spent = rings_[place].spent;
+  spent = lost(place);
+  disks_[place].drain_since(scheduler_.now(), Lane::kUrgent);
+  co_await disks_.changed().until([&] { return (lost(place) & spent).none(); });
+  progress_.disks[place].unended &= ~(std::exchange(spent, {}) & ended(place));
+  source_.on_progress();
+  disks_.changed().notify();
+}
+
+bool Pulses::is_regaining_slots() const {
+  const DiskSet spent = disks_.where([this](size_t d) { return rings_[d].spent.any(); });
+  if (spent.none() || disks_.is_majority(disks_.taking_writes() & ~spent)) return false;
+  return disks_.is_majority(disks_.taking_writes()) || scheduler_.now() < resumed_ + kTimeToConnect;
 }
 
 void Pulses::send(Pulse pulse, Duration earned_fence) {
@@ -72,7 +97,7 @@ void Pulses::send(Pulse pulse, Duration earned_fence) {
       pulse.lags[place] = lag_of_first_slot(place, pulse.stamp.version);
     if (pulse.stamp.version == newest_->stamp.version + 1) pulse.had_the_last = holders();
     pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
-    pulse.lacks = disks_.all() & (~disks_.taking_writes() | disks_.disowned());
+    pulse.lacks |= disks_.all() & (~disks_.taking_writes() | disks_.disowned());
   }
   newest_ = pulse;
   earned_fence_ = earned_fence;

@@ -78,6 +78,9 @@ class Pulses {
   bool needs_a_slow_disk() const;
   // With a long drain, a disk that has lost two slots gets no pulse for this long. Otherwise 0.
   Duration rationed_pause() const;
+  // Whether crashes have cost so many slots that a few more would leave no majority to renew on,
+  // and a drain check can bring them back.
+  bool is_regaining_slots() const;
   // Whether one more error could hold up a renewal in that way.
   bool may_soon_ration() const;
 
@@ -91,6 +94,7 @@ class Pulses {
     Slots bad;
     Pulse::Word word;
     bool is_used = false;
+    Slots spent;  // By earlier daemons, if that left it short, until the disk has drained.
     Time last_sent = kLongAgo;
     Time lost_a_slot = kLongAgo;  // When that write was first sent.
     int slow_answers = 0;         // In a row.
@@ -125,6 +129,7 @@ class Pulses {
   void note_answer(size_t place, Duration took);
   Task<uint64_t> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
+  Task<> regain_slots(size_t place);
   Task<> keep_checking(size_t place);
   Task<> check(size_t place, size_t first_slot);
 
@@ -135,6 +140,7 @@ class Pulses {
   std::optional<Pulse> newest_;
   Duration earned_fence_{};
   Time newest_sent_ = kLongAgo;
+  Time resumed_ = kLongAgo;
   Pulse::Word word_;
   std::array<Ring, kMaxDisks> rings_;
   Progress progress_;

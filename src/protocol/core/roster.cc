@@ -16,6 +16,7 @@ constexpr Generation kLongestEpoch = Generation{1} << 56;
 constexpr Duration kLongestDrainThatHurries = 20s;
 constexpr Duration kLookAtTheBoardEvery = 100ms;
 constexpr size_t kMostWhoHurry = 16;
+constexpr size_t kMostSucceeded = 32;
 
 // Calls `visit` for each host ID whose sectors, in the region that starts at `first`, were read.
 template <typename Visit>
@@ -220,6 +221,8 @@ std::optional<SectorView> Roster::newest(const Reading& reading, HostId id, Sect
 void Roster::absorb_record(const Reading& reading, HostId id, Time now) {
   const auto sector = newest(reading, id, disks_.layout().record(id));
   if (sector && stamp_of(*sector) > record(id).stamp) take_record(id, decode_record(*sector), now);
+  if (sector && (!in_use(id) || reading.started() >= verdict_due(id)))
+    hosts_[id].read_when_dead = record(id).stamp;
   strays_.look_at(reading, id);
 }
 
@@ -239,6 +242,11 @@ void Roster::revive(HostId id, Record record) {
 void Roster::take_record(HostId id, Record record, Time now) {
   Host& host = hosts_[id];
   const Epoch epoch = record.stamp.epoch;
+  if (const Record& last = records_[id]; last.stamp.epoch != 0 && last.stamp.epoch < epoch &&
+                                         !last.left && host.read_when_dead == last.stamp) {
+    if (succeeded_.size() == kMostSucceeded) succeeded_.pop_front();
+    succeeded_.emplace_back(status_of(id, now), now);
+  }
   if (record.stamp.incarnation() != incarnation(id)) strays_.note_replacement(id, record);
   host.renewals.note_claim(record.stamp.incarnation(), now);
   const bool has_a_new_filter = record.filter.words != records_[id].filter.words;
@@ -451,17 +459,28 @@ Roster::Use Roster::use_of_disks() const {
   return use;
 }
 
-std::vector<HostStatus> Roster::hosts() const {
+HostStatus Roster::status_of(HostId id, Time now) const {
   using State = HostStatus::State;
+  const Record& host = record(id);
+  const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
+  return {
+      id,       host.stamp.epoch,  host.host_name,  state, silence(id, now), pulse(id).lacks, false,
+      span(id), pulse(id).release, pulse(id).leases};
+}
+
+std::vector<HostStatus> Roster::hosts() const {
   const Time now = scheduler_.now();
   std::vector<HostStatus> hosts;
   for (HostId id = 1; id <= size(); ++id) {
-    const Record& host = record(id);
-    if (host.stamp.epoch == 0) continue;
-    const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
-    hosts.push_back({id, host.stamp.epoch, host.host_name, state, silence(id, now), pulse(id).lacks,
-                     false, span(id), pulse(id).release, pulse(id).leases});
+    if (record(id).stamp.epoch != 0) hosts.push_back(status_of(id, now));
   }
+  return hosts;
+}
+
+std::vector<HostStatus> Roster::succeeded_hosts() const {
+  std::vector<HostStatus> hosts;
+  for (const auto& [host, noted] : succeeded_)
+    hosts.emplace_back(host).silence += scheduler_.now() - noted;
   return hosts;
 }
 

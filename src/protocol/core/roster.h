@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/sparse_array.h"
@@ -150,6 +151,8 @@ class Roster {
   void on_news(std::function<void(HostId)> listener) { listener_ = std::move(listener); }
 
   std::vector<HostStatus> hosts() const;
+  // The last few that died, and whose IDs have new holders.
+  std::vector<HostStatus> succeeded_hosts() const;
   // How many hosts this one has found dead.
   uint64_t verdicts() const { return verdicts_; }
   // Sets the one listener that is told of each, while the roster still has that host's record.
@@ -161,6 +164,7 @@ class Roster {
     Epoch outlived = 0;  // If its host was revived, the verdicts up to this epoch were on others.
     Renewals renewals;
     Generation stood_at = 0;
+    Stamp read_when_dead;  // An earlier copy of the record cannot show that its host did not leave.
     Time claimants_end = kLongAgo;  // If that may be after the ID's verdict.
   };
 
@@ -168,6 +172,7 @@ class Roster {
   Task<Reading> read_past_new_gates(Ranges ranges, ReadOptions options);
   bool is_revived(HostId id) const { return hosts_[id].outlived != 0; }
   std::optional<SectorView> newest(const Reading& reading, HostId id, SectorNo sector) const;
+  HostStatus status_of(HostId id, Time now) const;
   void take_record(HostId id, Record record, Time now);
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
@@ -191,6 +196,7 @@ class Roster {
   FilterIndex filters_;
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
+  std::deque<std::pair<HostStatus, Time>> succeeded_;  // Each as of that time.
   bool enrolled_ = false;
   bool on_probation_ = true;
   Time table_read_ = kLongAgo;

@@ -20,12 +20,12 @@ Equipment SpanChoice::equipment() const {
 
 void SpanChoice::look_at_the_disks() {
   const Time now = disks_.scheduler().now();
-  if (pulses_.needs_a_slow_disk()) last_slow_ = now;
-  slow_since_ = now < last_slow_ + kLongestRespite ? std::min(slow_since_, now) : kNever;
+  if (pulses_.needs_a_slow_disk()) slow_.last = now;
+  slow_.since = now < slow_.last + kLongestRespite ? std::min(slow_.since, now) : kNever;
 }
 
 bool SpanChoice::is_slow_for_good() const {
-  return slow_since_ <= disks_.scheduler().now() - kSlowForGood;
+  return slow_.since <= disks_.scheduler().now() - kSlowForGood;
 }
 
 // By as much as its pulses may be further apart than usual.

@@ -12,7 +12,15 @@ class SpanChoice {
       : disks_(disks), pulses_(pulses), shortest_reset_(shortest_reset) {}
 
   Equipment equipment() const;
+  Duration shortest_reset() const { return shortest_reset_; }
   void set_shortest_reset(Duration time) { shortest_reset_ = time; }
+
+  // The present spell of needing a slow disk, which a successor carries on.
+  struct Spell {
+    Time since = kNever;
+    Time last = kLongAgo;
+  };
+  Spell& slow_spell() { return slow_; }
 
   // Call it before each pulse.
   void look_at_the_disks();
@@ -31,8 +39,7 @@ class SpanChoice {
   const Disks& disks_;
   const Pulses& pulses_;
   Duration shortest_reset_;
-  Time slow_since_ = kNever;
-  Time last_slow_ = kLongAgo;
+  Spell slow_;
 };
 
 }  // namespace tenure

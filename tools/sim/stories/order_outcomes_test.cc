@@ -73,6 +73,18 @@ TEST(EarlyVerdicts, DoNotFollowASlowClaimUnderShortTimers) {
   EXPECT_EQ(std::ranges::find(hosts, id, &HostStatus::id)->state, HostStatus::State::kLive);
 }
 
+TEST(OrderOutcomes, AHostThatObeysCannotLeave) {
+  for (const bool crashes : {false, true}) {
+    Fleet fleet;
+    const auto answer = fleet.order(kHolder);
+    ASSERT_TRUE(fleet.obeys(kHolder));
+    if (crashes) fleet.kill_daemon(kHolder, 10ms);
+    fleet.world.boot(kHolder)->stop();
+    EXPECT_EQ(fleet.outcome(answer), "reset");
+    EXPECT_TRUE(fleet.reset_at(kHolder));
+  }
+}
+
 TEST(OrderOutcomes, AHostThatLeavesFirstIsNotCalledReset) {
   for (const bool is_cut_off : {false, true}) {
     Fleet fleet({.timers = profile("quick")});

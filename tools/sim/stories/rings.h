@@ -35,6 +35,22 @@ inline void keep_bad(Stage& cluster, HostNumber host, DiskNumber disk, SectorNo 
                [=, &cluster](DiskNumber) { keep_bad(cluster, host, disk, sector); });
 }
 
+// Returns whether the holder sent a pulse to some disk within `limit`, and then at once.
+inline bool sends_a_pulse(Stage& cluster, Duration limit) {
+  bool sent = false;
+  const auto listen = [&](const std::function<void(const Request&)>& listener) {
+    for (const DiskNumber disk : cluster.world.all_disks())
+      cluster.world.array(disk).on_request = listener;
+  };
+  listen([&, pulses = cluster.layout().pulses()](const Request& request) {
+    sent |= request.host == kHolder && request.kind == Request::Kind::kWrite &&
+            pulses.contains(request.first);
+  });
+  cluster.world.run_until([&] { return sent; }, limit, 1ms);
+  listen(nullptr);
+  return sent;
+}
+
 // The holder's daemon dies once its next pulse is on B, and so on its way to the slower C.
 inline void crash_during_a_pulse(Stage& cluster) {
   const auto ring = [&, id = cluster.id_of(kHolder).value()] {

@@ -21,5 +21,23 @@ TEST(SpentRings, LeaveASlotForADaemonThatCrashesAgainMuchLater) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
+// The daemon serves no client while it regains its slots.
+TEST(SpentRings, OutlastAClientThatCrashesEveryDaemonInMidPulse) {
+  for (const Duration latency : {30ms, 100ms, 1000ms}) {
+    Stage cluster({.hostility = kHostile});
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.slow({kA, kB, kC}, {.latency = latency}, kForGood);
+    for (int crashes = 0; crashes < 200;) {
+      ASSERT_TRUE(sends_a_pulse(cluster, 1min));
+      if (cluster.world.boot(kHolder)->daemon().node().vitals().regains_slots) continue;
+      ++crashes;
+      cluster.kill_daemon(kHolder, 500ms);
+      cluster.wait(510ms);
+    }
+    cluster.wait(1min);
+    EXPECT_EQ(cluster.resets(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
