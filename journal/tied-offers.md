@@ -14,3 +14,5 @@ or not at all. The image's is a digest of the name and its generation, which say
 
 A digest can match by chance, once in 32,767. For the name's, that refuses a presenter that has another image. For the image's, the other offer must also be open on the same host
 at that moment, be tied, and be that user's or be taken by root.
+
+An offer with no tie is a guest's, or comes from a host of 0.4.0. There the image is taken from the giver only if one process offers both.

@@ -39,11 +39,15 @@ def generation_of_image(host):
                ["holder"]["generation"])
 
 
-def start_waiter(host, *words):
-    """Returns once the disks show it in line."""
-    waiter = host.start_tenure("run", *words, "--wait", "forever", "--", "true")
+def await_waiter(host):
+    """Returns once the disks show a writer in line."""
     eventually(lambda: '"waiting"' in host.cluster.tenure("dump", "--json",
                                                           *host.cluster.disks).stdout)
+
+
+def start_waiter(host, *words):
+    waiter = host.start_tenure("run", *words, "--wait", "forever", "--", "true")
+    await_waiter(host)
     return waiter
 
 

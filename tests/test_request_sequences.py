@@ -27,6 +27,8 @@ NAMES = ["held", "shared", "offered", "a", "b", *IMAGES]
 ODD_NAMES = ["", " ", "\0", "x" * 256, "tenure: disk repair", "__LIBVIRT__IMAGES__/",
              "__LIBVIRT__IMAGES__/-parts", "__LIBVIRT__IMAGES__/-gate", "/", "://", "{}"]
 STEPS = 500
+# Some uses of freed memory show only if it is overwritten, and some only if it is not.
+POISONED = ["env", "GLIBC_TUNABLES=glibc.malloc.perturb=165:glibc.malloc.tcache_count=0"]
 
 
 def frame(kind, fields):
@@ -127,7 +129,7 @@ def holdings(host):
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TENURE_SEQUENCES", 4))))
 def test_no_sequence_of_requests_harms_roots_leases_or_leaks_one(cluster, seed):
     cluster.format()
-    host = join(cluster, "alpha")
+    host = join(cluster, "alpha", POISONED if seed % 2 else ())
     host.hold("held", "--image", IMAGES[0], "--shared", "shared", "--shared-image", IMAGES[1],
               "--wait", "forever")
     offer(host, "offered")
@@ -141,6 +143,25 @@ def test_no_sequence_of_requests_harms_roots_leases_or_leaks_one(cluster, seed):
         eventually(lambda: holdings(host) == before)
     assert holdings(host) == before
     assert "does not hold that lease" not in host.log() and "bug:" not in host.log()
+
+
+@needs_root
+def test_a_grant_may_end_by_its_scope_and_by_its_holders_exit_at_once(cluster, python):
+    """Some of these holders exit while the daemon is waiting for their children's writes."""
+    cluster.format()
+    host = join(cluster, "alpha")
+    holders = [python(host, """
+        import subprocess
+        with client.acquire(sys.argv[1], wait=60):
+            writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+        client.acquire("kept-" + sys.argv[1])
+        writer.communicate()
+        time.sleep(float(sys.argv[1]))
+        os._exit(0)
+        """, 0.002 * 1.6**n) for n in range(12)]
+    assert all(holder.wait(3 * PATIENCE) == 0 for holder in holders)
+    eventually(lambda: host.daemon.poll() is not None or not host.status()["leases"])
+    assert host.daemon.poll() is None
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Whatever an unprivileged user asks for, the daemon lives, and root keeps its part of the host."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -32,8 +33,8 @@ def test_a_status_with_an_empty_name_beside_an_image_is_refused(host):
 
 @pytest.mark.parametrize("request_", [
     f"'acquire', n, [['vm', None]], 10**9, False, [], {located(0, BIG)}",
-    f"'acquire', n, [['vm', None, HELD, False, {BIG}]], 10**9, False, [], {located(0)}",
-    f"'watch', n, {BIG} + str(n), 0, ''"], ids=["location", "value", "watch"])
+    f"'acquire', n, [['vm', None, HELD, False, {BIG}]], 10**9, False, [], {located(0)}"],
+    ids=["location", "value"])
 def test_long_fields_are_not_kept(host, request_):
     root = RawClient(host.socket)
     request_ = request_.replace("HELD", str(root.acquire("vm")))
@@ -51,8 +52,8 @@ def test_users_leave_root_room_for_definitions(cluster, host):
     eventually(lambda: "would not be listed as lost" in host.log())
     (cluster.folder / "guest").write_text(os.urandom(1500).hex())
     for _ in "before a restart", "after it":
-        done = host.tenure("run", "db", "--definition", cluster.folder / "guest", "--wait", "20",
-                           "--", "true")
+        done = host.tenure("run", "guest" * 50, "--definition", cluster.folder / "guest",
+                           "--wait", "20", "--", "true")
         assert done.returncode == 0, done.stderr
         assert host.tenure("restart").returncode == 0
 
@@ -162,3 +163,19 @@ def test_a_release_of_many_shares_of_one_lease_is_no_more_work_than_of_many_leas
 
     of_many = work_of_release([str(n % 2048) for n in range(4096)])
     assert work_of_release(["base"] * 4096) < 10 * max(of_many, 10)
+
+
+def test_holders_that_end_together_leave_no_heaps_behind(host):
+    """Each thread would get a heap of its own, which is never given back while it is locked."""
+    def heaps():
+        maps = Path(f"/proc/{host.daemon.pid}/maps").read_text()
+        reserved = re.findall(r"^(\w+)-(\w+) ---p", maps, re.M)
+        return sum(int(end, 16) - int(start, 16) > 32 << 20 for start, end in reserved)
+
+    before = heaps()
+    holders = [host.hold(f"vm-{n}") for n in range(20)]
+    for holder in holders:
+        os.kill(holder.command, signal.SIGKILL)
+    for holder in holders:
+        holder.wait(2 * PATIENCE)
+    assert heaps() == before

@@ -15,7 +15,7 @@ The guard said that the writes had ended unless an exception was unwinding, and 
 
 ## Fix
 
-A guard's release is aborted unless the program has called `writes_have_ended()`. Python and C are unchanged: in the one a failure is an exception, and in the other the caller gives the flag.
+A guard's release is aborted unless the program has called `writes_have_ended()`. Python and C are unchanged: in the one a failure is an exception, and in the other the caller gives the flag. A Python block that swallows its failure is [R103](R103.md).
 
 ## Cost
 

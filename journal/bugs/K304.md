@@ -19,4 +19,4 @@ An unprivileged user's lease is listed only while a quarter of the will's slots,
 
 ## Cost
 
-Fewer of users' leases are listed as lost: about 1,700 in a will of 2 MiB. The log and `tenure lost` count the rest.
+Fewer of users' leases are listed as lost: about 1,450 in a will of 2 MiB. The log and `tenure lost` count the rest.

@@ -11,7 +11,7 @@
 
 ## Cause
 
-A location was neither checked nor charged. Nor were a presenter's value, a watch's name, the names of a status or of a list, or the lists in a release, until later or at all.
+A location was neither checked nor charged. Nor were a presenter's value, the names of a status or of a list, or the lists in a release, until later or at all.
 
 ## Fix
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `Borrowers.AreSoughtOnceForHoldersThatEndTogether` in `src/daemon/holders/borrowers_test.cc`
+- **Test:** `SharedWait.ServesAllThatAskedBeforeItBeganAndNoOthers` in `src/daemon/holders/shared_wait_test.cc`
 - **Found by:** a tester of limits under load, who wrote none of the code
 
 ## How it showed
@@ -11,11 +11,11 @@
 
 ## Cause
 
-Each holder's thread searched every task of the host, at least twice, for one that had borrowed an ended process's memory.
+Each holder's thread searched every task of the host, at least twice, for one that had borrowed an ended process's memory. So it did the kernel's workers, and every network namespace's sockets.
 
 ## Fix
 
-That search is the same whoever asks. One thread makes it for all that asked before it began.
+Those searches are the same whoever asks. One thread makes each for all that asked before it began.
 
 ## Cost
 

@@ -5,8 +5,10 @@ from __future__ import annotations
 import math
 import sys
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
-from functools import cached_property
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property, partial
+from itertools import compress, starmap
 from os import PathLike, fspath
 from typing import TypeVar
 
@@ -106,20 +108,41 @@ class Client:
         return connection
 
     def _ask(self, leases: tuple[str | Request, ...], model: Request, together: bool, wait: float,
-             canceller: Canceller | None) -> tuple[Sequence[int], dict[int, Error]]:
-        generations, errors = _native.acquire(self._connection, leases, model, together,
-                                              microseconds(wait), signal_of(canceller))
-        numbers = memoryview(generations).cast("Q")
-        # A call that fails as a whole has one error, and no grant.
-        if errors and (together or len(errors) < numbers.tolist().count(0)):
-            raise errors.pop(0)
-        return numbers, errors
+             canceller: Canceller | None,
+             finish: Callable[[Sequence[int], dict[int, Error]], T]) -> T:
+        """Returns what `finish` makes of the grants. If it raises instead, nothing is held."""
+        call = (self._connection, leases, model, together, microseconds(wait), signal_of(canceller))
+        answers: list[tuple[bytes, dict[int, Error]]] = []
+        try:
+            # A signal handler can raise between a call and an assignment, but not inside this.
+            answers.extend(starmap(_native.acquire, [call]))
+            [(generations, errors)] = answers
+            numbers = memoryview(generations).cast("Q")
+            # A call that fails as a whole has one error, and no grant.
+            if errors and (together or len(errors) < numbers.tolist().count(0)):
+                raise errors.pop(0)
+            return finish(numbers, errors)
+        except BaseException:
+            for generations, _ in answers:
+                self._give_back(leases, memoryview(generations).cast("Q"))
+            raise
 
-    def _take(self, request: Request, wait: float, canceller: Canceller | None) -> int:
-        [generation], errors = self._ask((request,), request, False, wait, canceller)
-        if errors:
-            raise errors.pop(0)
-        return generation
+    def _give_back(self, leases: tuple[str | Request, ...], generations: Sequence[int]) -> None:
+        if any(generations):
+            at_once = Canceller()
+            at_once.cancel()
+            with suppress(Error):
+                self._release(tuple(compress(leases, generations)), filter(None, generations), 0,
+                              at_once)
+
+    def _take(self, request: Request, wait: float, canceller: Canceller | None,
+              finish: Callable[[int], T]) -> T:
+        def finish_one(generations: Sequence[int], errors: dict[int, Error]) -> T:
+            if errors:
+                raise errors.pop(0)
+            return finish(generations[0])
+
+        return self._ask((request,), request, False, wait, canceller, finish_one)
 
     def acquire(self, name: str = "", *, image: str | PathLike[str] | None = None,
                 wait: float = 0, image_disks: Sequence[int] | None = None,
@@ -137,7 +160,7 @@ class Client:
         `value`, of up to 200 bytes, while the lease is held.
         """
         request = Request(name, image_disks, shared, presents, value, path_of(image))
-        return Lease(self, request, self._take(request, wait, canceller))
+        return self._take(request, wait, canceller, partial(Lease, self, request))
 
     def acquire_all(self, leases: Iterable[str | Request], *, wait: float = 0,
                     image_disks: Sequence[int] | None = None, shared: bool = False,
@@ -148,7 +171,7 @@ class Client:
         """
         asked = several(leases)
         model = Request("", image_disks, shared)
-        return Leases(self, asked, *self._ask(asked, model, True, wait, canceller))
+        return self._ask(asked, model, True, wait, canceller, partial(Leases, self, asked))
 
     def acquire_each(self, leases: Iterable[str | Request], *, wait: float = 0,
                      image_disks: Sequence[int] | None = None, shared: bool = False,
@@ -156,7 +179,7 @@ class Client:
         """Asks for each lease on its own merits. Those that fail are in the result's `errors`."""
         asked = several(leases)
         model = Request("", image_disks, shared)
-        return Leases(self, asked, *self._ask(asked, model, False, wait, canceller))
+        return self._ask(asked, model, False, wait, canceller, partial(Leases, self, asked))
 
     def release(self, names: Iterable[str | Request], *, generations: Iterable[int] | None = None,
                 aborted: bool = False, canceller: Canceller | None = None) -> None:
@@ -220,7 +243,7 @@ class Client:
         the one `image` that they write to.
         """
         request = Request(election, image_disks, value=value, image=path_of(image))
-        return Leadership(self, request, self._take(request, wait, canceller))
+        return self._take(request, wait, canceller, partial(Leadership, self, request))
 
     def leader(self, election: str, *, canceller: Canceller | None = None) -> Holder | None:
         """While a claim is undecided it waits, and after 3 s it raises Unavailable."""
@@ -333,7 +356,27 @@ class Holding:
         names, generations = self._end_offers() if self._offered else self._grants()
         if names and not released:
             flags |= OFFERS_ONLY if self._offered else 0
+            self._release_the_rest(tuple(names), list(generations), flags, canceller)
+
+    def _release_the_rest(self, names: tuple[str | Request, ...], generations: list[int],
+                          flags: int, canceller: Canceller | None) -> None:
+        """A call is refused as a whole if the program has released one of these by its name."""
+        try:
             self._client._release(names, generations, flags, canceller)
+        except Refused:
+            if len(names) == 1:
+                raise
+            errors = []
+            for name, generation in zip(names, generations):
+                try:
+                    self._client._release((name,), [generation], flags, canceller)
+                except Error as error:
+                    errors.append(error)
+            if len(errors) == len(names) and all(isinstance(each, Refused) for each in errors):
+                raise
+            for failure in errors:
+                if not isinstance(failure, Refused):
+                    raise failure from None
 
     def _end_offers(self) -> Grants:
         """Forgets and returns those that no later grant of this client has offered again."""
@@ -390,9 +433,11 @@ class Lease(Holding):
         """Resumes after `offer`, with a new generation. Raises `Outdated` if it was taken."""
         self._check(may_be_offered=True)
         request = self._request._replace(presents=self.generation)
-        self.generation = self._client._take(request, wait, canceller)
+        self._client._take(request, wait, canceller, self._resume)
+
+    def _resume(self, generation: int) -> None:
         self._end_offers()
-        self._offered = False
+        self.generation, self._offered = generation, False
 
     def publish(self, value: bytes, *, canceller: Canceller | None = None) -> None:
         """Replaces the value that others read."""

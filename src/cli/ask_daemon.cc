@@ -7,6 +7,7 @@
 
 #include "client/daemon_link.h"
 #include "client/distinct_names.h"
+#include "client/locations.h"
 #include "platform/processes.h"
 
 namespace tenure::cli {
@@ -62,7 +63,10 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
         Error{ErrorCode::kRefused, fmt::format("name at most {} leases", wire::kMaxLeasesPerCall)});
   }
   const DistinctNames distinct(std::move(leases));
-  const wire::AskStatus question{.id = 1, .leases = distinct.names(), .most_listed = most_listed};
+  const wire::AskStatus question{.id = 1,
+                                 .leases = distinct.names(),
+                                 .images = locate_names(distinct.names()),
+                                 .most_listed = most_listed};
   return ask<wire::StatusReply>(socket, question, kStatusSeconds)
       .map([&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); });
 }

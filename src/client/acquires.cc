@@ -36,12 +36,15 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
   const size_t count = leases->size();
   const auto open = std::make_shared<Open>(
       Open{leases, std::vector<bool>(count), count, lease_time(), caller, std::move(on_decisions)});
-  std::vector<wire::Located> images = locate_images(*leases);
+  open->images = locate_images(*leases);
+  open->wait = std::clamp(wait, kNoWait, kWaitForever);
+  open->together = together;
+  open->first_id = id;
   const wire::Acquire request{.id = id,
                               .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
                               .together = together,
                               .packed = std::move(leases),
-                              .images = std::move(images)};
+                              .images = open->images};
   const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
   return check_count(count)
       .and_then([&] { return conversation_.start(id, request, handler); })
@@ -51,10 +54,29 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
       });
 }
 
+wire::Id Acquires::id_now(wire::Id first_id) const {
+  const auto found = asked_again_.find(first_id);
+  return found != asked_again_.end() ? found->second : first_id;
+}
+
+void Acquires::forget(wire::Id id) {
+  asked_again_.erase(open_.extract(id).mapped()->first_id);
+  conversation_.close(id);
+}
+
+bool Acquires::cancel(wire::Id id) {
+  const auto open = open_.find(id_now(id));
+  if (open == open_.end()) return false;
+  open->second->is_cancelled = true;
+  conversation_.tell(wire::Cancel{open->first});
+  return true;
+}
+
 bool Acquires::abandon(wire::Id id) {
-  const auto open = open_.extract(id);
-  if (!open) return false;
-  disown(id, *open.mapped());
+  id = id_now(id);
+  if (!open_.contains(id)) return false;
+  disown(id, *open_.at(id));
+  forget(id);
   return true;
 }
 
@@ -70,6 +92,7 @@ void Acquires::disown(wire::Id id, const Open& open) {
 void Acquires::abandon_all() {
   if (open_.empty()) return;
   for (const auto& [id, open] : std::exchange(open_, {})) conversation_.close(id);
+  asked_again_.clear();
   conversation_.tell(wire::Abandon{holdings_.held()});
 }
 
@@ -79,16 +102,60 @@ bool Acquires::confirming() const {
 
 Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
   const Open& open = *open_.at(id);
-  if (auto* decisions = std::get_if<wire::Decisions>(&reply))
+  if (auto* decisions = std::get_if<wire::Decisions>(&reply)) {
+    const auto is_for_another_image = [&](const wire::Decision& decision) {
+      return is_grant(decision) && decision.index < open.leases->size() &&
+             has_moved(*open.leases, decision.index, open.images);
+    };
+    if (std::ranges::any_of(decisions->decisions, is_for_another_image)) return ask_again(id);
     return deliver_if_fresh(*decisions, open.asked);
+  }
   const Error* error = Conversation::error_in(reply);
   if (error == nullptr) return Conversation::wrong_kind();
   if (open.confirming > 0) disown(id, open);
+  return fail_the_rest(id, *error);
+}
+
+Result<> Acquires::fail_the_rest(wire::Id id, const Error& error) {
+  const Open& open = *open_.at(id);
   wire::Decisions rest{id};
   for (uint32_t index = 0; index < open.decided.size(); ++index) {
-    if (!open.decided[index]) rest.decisions.push_back({index, 0, *error});
+    if (!open.decided[index]) rest.decisions.push_back({index, 0, error});
   }
   return deliver(rest);
+}
+
+// The last holder has put another image at a path, and the caller would write to that one. So all
+// that it has yet to hear of is given back, and asked for by where the paths lead now.
+Result<> Acquires::ask_again(wire::Id id) {
+  constexpr size_t kMostLateAttempts = 8;
+  const std::shared_ptr<Open> old = open_.at(id);
+  disown(id, *old);
+  if (old->is_cancelled)
+    return fail_the_rest(id, {ErrorCode::kCancelled, "the request was cancelled"});
+  const microseconds left = old->wait - (lease_time() - old->asked);
+  if (left <= kNoWait && old->attempts >= kMostLateAttempts)
+    return fail_the_rest(id, {ErrorCode::kUnavailable, "an image's path keeps leading to another"});
+
+  const auto leases = std::make_shared<wire::Packed>(old->undecided);
+  std::vector<uint32_t> places;
+  for (uint32_t index = 0; index < old->decided.size(); ++index) {
+    if (old->decided[index]) continue;
+    leases->add(*old->leases, index);
+    places.push_back(old->places.empty() ? index : old->places[index]);
+  }
+  // A wait that is used up is still a wait, so that it ends as a timeout and not as busy.
+  const Expected<wire::Id> next =
+      start(leases, std::max(left, std::min(old->wait, microseconds(1))), old->together,
+            old->caller, old->on_decisions);
+  if (!next) return fail_the_rest(id, next.error());
+  forget(id);
+  Open& open = *open_.at(*next);
+  open.first_id = old->first_id;
+  open.attempts = old->attempts + 1;
+  open.places = std::move(places);
+  asked_again_[open.first_id] = *next;
+  return {};
 }
 
 // The reply was written after `asked`, so its grants stand until at least asked + valid_us.
@@ -138,14 +205,12 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
       drop_stale_cache(leases.image(index));
     }
     if (error && error->lease.empty()) error->lease = leases.name(index);
+    if (!open->places.empty()) index = open->places[index];
   }
   // The daemon has ended only the offers that it had when it made those grants.
   if (!ended.offers.empty()) conversation_.ask<wire::Done>(std::move(ended), [](const auto&) {});
   open->undecided -= sound;
-  if (open->undecided == 0) {
-    open_.erase(reply.id);
-    conversation_.close(reply.id);
-  }
+  if (open->undecided == 0) forget(reply.id);
   if (sound > 0) open->on_decisions({reply.decisions.data(), sound});
   if (sound < reply.decisions.size()) return failure("tenured sent a malformed result");
   return {};

@@ -71,7 +71,8 @@ int AsyncClient::fd() const { return impl_->conversation.fd(); }
 Expected<> AsyncClient::dispatch() { return impl_->conversation.dispatch(); }
 
 void AsyncClient::cancel(RequestId request) {
-  if (impl_->conversation.is_open(request)) impl_->conversation.tell(wire::Cancel{request});
+  if (!impl_->acquires.cancel(request) && impl_->conversation.is_open(request))
+    impl_->conversation.tell(wire::Cancel{request});
 }
 
 void AsyncClient::abandon(RequestId request) {

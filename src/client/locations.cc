@@ -1,5 +1,8 @@
 #include "client/locations.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "images/leases.h"
 
 namespace tenure {
@@ -19,19 +22,34 @@ void add_if_image(Found& found, uint32_t index, std::string_view name) {
   if (is_block_file(status) || is_regular_file(status)) add(found, index, name);
 }
 
+// libvirt's library works out for itself which leases an image needs.
+void add_lease(Found& found, const wire::Packed& leases, uint32_t index) {
+  if (leases.image(index).empty()) {
+    add_if_image(found, index, leases.name(index));
+  } else if (!leases.name(index).starts_with(kLibvirtLeases)) {
+    add(found, index, leases.image(index));
+  }
+}
+
 }  // namespace
 
-// libvirt's library works out for itself which leases an image needs.
 Found locate_images(const wire::Packed& leases) {
   Found found;
-  for (uint32_t index = 0; index < leases.size(); ++index) {
-    if (leases.image(index).empty()) {
-      add_if_image(found, index, leases.name(index));
-    } else if (!leases.name(index).starts_with(kLibvirtLeases)) {
-      add(found, index, leases.image(index));
-    }
-  }
+  for (uint32_t index = 0; index < leases.size(); ++index) add_lease(found, leases, index);
   return found;
+}
+
+bool has_moved(const wire::Packed& leases, uint32_t index, const Found& earlier) {
+  const auto old = std::ranges::lower_bound(earlier, index, {}, &wire::Located::index);
+  if (old == earlier.end() || old->index != index) {
+    Found now;
+    add_lease(now, leases, index);
+    return !now.empty();
+  }
+  const auto image = [](const Location& at) {
+    return std::tie(at.kind, at.device, at.file, at.inode, at.mount.source, at.handle);
+  };
+  return image(locate(old->location.path, system_root())) != image(old->location);
 }
 
 Found locate_names(const std::vector<std::string>& names) {

@@ -7,7 +7,8 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
-  holders/mount_waits.cc holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
+  holders/mount_waits.cc holders/shared_wait.cc
+  holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc
   wards/open_images.cc wards/write_watch.cc)
 target_link_libraries(clients PUBLIC config images platform protocol wire
@@ -27,5 +28,5 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
 target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
-  holders/borrowers_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc
+  holders/shared_wait_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc
   holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)

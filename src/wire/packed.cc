@@ -66,4 +66,18 @@ void Packed::add(const LeaseView& lease) {
   items_.back().name_size = items_.back().image_size;
 }
 
+// A lease's bytes end with its image's.
+void Packed::add(const Packed& other, size_t index) {
+  const auto end_of = [&](size_t place) {
+    return other.items_[place].image_at + other.items_[place].image_size;
+  };
+  const size_t begin = index == 0 ? 0 : end_of(index - 1);
+  const std::string_view bytes = other.bytes().substr(begin, end_of(index) - begin);
+  make_room(bytes.size()).write(bytes.data(), bytes.size());
+  Item& item = items_.emplace_back(other.items_[index]);
+  item.name_at = item.name_at - begin + used_;
+  item.image_at = item.image_at - begin + used_;
+  used_ += bytes.size();
+}
+
 }  // namespace tenure::wire

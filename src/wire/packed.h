@@ -38,6 +38,8 @@ class Packed {
   explicit Packed(const std::vector<LeaseRequest>& leases);
 
   void add(const LeaseView& lease);
+  // One of the leases that `other` has.
+  void add(const Packed& other, size_t index);
   void add_name(std::string_view name);
 
   size_t size() const { return items_.size(); }

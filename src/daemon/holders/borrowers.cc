@@ -2,14 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <condition_variable>
 #include <map>
-#include <mutex>
 #include <set>
 #include <thread>
-#include <utility>
 
-#include "base/on_exit.h"
 #include "base/printable.h"
 #include "base/time.h"
 #include "daemon/holders/procfs.h"
@@ -115,57 +111,6 @@ class Search {
   std::map<fs::path, procfs::Work> first_seen_;
 };
 
-// A pass is no snapshot: one reader can hand over to another that has been looked at. So passes
-// repeat until two in a row find nothing, or a loop that starts new readers has had its turn.
-void search_until_calm(const Delay& delay) {
-  constexpr int kMostPasses = 16;
-  Search search(delay);
-  for (int pass = 0, calm = 0; calm < 2 && pass < kMostPasses; ++pass)
-    calm = search.await_each_task() ? 0 : calm + 1;
-}
-
-// A search reads every task of the host, and is the same whoever asks. So one thread at a time
-// makes it, for all that asked before it began.
-class SharedSearches {
- public:
-  void await_next(const Delay& delay) {
-    std::unique_lock lock(mutex_);
-    for (const uint64_t needed = begun_ + 1; finished_ < needed;) {
-      if (!is_running_) return search(lock, delay);
-      if (!cause_.empty()) delay(cause_);
-      changed_.wait(lock);
-    }
-  }
-
- private:
-  void search(std::unique_lock<std::mutex>& lock, const Delay& delay) {
-    is_running_ = true;
-    const uint64_t number = ++begun_;
-    lock.unlock();
-    bool is_whole = false;
-    const OnExit end([&] {
-      lock.lock();
-      is_running_ = false;
-      if (is_whole) finished_ = number;
-      cause_.clear();
-      changed_.notify_all();
-    });
-    search_until_calm([&](const std::string& cause) {
-      delay(cause);
-      const std::scoped_lock telling(mutex_);
-      if (std::exchange(cause_, cause) != cause) changed_.notify_all();
-    });
-    is_whole = true;
-  }
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  uint64_t begun_ = 0;
-  uint64_t finished_ = 0;
-  bool is_running_ = false;
-  std::string cause_;  // What the running search waits for, if anything.
-};
-
 }  // namespace
 
 Sleep classify(std::string_view stack) {
@@ -200,10 +145,13 @@ std::optional<std::string> lender_of(std::string_view path) {
 
 bool visible() { return !first_line("/proc/thread-self/stack").empty(); }
 
+// A pass is no snapshot: one reader can hand over to another that has been looked at. So passes
+// repeat until two in a row find nothing, or a loop that starts new readers has had its turn.
 void await_returns(const Delay& delay) {
-  // It is never destroyed, as a thread may still wait while the daemon exits.
-  static auto* const searches = new SharedSearches;
-  searches->await_next(delay);
+  constexpr int kMostPasses = 16;
+  Search search(delay);
+  for (int pass = 0, calm = 0; calm < 2 && pass < kMostPasses; ++pass)
+    calm = search.await_each_task() ? 0 : calm + 1;
 }
 
 }  // namespace tenure::borrowers

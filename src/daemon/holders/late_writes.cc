@@ -10,6 +10,7 @@
 #include "daemon/holders/borrowers.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/file_servers.h"
+#include "daemon/holders/shared_wait.h"
 #include "daemon/holders/unsent_bytes.h"
 #include "platform/clock.h"
 #include "platform/io_rings.h"
@@ -23,19 +24,37 @@ bool contains(const auto& numbers, dev_t number) {
   return std::ranges::count(numbers, number) != 0;
 }
 
-Result<> await_rings(const Delay& delay) {
+Result<> search_for_borrowers(const Delay& delay) {
+  borrowers::await_returns(delay);
+  return {};
+}
+
+Result<> search_for_rings(const Delay& delay) {
   delay("the requests of a closed io_uring ring");
   return io_rings::visible() ? io_rings::await_teardowns() : Result<>();
 }
 
-Result<> await_file_servers(const Delay& delay) {
+Result<> search_file_servers(const Delay& delay) {
   return LateWrites::check_visible() ? FileServers().await_writes(delay) : Result<>();
 }
 
-Result<> await_sockets(const Delay& delay) {
+Result<> search_sockets(const Delay& delay) {
   const FileServers servers;
   return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()}, delay);
 }
+
+// Hundreds of holders can end at once.
+template <Result<> (*search)(const Delay&)>
+Result<> shared(const Delay& delay) {
+  // It is never destroyed, as a thread may still wait while the daemon exits.
+  static SharedWait& wait = *new SharedWait(search);
+  return wait(delay);
+}
+
+Result<> await_borrowers(const Delay& delay) { return shared<search_for_borrowers>(delay); }
+Result<> await_rings(const Delay& delay) { return shared<search_for_rings>(delay); }
+Result<> await_file_servers(const Delay& delay) { return shared<search_file_servers>(delay); }
+Result<> await_sockets(const Delay& delay) { return shared<search_sockets>(delay); }
 
 }  // namespace
 
@@ -101,11 +120,13 @@ Result<> LateWrites::await_images(const ImageDevices& devices, const Reach& reac
   if (!ended || scope.holder == Holder::kRunning) return ended;
   if (!closed) {
     const auto await_cache = [&] { return write_back(reach, scope.image_disks, delay); };
-    borrowers::await_returns(delay);
-    ended = await_cache().and_then([&] { return await_rings(delay); }).and_then(await_cache);
+    ended = await_borrowers(delay)
+                .and_then(await_cache)
+                .and_then([&] { return await_rings(delay); })
+                .and_then(await_cache);
   }
   // A write that the kernel has given up on can still be in its socket to the array.
-  return ended.and_then([&] { return unsent_bytes::await_kernels_delivery(delay); });
+  return ended.and_then([&] { return shared<unsent_bytes::await_kernels_delivery>(delay); });
 }
 
 void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::system_error&) {
@@ -144,7 +165,7 @@ Result<> LateWrites::write_back(const Reach& reach, DiskSet image_disks, const D
     return arrays->is_on_none_of(image_disks, device);
   };
   return block_devices::write_back(reach.devices, is_elsewhere, delay).and_then([&](bool done) {
-    return done && !reach.whole_host ? Result<>() : block_devices::sync_host(delay);
+    return done && !reach.whole_host ? Result<>() : shared<block_devices::sync_host>(delay);
   });
 }
 
@@ -173,8 +194,8 @@ Result<> LateWrites::await_running(const Reach& reach, const Scope& scope,
 // loop device ends in its file's cache, and a request that is given up stays in its socket.
 Result<> LateWrites::await_ended(const Scope& scope, const Delay& delay) {
   const auto await_cache = [&] { return write_back(reach_of(scope), scope.image_disks, delay); };
-  borrowers::await_returns(delay);
-  return await_cache()
+  return await_borrowers(delay)
+      .and_then(await_cache)
       .and_then([&] { return await_rings(delay); })
       .and_then(await_cache)
       .and_then([&] { return await_file_servers(delay); })

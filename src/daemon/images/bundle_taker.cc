@@ -17,6 +17,9 @@ using Part = BundlePlan::Part;
 // How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
 constexpr Duration kLongestPause = 250ms;
+// How long a call waits for a name out of order, before it lets go of its images for a moment.
+constexpr Duration kPatienceWithNames = 1s;
+constexpr Duration kMostPatienceWithNames = 4s;
 
 // The generation of `image` that is on offer with the one that `first` presents, or 0 if it came
 // without that image.
@@ -31,11 +34,17 @@ Answered<Generation> offered_with(const AcquireRequest& first, const LeaseStatus
   if (!named.holder || named.holder->generation != first.presents)
     return refuse(kOutdated, named.holder);
   if (!named.tie) return refuse(named.offered ? kOffered : kHeld, named.holder);
-  if (named.tie == 0) return 0;
+  if (named.tie == kTiedToNothing) return 0;
 
   const bool must_be_offered = named.tie == tie_to_image(image.lease);
   if (image.holder && image.holder->id == named.holder->id) {
     if (!image.tie) return refuse(kHeld, image.holder);
+    // A guest's offers have no ties, and are all made at once. A process ID is hidden for a while.
+    if (named.tie == 0) {
+      if (image.tie != 0) return 0;
+      if (image.holder->pid == 0 || named.holder->pid == 0) return refuse(kOffered, image.holder);
+      return image.holder->pid == named.holder->pid ? image.holder->generation : 0;
+    }
     // A presenter of an image may also take it from a giver that had a name too.
     if (image.tie == tie_to_offer(first.lease, first.presents) ||
         (is_identity(first.lease) && image.tie == named.tie))
@@ -137,40 +146,79 @@ Task<BundleTaker::Refused> BundleTaker::confirm(Shared call) {
   co_return confirmed ? Refused() : Together::Refusal{0, confirmed.error()};
 }
 
-// Takes the parts that present nothing, passes the gates, and checks the marks. It holds nothing
-// while it waits for a rival's mark to go, since that rival may be waiting for its own.
+// Takes the parts that present nothing. The name of an image comes last: its generation is the one
+// that the client writes under, and its grant tells observers of a new leader.
 Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
-  std::vector<Part>& parts = call->plan.parts;
+  const std::vector<Part>& parts = call->plan.parts;
   // An offer is not released before it is taken, so its taker needs no gate.
   const auto presents_alone = [](const Part& part) {
     return part.request.presents != 0 && !part.request.shared && is_identity(part.request.lease);
   };
   const size_t gates = std::ranges::any_of(parts, presents_alone) ? call->plan.gates.size() : 0;
-  std::vector<size_t> places;
-  std::vector<AcquireRequest> requests;
-  std::vector<size_t> marks;
-  std::vector<std::string> rivals;  // Of each of `marks`.
+  std::vector<size_t> images;
+  std::vector<size_t> names;
   for (size_t place = 0; place < parts.size() - gates; ++place) {
     const AcquireRequest& request = parts[place].request;
     if (request.presents != 0) continue;
-    places.push_back(place);
-    requests.emplace_back(request).tentative = place < parts.size() - call->plan.gates.size();
-    if (!is_mark(request.lease)) continue;
-    std::ranges::copy(rivals_of_mark(request.lease), std::back_inserter(rivals));
+    const bool is_a_name = !is_identity(request.lease) && call->plan.bundles[place].size() > 1;
+    (is_a_name ? names : images).push_back(place);
+  }
+  // Other calls wait in the order of the leases' names, so one may hold a name and want an image.
+  const auto name_at = [&](size_t place) -> std::string_view { return parts[place].request.lease; };
+  const bool may_deadlock = !names.empty() && !images.empty() &&
+                            name_at(std::ranges::min(names, {}, name_at)) <
+                                name_at(std::ranges::max(images, {}, name_at));
+
+  for (Duration patience = kPatienceWithNames;;
+       patience = std::min(2 * patience, kMostPatienceWithNames)) {
+    Refused refusal = co_await take_images(call, images);
+    if (refusal || call->cancelled) co_return refusal;
+    const Duration left = call->wait_left(scheduler_.now());
+    refusal = co_await take_together(call, names, may_deadlock ? std::min(left, patience) : left);
+    if (!refusal || call->cancelled || !may_deadlock || scheduler_.now() >= call->deadline ||
+        call->wait_left(scheduler_.now()) > left - patience)
+      co_return refusal;
+    give_back_all(call);
+    co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
+    if (call->cancelled) co_return std::nullopt;
+  }
+}
+
+Task<BundleTaker::Refused> BundleTaker::take_together(Shared call, std::vector<size_t> places,
+                                                      Duration wait) {
+  if (places.empty()) co_return std::nullopt;
+  std::vector<Part>& parts = call->plan.parts;
+  std::vector<AcquireRequest> requests;
+  for (const size_t place : places)
+    requests.emplace_back(parts[place].request).tentative =
+        place < parts.size() - call->plan.gates.size();
+  Refused refusal;
+  const auto decided = [&](Together::Outcome outcome) {
+    if (!outcome) refusal = {places[outcome.error().index], std::move(outcome.error().result)};
+    for (size_t i = 0; outcome && i < places.size(); ++i)
+      parts[places[i]].generation = (*outcome)[i];
+    call->end_step();
+  };
+  const auto id = together_.acquire(std::move(requests), wait, decided);
+  co_await call->await_step([this, id] { together_.cancel(id); });
+  co_return refusal;
+}
+
+// Takes those parts, passes the gates, and checks the marks. It holds nothing while it waits for a
+// rival's mark to go, since that rival may be waiting for its own.
+Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<size_t> places) {
+  std::vector<size_t> marks;
+  std::vector<std::string> rivals;  // Of each of `marks`.
+  for (const size_t place : places) {
+    const std::string& lease = call->plan.parts[place].request.lease;
+    if (!is_mark(lease)) continue;
+    std::ranges::copy(rivals_of_mark(lease), std::back_inserter(rivals));
     marks.resize(rivals.size(), place);
   }
 
   while (!places.empty()) {
-    Refused refusal;
-    const auto decided = [&](Together::Outcome outcome) {
-      if (!outcome) refusal = {places[outcome.error().index], std::move(outcome.error().result)};
-      for (size_t i = 0; outcome && i < places.size(); ++i)
-        parts[places[i]].generation = (*outcome)[i];
-      call->end_step();
-    };
-    const auto id = together_.acquire(requests, call->wait_left(scheduler_.now()), decided);
-    if (!co_await call->await_step([this, id] { together_.cancel(id); }) || refusal)
-      co_return refusal;
+    Refused refusal = co_await take_together(call, places, call->wait_left(scheduler_.now()));
+    if (refusal || call->cancelled) co_return refusal;
     for (const size_t gate : call->plan.gates) give_back(call, gate);
 
     // Status never shows a held lease as free. To take each rival would make all the users of a

@@ -36,6 +36,8 @@ class BundleTaker {
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
+  Task<Refused> take_images(Shared call, std::vector<size_t> places);
+  Task<Refused> take_together(Shared call, std::vector<size_t> places, Duration wait);
   Task<Refused> confirm(Shared call);
   Task<Refused> follow_offer(Shared call);
   Task<bool> giver_shares_image(Shared call);

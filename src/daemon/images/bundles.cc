@@ -79,13 +79,13 @@ Result<> Bundles::release(const std::string& name, Generation generation, ImageW
 Result<Generation> Bundles::offer(const std::string& name, std::function<void()> done,
                                   uint32_t user) {
   const auto found = bundles_.find(name);
-  if (found == bundles_.end()) return host_.offer(name, std::move(done), user);
+  if (found == bundles_.end()) return host_.offer(name, std::move(done), user, kTiedToNothing);
   const auto& companions = found->second.companions;
   const auto step_done = after(companions.size() + 1, std::move(done));
   const auto image = std::ranges::find_if(companions, [](const auto& companion) {
     return !companion->shared && companion.use_count() == 1;
   });
-  const Tie tie = image != companions.end() ? tie_to_image((*image)->lease) : 0;
+  const Tie tie = image != companions.end() ? tie_to_image((*image)->lease) : kTiedToNothing;
   const Result<Generation> offered = host_.offer(found->second.first, step_done, user, tie);
   for (const auto& companion : companions) {
     const bool is_its_own = offered && !companion->shared && companion.use_count() == 1;

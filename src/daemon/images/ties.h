@@ -12,9 +12,12 @@
 
 namespace tenure {
 
+// For a client's offer that has no such companion.
+inline constexpr Tie kTiedToNothing = 1;
+
 // For the named lease's offer.
 inline Tie tie_to_image(const std::string& identity_lease) {
-  return 1 + LeaseKey::of(identity_lease).low % kMaxTie;
+  return kMaxTie - LeaseKey::of(identity_lease).low % (kMaxTie - kTiedToNothing);
 }
 
 // For the identity lease's.

@@ -222,6 +222,7 @@ void Handovers::grant(const Bid& bid) {
   Entry entry = *member_.ledger().find(bid.lease);
   entry.state = bid.state_at(Bid::Stage::kWon);
   entry.phase = Phase::kGranted;
+  entry.taken = taken(bid.lease);  // A debt may have been settled during the claim.
   member_.write(entry);
   // A busy array gains by each write less. But a name's past holders must not pile up as suspects.
   if (bid.sight.crowded && bid.sight.suspects == std::vector<HostId>())

@@ -1,0 +1,25 @@
+# K111. A plain release waits for no child
+
+- **Status:** open
+- **Rank:** 1
+- **Test:** `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py`
+- **Found by:** a reader of the journal, who wrote none of the code
+- **Known issue:** A call of `release` or `offer` frees the lease while a child still writes, and so does the end of a scope whose writer was started from inside another thread's scope. Wait for the child first, or start it in the lease's own `with` block or `Guard`.
+
+## How it showed
+
+[K1](K1.md) and [J3](J3.md) each admitted a case: a child that runs on after a call of `release`, and one that a pooled thread started before it entered a scope of its own.
+
+## Cause
+
+Nothing tells which of a program's leases a process serves.
+
+## Fix
+
+The second is fixed: a thread that has children as it enters a scope hides none. One that starts another scope's writer from inside its own still does.
+
+For the first, K1 weighed three rules. Waiting only when the program has no other lease is left to try. It would take away the one documented way to start a helper that outlives its lease, so it needs a new flag for that.
+
+## Cost
+
+A pooled thread with an older child holds up other threads' scopes with its later ones too.

@@ -1,0 +1,94 @@
+"""Leases that are asked for by an image's path, while another holder has that image."""
+
+import json
+
+import pytest
+from small_cluster import PATIENCE, Host, eventually
+from test_bundles import attempt, await_waiter, offer
+
+
+@pytest.fixture
+def pool(cluster):
+    """A folder of images that both hosts reach."""
+    folder = cluster.folder / "pool"
+    folder.mkdir()
+    for name in "old", "new":
+        (folder / name).touch()
+    (folder / "current").symlink_to("old")
+    return folder
+
+
+@pytest.fixture
+def hosts(cluster, pool):
+    cluster.format()
+    (cluster.folder / "tenure.toml").write_text(f'[image_names]\n"{pool}" = "pool"\n')
+    both = [Host(cluster, name) for name in ("alpha", "beta")]
+    for host in both:
+        host.start_daemon("--config", cluster.folder / "tenure.toml")
+    for host in both:
+        eventually(lambda: host.event("voting"))
+    return both
+
+
+def test_a_waiter_for_an_image_does_not_hold_its_name(hosts, pool):
+    """It would pass for the leader, and later write under a generation from before its wait."""
+    alpha, beta = hosts
+    image = pool / "old"
+    reader = alpha.hold("--shared-image", image)
+    waiter = beta.start_tenure("run", image, "--wait", "forever", "--", "sh", "-c",
+                               "echo $TENURE_GENERATION")
+    await_waiter(beta)
+    assert json.loads(alpha.tenure("who", "--json", image).stdout)["state"] == "shared"
+    meanwhile = int(beta.tenure("run", "other", "--", "printenv", "TENURE_GENERATION").stdout)
+    reader.stdin.close()
+    assert int(waiter.stdout.readline()) > meanwhile
+
+
+def test_nor_does_it_keep_the_image_from_a_holder_of_the_name(hosts, pool, python):
+    alpha, beta = hosts
+    program = python(alpha, """
+        with client.acquire("Boss"):
+            print(); input()
+            client.acquire(image=sys.argv[1], wait=30).release()
+        """, pool / "old")
+    program.stdout.readline()
+    waiter = beta.start_tenure("elect", "Boss", "--image", pool / "old", "--", "true")
+    eventually(lambda: "held by beta" in alpha.tenure("who", "--image", pool / "old").stdout)
+    program.communicate("\n", timeout=2 * PATIENCE)
+    assert program.returncode == 0 and waiter.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("call", ["acquire_all", "acquire_each"])
+def test_a_waiter_gets_the_image_that_its_path_leads_to_by_then(hosts, pool, python, call):
+    alpha, beta = hosts
+    mover = alpha.hold("--shared-image", pool / "current")
+    program = python(beta, f"""
+        leases = client.{call}(["a", tenure.Request(image=sys.argv[1]), "b"], wait=60)
+        print(*leases.generations); input()
+        leases.release()
+        print(); input()
+        """, pool / "current")
+    await_waiter(beta)
+    (pool / "current").unlink()
+    (pool / "current").symlink_to("new")
+    mover.stdin.close()
+    assert program.stdout.readline() == f"a {pool}/current b\n"
+    assert not alpha.gets(pool / "new") and alpha.gets(pool / "old", wait=PATIENCE)
+    print(file=program.stdin, flush=True)
+    eventually(lambda: not alpha.status()["leases"])
+
+
+@pytest.mark.parametrize("way", [["--image"], []], ids=["image", "named"])
+def test_a_file_is_handed_over_with_its_aliases(hosts, pool, way):
+    alpha, beta = hosts
+    generation, giver = offer(alpha, *way, pool / "old")
+    assert attempt(beta, *way, pool / "old", "--take", generation, "--wait", "20") == 0
+    assert giver.wait(PATIENCE) == 0
+
+
+def test_so_is_one_that_was_offered_with_a_name(hosts, pool):
+    alpha, beta = hosts
+    offer(alpha, pool / "old")
+    holder = json.loads(beta.tenure("who", "--json", "--image", pool / "old").stdout)["holder"]
+    assert attempt(beta, "--image", pool / "current", "--take", str(holder["generation"]),
+                   "--wait", "20") == 0

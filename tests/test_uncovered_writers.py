@@ -1,0 +1,133 @@
+"""Writers that outlast their lease, as the daemon cannot link them to it. Each is an open bug."""
+
+import socket
+import struct
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from small_cluster import PATIENCE
+from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
+from test_users import paused
+
+# flake8: noqa: F811
+
+TESTS = Path(__file__).parent
+
+
+class TwoWriters(Exception):
+    pass
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=TwoWriters, reason=reason)
+
+
+def expect_kept(other):
+    if other.gets("vm", wait=PATIENCE):
+        raise TwoWriters
+
+
+def send_a_write_when_told(path):
+    """For a holder. It does not wait for the NBD server's answer."""
+    link = socket.socket(socket.AF_UNIX)
+    link.connect(path)
+    link.recv(18, socket.MSG_WAITALL)
+    link.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+    link.recv(10, socket.MSG_WAITALL)
+    print("connected", flush=True)
+    input()
+    link.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 255 << 20, 512) + bytes(512))
+    print("sent", flush=True)
+    return link
+
+
+WRITE = (f"import sys; sys.path.append('{TESTS}'); import test_uncovered_writers as tests; "
+         "link = tests.send_a_write_when_told(sys.argv[1])")
+
+
+def expect_kept_for_its_write(cluster, holder, disk, other):
+    assert holder.stdout.readline() == "connected\n"
+    with paused(cluster.servers[disk]):
+        print(file=holder.stdin, flush=True)
+        assert holder.stdout.readline() == "sent\n"
+        expect_kept(other)
+
+
+def path_of(disk):
+    return disk.partition("socket=")[2]
+
+
+@open_bug("K111: a plain release waits for no child")
+def test_a_child_keeps_the_lease_after_a_plain_release(hosts, python):
+    holder = python(hosts[0], """
+        import subprocess
+        lease = client.acquire("vm")
+        writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+        lease.release()
+        print(); input()
+        """)
+    assert holder.stdout.readline() == "\n"
+    expect_kept(hosts[1])
+
+
+@open_bug("R100: nothing links a service to the holder that it writes for")
+def test_a_service_that_writes_for_the_holder_keeps_the_lease(cluster, hosts, python):
+    def serve():
+        with listener.accept()[0], open(cluster.folder / "image", "w") as image:
+            writing.set()
+            while not ended.wait(0.1):
+                print("data", file=image, flush=True)
+
+    writing, ended = threading.Event(), threading.Event()
+    listener = socket.create_server(str(cluster.folder / "service"), family=socket.AF_UNIX)
+    threading.Thread(target=serve, daemon=True).start()
+    python(hosts[0], """
+        import socket
+        client.acquire("vm")
+        socket.socket(socket.AF_UNIX).connect(sys.argv[1])
+        """, cluster.folder / "service")
+    assert writing.wait(PATIENCE)
+    try:
+        expect_kept(hosts[1])
+    finally:
+        ended.set()
+
+
+@needs_cgroups
+@open_bug("R101: a descendant can shed every link to its holder")
+def test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease(cluster, hosts, python, scope):
+    escape = (f"{DROP_MARK}; import os, signal; os.closerange(3, 1000)\n"
+              f"with open('{scope}/cgroup.procs', 'w') as cgroup: cgroup.write('0')\n"
+              "print(os.getpid(), flush=True); signal.pause()")
+    holder = python(hosts[0], """
+        import subprocess
+        client.acquire("vm")
+        subprocess.run([sys.executable, "-c", sys.argv[1]])
+        """, escape)
+    cluster.adopt(holder.stdout.readline())
+    holder.kill()
+    expect_kept(hosts[1])
+
+
+@open_bug("R102: success is taken for the word that every write has ended")
+def test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease(cluster, hosts):
+    holder = hosts[0].start_tenure("run", "vm", "--", sys.executable, "-c", WRITE,
+                                   path_of(cluster.disks[2]))
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+
+
+@open_bug("R103: so is a release, or the end of a block with no exception")
+def test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease(cluster, hosts, python):
+    holder = python(hosts[0], f'with client.acquire("vm"): {WRITE}\ninput()',
+                    path_of(cluster.disks[2]))
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+
+
+@open_bug("R104: no drain reaches a server that has no lock disk")
+def test_a_write_that_another_server_has_received_keeps_the_lease(cluster, hosts, python):
+    server = cluster.add_disk("elsewhere")
+    holder = python(hosts[0], f'client.acquire("vm"); {WRITE}; os._exit(1)', path_of(server))
+    expect_kept_for_its_write(cluster, holder, server, hosts[1])
