@@ -24,5 +24,5 @@ The first version began the check-ins before any read of the table. A host that 
 
 ## What it costs
 
-Of the first 800 runs of crossed faults, 13 more miss a time than before. In 8, every daemon is away for 8 to 30 s while a host dies. A daemon cannot tell that from an outage of the disks, and a copy that is taken meanwhile has its last pulse.
-In 5, an array stalls for good within a fence time of a power loss. They are expected failures of [U20](bugs/U20.md).
+Of the first 800 runs of crossed faults, 14 more miss a time than before. In 9, every daemon is away for 8 to 30 s while a host dies. A daemon cannot tell that from an outage of the disks, and a copy that is taken meanwhile has its last pulse.
+In 5, an array stalls for good within a fence time of a power loss. Only leases whose images are on it wait. Both are [U20](bugs/U20.md).

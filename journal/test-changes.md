@@ -404,7 +404,15 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 `Upgrade.KeepsTheClusterAndItsTimersAndGenerationsStillRise` demanded a floor of 2<sup>45</sup> above the old disks' generations, which is the cause of [K212](bugs/K212.md). It now demands exactly the floor that a format of that date has.
 ## Crossed faults that the one probation delays
 
-The fixes of K251 and K255 make 13 of the 800 runs miss a time: see [their cost](one-probation.md#what-it-costs). No limit changed. Each is now a strict expected failure of U20, and must pass without that one defence. Run 674 is no longer excused its refusal.
+K251's fix makes 9 of the 800 runs miss a time: see [its cost](one-probation.md#what-it-costs). No limit changed. Each is now a strict expected failure of U20, and must pass without that one defence. Run 674 is no longer excused its refusal.
+
+In 5 more the oracle demanded what K255 forbids: a grant whose image is on an array that stalled for good before it could be drained after a power loss. It now excuses just those leases, and none whose image is elsewhere.
+
+## Stories that K109 and Z10 changed
+
+`Spans.OfAPulseThatIsIgnoredDoNotShortenTheOneBefore` and `Verdicts.ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard` now have disks with WWIDs, as a pulse is ignored only there. `SlowSecondPaths.DelayNoImageOnAnotherArray` is unchanged, as the expected failure of R201. A copy keeps the brief's minute.
+
+Those fixes moved some draws. `FrozenClaimants.HideNoLeaseOfTheWinner` now shows I3, which is open, and is an expected failure. Crossed run 593 is excused for R202. Z95's expected failure tries 149 seeds in place of 24. `ManyDeaths.HaveALoneStandbyClaimInOneBatch` needs five of its ten deaths among the IDs that its waiter watches. It left that to chance, and now picks them so.
 
 ## Stopping one of five disks
 

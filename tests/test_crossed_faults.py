@@ -10,18 +10,16 @@ RUNS = 100
 U20 = {134: ["late"], 407: ["refused"], 674: ["late"], 677: ["late"]}
 # In these it is every daemon that was away, and not the arrays.
 U20 |= {2: ["refused", "late"], 81: ["refused"], 106: ["refused"], 307: ["late"], 319: ["late"],
-        431: ["refused", "late"], 506: ["late"], 591: ["refused"]}
-# In these an array stalls for good just after a power loss.
-UNDRAINED = {5: ["refused"], 187: ["refused", "hang"], 363: ["refused"], 385: ["refused"],
-             630: ["refused"]}
-U20 |= UNDRAINED
+        431: ["refused", "late"], 506: ["late"], 591: ["refused"], 616: ["late"]}
+# Whether this one shows R202 depends on its timing, so a story does.
+R202 = {593: ["late"]}
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))
 def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, first):
     assert not [line for index in range(first, first + RUNS)
                 for line in failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
-                if line.split()[1] not in U20.get(index, [])]
+                if line.split()[1] not in (U20 | R202).get(index, [])]
 
 
 @open_bug("U20: hosts wait for a dead host's check-in")
@@ -32,14 +30,13 @@ def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tm
 
 @pytest.mark.parametrize("index", U20)
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
-    defence = "lost-claims-are-drained" if index in UNDRAINED else "hosts-check-in"
-    monkeypatch.setenv("TENURE_SIM_WITHOUT", defence)
+    monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
 
 
 @open_bug("Z95: a waiter is held up by a live host that lacks one array while another flaps")
 def test_a_flapping_array_delays_no_failover_on_other_seeds(bin_dir):
     workload, _ = generate(1, 600, bin_dir / "tenure-sim")
-    for seed in range(1, 25):
+    for seed in range(1, 150):
         workload[0]["seed"] = seed
         assert not judge(workload, *simulate(workload, bin_dir / "tenure-sim"))

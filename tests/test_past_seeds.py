@@ -4,7 +4,6 @@ in tools/sim/open_bugs."""
 import subprocess
 
 import pytest
-from simulated import open_bug
 
 
 @pytest.mark.parametrize("seed", [4774, 20179, 21276, 24828, 34616, 301299, 308851, 710675,
@@ -27,6 +26,5 @@ def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_d
     test_the_seed_passes(bin_dir, 2135)
 
 
-@open_bug("Z96: a request has no answer long after its wait")
 def test_every_request_is_answered_soon_after_its_wait(bin_dir):
     test_the_seed_passes(bin_dir, 714324)

@@ -1,17 +1,24 @@
 # F1. A host that joins just after a restore can be reset when it loses a second disk
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc`
+- **Test:** `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/stories/restored_joins_test.cc`
 - **Found by:** the work on disk format 3
-- **Known issue:** A host that joins within a second of an array's restore, and then loses its path to another array before the first has caught up, can be reset. Wait until `tenure status` shows a restored disk as `ok` before you start hosts.
 
 ## How it showed
 
-`ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` passes with its own seed, and failed when another change moved its timing. The same story fails with 4 of 16 seeds.
-The host expires with "1 of 3 can be used", and the restored disk "is catching up".
+`ShortOfADisk.AHostThatJoinsJustAfterARestoreRenewsOnThatDisk` failed with 21 of 60 other seeds. The host expired with "1 of 3 can be used", and the restored disk "is catching up".
 
 ## Cause
 
-One cause is fixed: a running peer stayed a witness against the disk after it had renewed there. That leaves 8 of 60 seeds, of 21.
-In the two that were traced, the host had taken an ID whose last claim was lost. It probably waits for the restored disk to drain for that ID, and an unshared disk gives no drain check.
+There were two. A running peer stayed a witness against the disk after it had renewed there.
+
+And the host could take an ID whose last claim was lost, for which only a joiner drains. The restored disk was unshared until the verdict on a dead host, and gave no drain check, so the host could not write there.
+
+## Fix
+
+A witness that agrees is dropped. While a disk is unshared and not disowned, a joiner takes only IDs that have already drained there.
+
+## Cost
+
+If there is no such ID, the join waits until the disk is shared again, for up to a fence time.

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`
+- **Test:** `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`; `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/open_bugs/hidden_winners_test.cc`
 - **Found by:** the work on incarnations
 - **Known issue:** If one array was restored while another was down, and two hosts claim one ID as that one returns, the loser's first write can land on the winner's record. Until the winner rewrites that, a host that starts can be granted its leases. Bring the array back before you start hosts.
 

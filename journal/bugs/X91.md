@@ -15,7 +15,7 @@ A host reads back the slot that it is about to write, which has its pulse before
 
 ## Fix
 
-It reads the record's sector back in that renewal too, in place of the pulse unless the record is changing again.
+It reads the record's sector back in that renewal too. Doing so in place of the pulse caused [T601](T601.md).
 
 | Not chosen | Why |
 | --- | --- |
@@ -24,4 +24,4 @@ It reads the record's sector back in that renewal too, in place of the pulse unl
 
 ## Cost
 
-One more read from each disk, only if a write of the record is in flight at that moment.
+One more read from each disk after a change of the record.

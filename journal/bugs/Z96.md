@@ -1,15 +1,24 @@
 # Z96. A request can go unanswered for over 15 s after its wait has ended
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py`
 - **Found by:** the seeds
-- **Known issue:** Under faults, a request for a lease can, rarely, have no answer 15 s after its wait has ended. Cancel it and ask again.
 
 ## How it showed
 
-Seeds 710675 and 714324 show it at `f29adb4e`.
+In seeds 710675 and 714324.
 
 ## Cause
 
-It is not traced, and it needs a story.
+In the first, a request won its ballot late, and then had another 12 s of patience with the list of lost leases.
+
+In the second, a writer stood behind a reader on its own host that waited for a drain. Another's drain is no reason to refuse, so it waited for a turn of its own, and got none.
+
+## Fix
+
+On quick disks, a winner too gives up on that list 12 s after its wait, once it has had 2 s. A request that has had no turn by then is told that an earlier one is waiting. Only the second seed still reaches its case.
+
+## Cost
+
+None.

@@ -147,7 +147,8 @@ def judge(workload, code, output, history):
                 continue
             group = leases_of(e) if e.get("together") else [lease]
             if any(
-                run.is_blind_to(host, image_disk(each, len(run.disks)), answered) for each in group
+                run.is_blind_to(host, disk, answered) or run.owes_a_drain(host, disk, answered)
+                for disk in {image_disk(each, len(run.disks)) for each in group}
             ):
                 continue
             others = [

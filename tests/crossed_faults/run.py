@@ -140,6 +140,16 @@ class Run:
         connected += [o[3] for o in self.outages if o[0] != disk and host in o[1]]
         return bool(lost) and any(min(lost) - self.R < t < before for t in connected)
 
+    def owes_a_drain(self, host, disk, before):
+        """Whether the host started among the dead, and lost that disk for good before it could
+        have drained for them. It then grants no lease that names the disk."""
+        return any(
+            s["host"] == host and s["t"] < before and self.starts_among_the_dead(s["t"])
+            and o[0] == disk and host in o[1] and o[2] < s["t"] + self.F + 2.5 and o[3] == INF
+            for s in self.records["started"]
+            for o in self.outages
+        )
+
     def rides_out(self, host, reset):
         """Whether all that kept the host from renewing before a reset was short enough."""
         marks = sorted({t for o in self.outages for t in o[2:4]} | {INF})

@@ -167,6 +167,12 @@ bool Joiner::needs_a_later_release() const { return roster_.board().marks().leve
 bool Joiner::claimable(HostId id, bool half_closed) const {
   const bool open =
       half_closed ? !roster_.newest_is_closed(id) : roster_.retired(id, roster_.newest_epoch(id));
+  // A restored disk is unshared for a while, and gives no drain check. The holder could not renew
+  // there.
+  const DiskSet unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); });
+  if ((unshared & ~disks_.disowned() & ~roster_.drained(id)).any() &&
+      scheduler_.defends("an-id-is-drained-on-unshared-disks"))
+    return false;
   // A claim that is lost on a disk that takes no writes wastes the ID for a fence time.
   return open && !roster_.in_use(id) &&
          disks_.is_majority(roster_.vacated(id) & disks_.taking_writes());

@@ -276,12 +276,11 @@ void Membership::read_back() {
   const Timers& timers = disks_.timers();
   const auto& versions = mirror_.progress().acknowledged;
   const bool is_new = versions != versions_read_back_ && pulses_.slow().none();
-  const bool was_new =
-      std::exchange(record_was_new_, is_new) && scheduler_.defends("a-claim-is-read-back-twice");
-  if (was_new) mirror_.read_back_record();
-  // That record is newer than the pulse, so it shows any loss that no later one covers up.
-  if (!was_new || versions != versions_read_back_ || mirror_.progress().unended.any())
-    pulses_.read_back();
+  const bool has_claims = ledger_.size() > ledger_.in_line();
+  if (std::exchange(record_was_new_, is_new) && has_claims &&
+      scheduler_.defends("a-claim-is-read-back-twice"))
+    mirror_.read_back_record();
+  pulses_.read_back();
   if (!is_new && scheduler_.now() + timers.renew < record_read_back_ + timers.refresh()) return;
   record_read_back_ = scheduler_.now();
   versions_read_back_ = versions;

@@ -94,6 +94,11 @@ class Roster {
   // Whether its lookout has found the ID's newest pulse overdue on every disk that answers.
   bool stands_still(HostId id) const { return hosts_[id].stood_at == pulse(id).clock; }
   void note_standstill(HostId id) { hosts_[id].stood_at = pulse(id).clock; }
+  // When its lookout last read the ID's whole ring, on slow disks too.
+  Time heard_out(HostId id) const { return hosts_[id].heard_out; }
+  void note_heard_out(HostId id, Time time) {
+    hosts_[id].heard_out = std::max(heard_out(id), time);
+  }
   // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
   // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
@@ -166,6 +171,7 @@ class Roster {
     Generation stood_at = 0;
     Stamp read_when_dead;  // An earlier copy of the record cannot show that its host did not leave.
     Time claimants_end = kLongAgo;  // If that may be after the ID's verdict.
+    Time heard_out = kLongAgo;
   };
 
   Task<Reading> read_past_new_marks(const Ranges& ranges, ReadOptions options);

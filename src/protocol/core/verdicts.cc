@@ -57,8 +57,12 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
   if (renewals.doubts_newest()) {
     // A pulse that a majority still lacks came too late for its host. A disk that has it must be
     // in the reading too: if one of the others lost it unseen, that disk shows a later one.
-    const DiskSet lacking = lacking_newest_pulse(disks, roster, reading, id) & heard;
-    if (disks.is_majority(lacking & settled(disks, reading)) && lacking != heard) {
+    const DiskSet behind = lacking_newest_pulse(disks, roster, reading, id) & heard;
+    // The host may have counted that pulse on a snapshot of any disk that has no WWID.
+    const DiskSet lacking = disks.scheduler().defends("a-snapshot-may-have-the-last-pulse")
+                                ? behind & ~disks.unnamed()
+                                : behind;
+    if (disks.is_majority(lacking & settled(disks, reading)) && behind != heard) {
       disks.scheduler().reached("roster: ignored a renewal on a minority");
       return renewals.note_expiry(reading.answered());
     }
@@ -104,6 +108,9 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   // A majority can agree on a silence, if one of them has lost just what another never had.
   ReadOptions options(From::kEvery, Lane::kUrgent);
   options.patience = patience_with_a_slow_disk(disks, roster, ids);
+  // With no majority of quick disks, a slow one must answer, and in its turn it would take too
+  // long.
+  if (!options.patience && !roster.are_many()) options.unpaced = worth_rushing(disks, ids.size());
   // The proof of the expiry has waited for the slow disks already.
   const auto has_expired = [&](HostId id) { return roster.renewals(id).has_expired(); };
   if (options.patience && std::ranges::all_of(ids, has_expired)) {

@@ -49,6 +49,23 @@ std::string describe_own_drain(const Disks& disks) {
       to_seconds(disks.timers().drain));
 }
 
+std::string describe_wait_for_trust(const Disks& disks) {
+  std::vector<Time> votes_from;
+  for (const size_t place : places_in(disks.answering())) {
+    const Link& link = disks[place];
+    if (link.unshared()) continue;
+    const bool waits = link.stale() || !link.standing().audited();
+    votes_from.push_back(waits ? link.session_began() + disks.time_to_settle() : kLongAgo);
+  }
+  if (votes_from.size() < disks.majority()) return "";
+  std::ranges::sort(votes_from);
+  const Duration left =
+      std::max(votes_from[disks.majority() - 1], disks.probation_ends()) - disks.scheduler().now();
+  if (left <= 0s) return "";
+  return fmt::format("; about {} s are left",
+                     std::chrono::ceil<std::chrono::seconds>(left).count());
+}
+
 std::optional<std::string> trouble_with(const Disks& disks) {
   if (awaits_maintenance(disks)) return std::string(kClosedForMaintenance);
   if (const Result<> current = check_revision(disks); !current) return current.error();
@@ -65,7 +82,9 @@ std::optional<std::string> trouble_with(const Disks& disks) {
     }
   }
   if (working >= disks.majority()) return std::nullopt;
-  return fmt::format("no majority of disks: {} of {} can be used{}", working, disks.size(), faults);
+  return fmt::format("no majority of disks: {} of {} can be used{}", working, disks.size(),
+                     faults) +
+         describe_wait_for_trust(disks);
 }
 
 std::optional<std::string> blame_for_expiry(const Disks& disks) {

@@ -18,4 +18,7 @@ std::optional<std::string> trouble_with(const Disks& disks);
 // Why a renewal may have missed a majority, which can be a fault that has only just ended.
 std::optional<std::string> blame_for_expiry(const Disks& disks);
 
+// To end a refusal: how long until this host may vote, if that takes only time.
+std::string describe_wait_for_trust(const Disks& disks);
+
 }  // namespace tenure

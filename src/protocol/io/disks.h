@@ -84,6 +84,10 @@ class Disks {
   // The latest Standing::blind_since.
   Time blind_since() const;
   DiskSet blank() const;
+  // Those whose headers name no WWID, so that a snapshot can pass for one.
+  DiskSet unnamed() const {
+    return where([this](size_t d) { return links_[d].label().wwid.empty(); });
+  }
   DiskSet disowned() const {
     return where([this](size_t d) { return links_[d].disowned(); });
   }

@@ -11,6 +11,7 @@ constexpr size_t kIdsAtOnce = 128;
 constexpr int kPeriodsEachFence = 36;
 constexpr int kRoundTripsEachPeriod = 5;
 constexpr int kPeriodsEachNote = 3;
+constexpr Duration kLongestRest = 20s;
 
 }  // namespace
 
@@ -31,7 +32,8 @@ Task<> Sweeper::keep_sweeping() {
     }
     return now;
   };
-  for (Backoff backoff(scheduler_, kSweepAfter, 2min);;) {
+  // The grants of a host that lacks a disk wait for this.
+  for (Backoff backoff(scheduler_, kSweepAfter, kLongestRest);;) {
     co_await disks_.changed().until([&] { return causes() != covered; });
     const Causes found = causes();
     co_await scheduler_.sleep(kSweepAfter);

@@ -35,6 +35,7 @@ FailureDetector::FailureDetector(Disks& disks, Roster& roster, HostId own_id)
   tasks_.spawn(keep_up_with_the_rest());
   if (disks.layout().has_cache()) tasks_.spawn(keep_announcing());
   tasks_.spawn(keep_hearing_slow_disks());
+  tasks_.spawn(keep_hearing_hosts_out());
   tasks_.spawn(keep_hearing_for_others());
 }
 
@@ -279,6 +280,29 @@ Task<> FailureDetector::keep_hearing_slow_disks() {
     Ranges rings;
     note_standstills(co_await roster_.read(add_rings(rings, disks_.layout(), ids),
                                            {From::kEvery, Lane::kUrgent}));
+  }
+}
+
+Task<> FailureDetector::keep_hearing_hosts_out() {
+  for (Time next = kNever;; co_await has_sampled_.wait(std::exchange(next, kNever))) {
+    if (lagging_disks(disks_).none()) continue;
+    std::vector<HostId> ids;
+    for (HostId id = 1; id <= roster_.size(); ++id) {
+      const Time due = hearing_out_due(disks_, roster_, id);
+      if (due <= scheduler_.now()) {
+        ids.push_back(id);
+      } else {
+        next = std::min(next, due);
+      }
+    }
+    if (ids.empty()) continue;
+    ReadOptions options(From::kEvery, Lane::kUrgent);
+    options.patience = disks_.timers().fence;
+    options.unpaced = worth_rushing(disks_, ids.size());
+    Ranges rings;
+    const Reading reading = co_await roster_.read(add_rings(rings, disks_.layout(), ids), options);
+    if (((disks_.answering() | lagging_disks(disks_)) & ~reading.answered()).any()) continue;
+    for (const HostId id : ids) roster_.note_heard_out(id, reading.started());
   }
 }
 

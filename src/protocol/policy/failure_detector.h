@@ -47,6 +47,7 @@ class FailureDetector {
   Task<> keep_announcing();
   Task<> keep_hearing_slow_disks();
   std::vector<size_t> blocks_with_worse_watchers() const;
+  Task<> keep_hearing_hosts_out();
   Task<> keep_hearing_for_others();
   Task<> adopt_stalled_drains();
 

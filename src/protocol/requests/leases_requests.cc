@@ -173,11 +173,11 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
                                     request.deadline + kPatienceWithAudits + kPatienceWithRivals);
   if (lease.awaits_wills_since != kNever && wills_due < now - kPatienceWithAudits)
     return unavailable(kNoWills);
-  if (is_being_granted(id)) return std::nullopt;
   // An earlier request may have used up that patience, and quick disks need only a moment.
   if (lease.awaits_wills_since < now - kLeastPatienceWithWills && disks_.slow().none() &&
       now > request.deadline + kPatienceWithAudits)
     return unavailable(kNoWills);
+  if (is_being_granted(id)) return std::nullopt;
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());
   if (const Result<> open = check_cordon_for(request.asked); !open)
@@ -191,8 +191,11 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle), missing);
   if (!disks_.is_majority(disks_.trusted()) && now >= request.deadline + kPatienceWithAudits) {
-    return unavailable("no majority of disks: they answer, but could not be compared in time",
-                       missing);
+    const char* why = disks_.probation_ends() == kLongAgo
+                          ? "they answer, but could not be compared in time"
+                          : "they may have been restored, and some host has yet to answer";
+    return unavailable(
+        fmt::format("no majority of disks: {}{}", why, describe_wait_for_trust(disks_)), missing);
   }
   // A running peer ends it within two renewals.
   const Duration probation =
@@ -200,7 +203,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (roster_ != nullptr && roster_->is_on_probation() && now >= request.deadline + probation) {
     return unavailable(
         "this host has just started, and none of the hosts that the disks show has answered: it "
-        "grants nothing until one does, or for a fence time");
+        "grants nothing until one does, or for a fence time" +
+        describe_wait_for_trust(disks_));
   }
   const DiskSet draining = member_ != nullptr ? member_->draining() : DiskSet();
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
@@ -263,9 +267,12 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
     return std::nullopt;
   if (last.awaits_drain()) {
     // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.
+    // An earlier request that keeps looking again can do that too.
+    const bool is_overdue = scheduler_.now() > requests_.at(id).deadline + kPatienceWithAudits;
     if (lease.turn == 0 || need_of(id) != lease.turn_need)
-      return asked.presents == 0 && has_waiting_presenter(lease) ? std::optional(queued)
-                                                                 : std::nullopt;
+      return is_overdue || (asked.presents == 0 && has_waiting_presenter(lease))
+                 ? std::optional(queued)
+                 : std::nullopt;
   } else if (asked.shared && asked.presents == 0 && last.host.shared) {
     if (asked.overtakes) return std::nullopt;
     // Other readers keep a reader out only by way of an earlier request that waits for them.

@@ -27,7 +27,7 @@ Crowd::Crowd(Disks& disks, Roster& roster, Recovery& recovery, std::optional<Hos
 Task<> Crowd::run(std::optional<HostId> wanted_id) {
   const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
   co_await disks_.changed().until(all_answer, scheduler_.now() + kTimeToConnect);
-  if ((all_answer() || co_await disks_.outwait_a_late_disk()) && !co_await is_alone()) {
+  if (!co_await is_alone() && (all_answer() || co_await disks_.outwait_a_late_disk())) {
     co_await roster_.read(disks_.layout().marks_and_head(), From::kMajority);
     const HostId any = 1 + scheduler_.random() % roster_.size();
     const HostId id = std::clamp<HostId>(wanted_id.value_or(any), 1, roster_.size());
@@ -57,7 +57,8 @@ Task<bool> Crowd::is_alone() {
 }
 
 Task<bool> Crowd::knock() {
-  Link& link = disks_[0];
+  if (disks_.answering().none()) co_return false;
+  Link& link = disks_[places_in(disks_.answering()).front()];
   const Range door{Layout::scratch().first};
   const std::vector probe{
       ExtentBuilder(0, door.first).begin_sector({0, scheduler_.random()}).finish()};

@@ -117,7 +117,8 @@ void Probation::on_change() {
   note();
   // A newcomer needs trust to join, and abstains from ballots by itself.
   disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
-  disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo : reset_by());
+  disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo
+                                                            : reset_by() + disks_.timers().drain);
 }
 
 Time Probation::last_connected(DiskSet among) const {
@@ -228,7 +229,7 @@ Task<bool> Probation::account_for_every_host() {
     list_the_shown();
   }
   if (saw_a_sign_ || scheduler_.defends("newcomers-wait-for-a-voter"))
-    co_await roster_.changed().until([this] { return have_all_shown_ended(); });
+    co_await roster_.changed().until([this] { return have_all_shown_left(); });
   co_return true;
 }
 
@@ -237,9 +238,11 @@ void Probation::list_the_shown() {
   for (const HostId id : roster_.live_ids()) shown_[id] = roster_.record(id).stamp.epoch;
 }
 
-bool Probation::have_all_shown_ended() const {
+// A verdict will not do: a host that the copies lack may have a longer span.
+bool Probation::have_all_shown_left() const {
   return std::ranges::all_of(shown_, [this](const auto& host) {
-    return roster_.record(host.first).left || roster_.retired(host.first, host.second);
+    return roster_.record(host.first).left ||
+           (!roster_.in_use(host.first) && !scheduler_.defends("no-verdict-ends-a-newcomers-wait"));
   });
 }
 
@@ -278,11 +281,11 @@ Task<> Probation::outlast_every_host(Traces& saved) {
 Task<> Probation::admit_newcomer() {
   co_await disks_.changed().until([this] { return is_served(); });
   if (has_every_record_) co_await await_quick_drains();
-  const DiskSet unnamed = disks_.where([this](size_t d) { return disks_[d].label().wwid.empty(); });
+  const DiskSet unnamed = disks_.unnamed();
   if (!shown_.empty() && disks_.size() > 1 && disks_.is_majority(unnamed) &&
       scheduler_.defends("newcomers-compare-the-disks-again")) {
     co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
-    if (!have_all_shown_ended()) {
+    if (!have_all_shown_left()) {
       co_await scheduler_.sleep_until(last_connected(unnamed) + 2 * disks_.timers().renew);
       Voters voters(disks_, roster_);
       co_await voters.look(false);

@@ -20,7 +20,8 @@ namespace tenure {
 // say. The first of these ends it:
 //
 // - A peer that votes has renewed twice.
-// - Every host is accounted for: it has checked in, left, or been found dead.
+// - Every host is accounted for: it has checked in, left, or been found dead. If the copies may
+//   lack whole hosts, it must have left.
 // - A fence time has passed, so each host has renewed or has been reset.
 //
 // The last two also need the records that the hosts' pulses name. A host that died may have held
@@ -72,7 +73,7 @@ class Probation {
   Task<> await_quick_drains();
   Task<bool> account_for_every_host();
   void list_the_shown();
-  bool have_all_shown_ended() const;
+  bool have_all_shown_left() const;
   DiskSet undrained_for_the_dead() const;
   Task<> outlast_every_host(Traces& saved);
   Task<> admit_newcomer();

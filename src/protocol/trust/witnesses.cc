@@ -11,6 +11,11 @@ namespace {
 // A judge waits out a word that ends sooner, as its next turn may be seconds away.
 constexpr Duration kAboutToEnd = 1s;
 
+constexpr Duration kLaggingLatency = 250ms;
+constexpr size_t kMostRushedRings = 2;
+// A witness that never gets to hear a host out must not keep it from its verdict for good.
+constexpr int kMostFencesOfAWord = 3;
+
 size_t byte_of(HostId id) { return (id - 1) % Pulse::Hosts().rests.size(); }
 
 // A byte stands for its square times this, so it is most exact as the word is about to end.
@@ -35,6 +40,13 @@ Duration wait_for_a_watcher(const Disks& disks) { return 2 * disks.timers().fenc
 bool is_watched(const Disks& disks, const Roster& roster, HostId id) {
   const Timers& timers = disks.timers();
   return roster.watched(id) >= disks.scheduler().now() - timers.expiry + timers.refresh();
+}
+
+bool speaks_of(const Roster& roster, HostId id, Time date) {
+  const Time watched = roster.watched(id);
+  if (roster.are_many() && (watched == kLongAgo || watched < date - roster.span(id).fence))
+    return false;
+  return may_run(roster, id);
 }
 
 // How much longer the peer's word holds for that host.
@@ -152,20 +164,44 @@ bool may_run(const Roster& roster, HostId id) {
   return !roster.retired(id, epoch) && !(record.left && record.stamp.epoch == epoch);
 }
 
+DiskSet lagging_disks(const Disks& disks) {
+  const Time lately = disks.scheduler().now() - disks.timers().fence / 2;
+  return disks.usable() & disks.where([&](size_t d) {
+    return disks[d].latency() > kLaggingLatency && disks[d].last_answer() > lately;
+  });
+}
+
+DiskSet worth_rushing(const Disks& disks, size_t rings) {
+  return rings <= kMostRushedRings ? lagging_disks(disks) : DiskSet();
+}
+
+Time hearing_out_due(const Disks& disks, const Roster& roster, HostId id) {
+  const Time now = disks.scheduler().now();
+  if (disks_of(roster, id).count() > disks.majority() || disks.size() == 1 ||
+      !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
+      !disks.scheduler().defends("a-slow-witness-hears-a-host-out"))
+    return kNever;
+  const Span span = roster.span(id);
+  const Time renewed = now - roster.silence(id, now);
+  const Time expired = renewed + span.expiry_with_drift();
+  const bool is_over =
+      roster.heard_out(id) >= expired || now > renewed + kMostFencesOfAWord * span.fence;
+  return is_over ? kNever : expired;
+}
+
 // IDs may share a byte, and a live host must not cover for a dead one.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date) {
   Pulse::Hosts seen{};
   std::bitset<Pulse::Hosts().rests.size()> taken;
-  const bool are_many = roster.are_many();
   for (HostId id = 1; id <= roster.size(); ++id) {
-    if ((are_many && roster.watched(id) == kLongAgo) || !may_run(roster, id)) continue;
-    if (are_many && roster.watched(id) < date - roster.span(id).fence) continue;
+    if (!speaks_of(roster, id, date)) continue;
     const Duration span = roster.span(id).fence_with_drift();
     const Duration left = span - roster.silence(id, date);
     // It may be this host that is behind. Then the word must hold until its next, however late.
     const bool is_open = left > kAboutToEnd && !roster.stands_still(id) &&
                          disks.scheduler().defends("a-word-on-a-running-host-is-open");
-    const uint8_t rest = byte_for(is_open ? span : left);
+    const uint8_t rest =
+        byte_for(is_open || hearing_out_due(disks, roster, id) != kNever ? span : left);
     const size_t byte = byte_of(id);
     seen.rests[byte] = taken[byte] ? std::min(seen.rests[byte], rest) : rest;
     seen.parts.set(part_of(roster.size(), id));

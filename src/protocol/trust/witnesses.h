@@ -21,6 +21,15 @@ namespace tenure {
 // Whether the ID has a holder that has neither left nor had its verdict.
 bool may_run(const Roster& roster, HostId id);
 
+// The disks on which this host may be seconds behind, as a reader or as a writer.
+DiskSet lagging_disks(const Disks& disks);
+// Those, if so few rings can be read there in one round trip, ahead of other work.
+DiskSet worth_rushing(const Disks& disks, size_t rings);
+// With such a disk, it could see a late renewal, or tell of it, only after the verdict. So its word
+// on a host that has no disk to spare stays open until it has *heard the host out*: read its ring
+// after its expiry. Returns from when that can be done, or kNever if there is no need.
+Time hearing_out_due(const Disks& disks, const Roster& roster, HostId id);
+
 // For this host's next pulse, which has that date.
 Pulse::Hosts hosts_seen(const Disks& disks, const Roster& roster, Time date);
 void add_older_word(Pulse::Hosts& seen, const Pulse::Hosts& older, Duration age);

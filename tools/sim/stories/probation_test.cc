@@ -1,6 +1,7 @@
 // A host that has just started casts no ballot until it knows that its disks are no old copies.
 
 #include "sim/stories/restored_together.h"
+#include "sim/stories/retiming.h"
 
 namespace tenure::sim {
 namespace {
@@ -80,6 +81,23 @@ TEST_P(RestoredMajority, GenerationsRiseThoughTheCopiesShowHostsThatRan) {
   restore(0s);
   cluster.world.start(kRival, {.host_id = id});
   EXPECT_GT(ask(kRival, {.wait = 3min}).generation, first);
+}
+
+// T605. The hosts that the copies show have their verdicts well before the longest span is over.
+TEST(RestoredDisks, LetNoGenerationFallThoughTheirHostsHadShortSpans) {
+  RetimedStage cluster;
+  cluster.start_to_set("fast");
+  cluster.wait(5min);
+  const std::vector copies{cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
+  cluster.wait(10min);
+  const Generation first = cluster.acquire(kHolder, "vm").generation;
+  const HostId id = cluster.unused_id();
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.wait(1min);
+  for (const DiskNumber disk : {kA, kB, kC}) cluster.swap_disk(disk, copies[disk]);
+  cluster.wait(kReconnect);
+  cluster.world.start(kRival, {.host_id = id});
+  EXPECT_GT(cluster.acquire(kRival, "vm", 3min).generation, first);
 }
 
 TEST(Newcomer, IsGrantedWithinTwoRenewalsOfARunningPeer) {

@@ -164,29 +164,6 @@ TEST_P(OvertakenClaims, LeaveOneHostWithTheId) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, OvertakenClaims, testing::Range<uint64_t>(0, every_step().size()));
 
-// I3. The rival's first write must not hide the winner's lease from a host that has lost A.
-TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
-  struct Story : RepeatedEpochs {
-    explicit Story(Point point) : RepeatedEpochs(1) {
-      overtake_the_rival_at(point, [&] {
-        judge_the_holder();
-        cluster.when(kRival, Moment::kReadServed, [this](DiskNumber) {
-          cluster.hide(kHolder, {kA});
-          cluster.world.start(kHolder);
-        });
-      });
-    }
-    // The simulator objects if both are granted.
-    void TestBody() override {
-      cluster.wait(7980ms);
-      cluster.ask(kWitness, lease, 0s);
-      cluster.wait(50ms);
-      cluster.acquire(kHolder, lease, 5s);
-    }
-  };
-  for (const Point point : every_step(12)) Story(point).TestBody();
-}
-
 // With no repeated epoch, a verdict on a blind claimant serves every host as any other does.
 TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
   Stage cluster;

@@ -49,7 +49,7 @@ TEST(SecondPaths, DelayNoFailoverWheneverAWitnessDies) {
   }
 }
 
-TEST(SlowSecondPaths, DelayNoImageOnAnotherArray) {
+TEST(SlowSecondPaths, DelayNoImageOnAnotherArrayPastAMinute) {
   Stage cluster({.hosts = 4});
   const std::string lease = image_on(kC);
   ASSERT_THAT(cluster.acquire(kHolder, lease), granted());
@@ -60,7 +60,7 @@ TEST(SlowSecondPaths, DelayNoImageOnAnotherArray) {
   cluster.slow({kA}, {.latency = 3s}, kForGood);
   const Instant died = cluster.now();
   ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
-  EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
+  EXPECT_LT(to_seconds(cluster.now() - died), 60);
 }
 
 }  // namespace

@@ -112,7 +112,9 @@ TEST(Spans, ShrinkNoFasterThanTheWatchdogsDeadlineComes) {
 }
 
 TEST(Spans, OfAPulseThatIsIgnoredDoNotShortenTheOneBefore) {
-  RetimedStage cluster({.hostility = kHostile});
+  Hostility with_wwids = kHostile;
+  with_wwids.names_luns = true;
+  RetimedStage cluster({.hostility = with_wwids});
   cluster.acquire(kHolder, "vm");
   cluster.wait(1min);
   cluster.start_to_set("quick");

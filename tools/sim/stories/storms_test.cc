@@ -55,7 +55,12 @@ bool batches_after_many_deaths(HostNumber waiters) {
   Storm storm({.hosts = kHosts, .grouping = kTinyGroups}, 40);
   storm.wait(45s);
   const Calls calls = storm.race(1, 1 + waiters);
-  for (HostNumber host = kHosts - 10; host < kHosts; ++host) storm.kill_host(host);
+  // Five die in each half of the IDs, as a waiter watches only one.
+  Hosts idle = storm.world.all_hosts();
+  idle.erase(idle.begin(), idle.begin() + 1 + waiters);
+  std::ranges::sort(idle, {}, [&](HostNumber host) { return storm.id_of(host); });
+  idle.erase(idle.begin() + 5, idle.end() - 5);
+  for (const HostNumber host : idle) storm.kill_host(host);
   EXPECT_LT(storm.fail_over(kHolder, calls, 40), kFailover + 2s);
   return storm.reached("front: claimed in one batch");
 }

@@ -21,7 +21,9 @@ TEST(Verdicts, RenewalsThatReachOneDiskKeepNoHostAlive) {
 // The observer waits for the holder's ID, and naps past the fence time of the renewal before the
 // last that it saw. Then A loses that last one unseen, and C never had it.
 TEST(Verdicts, ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard) {
-  Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
+  Hostility with_wwids = kHostile;
+  with_wwids.names_luns = true;
+  Stage cluster({.timers = kRareRenewals, .hostility = with_wwids});
   cluster.acquire(kHolder, "vm");
   cluster.reboot(kRival, {.host_id = cluster.id_of(kHolder)});
   cluster.wait(2min);

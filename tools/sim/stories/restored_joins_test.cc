@@ -1,4 +1,4 @@
-// F1. A host that joins just after a restore may never renew on that disk while it is stale.
+// F1. A host that joins just after a restore can renew on that disk while it is stale.
 
 #include "sim/stories/stage.h"
 
@@ -6,7 +6,7 @@ namespace tenure::sim {
 namespace {
 
 TEST(RestoredJoins, RenewOnThatDiskWithAnySeed) {
-  for (uint64_t seed = 1; seed <= 16; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     Stage cluster({.seed = seed, .hosts = 6});
     const Storage old = cluster.contents(kC);
     cluster.wait(40s);

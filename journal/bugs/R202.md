@@ -1,0 +1,23 @@
+# R202. A join waits over a minute if one array stalls and another restarts
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc`
+- **Found by:** the sweep of crossed faults
+- **Known issue:** If one array stalls and a second restarts, no host can join until about 70 s after the stall began. Take a stalled array offline.
+
+## How it showed
+
+In run 593 a join took 30.3 s with `fast` timers, where 30.2 are allowed. It had passed only by its timing.
+
+## Cause
+
+A blind host claims no ID while a peer reaches a disk that has yet to be compared. An array that stalls on a standing connection counts as reached for a fence time and an expiry, as it may only be slow.
+
+## Fix
+
+None was tried. A shorter time would pass over a slow array, which may be the only one to show that an ID is taken.
+
+## Cost
+
+None.

@@ -1,0 +1,36 @@
+// journal/bugs/I3.md
+
+#include "sim/stories/repeated_epochs.h"
+
+namespace tenure::sim {
+namespace {
+
+// I3. The rival's first write must not hide the winner's lease from a host that has lost A.
+TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
+  struct Story : RepeatedEpochs {
+    Story(uint64_t seed, Point point) : RepeatedEpochs(seed) {
+      overtake_the_rival_at(point, [&] {
+        judge_the_holder();
+        cluster.when(kRival, Moment::kReadServed, [this](DiskNumber) {
+          cluster.hide(kHolder, {kA});
+          cluster.world.start(kHolder);
+        });
+      });
+    }
+    // The simulator objects if both are granted.
+    void TestBody() override {
+      cluster.wait(7980ms);
+      cluster.ask(kWitness, lease, 0s);
+      cluster.wait(50ms);
+      cluster.acquire(kHolder, lease, 5s);
+    }
+  };
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    for (const Point point : every_step(12)) {
+      if (!HasFailure()) Story(seed, point).TestBody();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
