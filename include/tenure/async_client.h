@@ -138,6 +138,9 @@ class AsyncClient {
   // Refused while a process holds the lease. It succeeds if that rescue has ended already.
   Expected<> give_back(std::string lease, uint64_t generation, OnDone done);
   Expected<> open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done);
+  // Says that this client will see its rescues through, so that `tenure run` settles none. It must
+  // then say so again within 30 s, or those that nobody has taken are given back.
+  Expected<> attend_rescues(OnDone done);
   // This host's own leases that have a definition, open rescues included. It reads no disk.
   Expected<> guests_here(std::function<void(Expected<std::vector<LostLease>>)> done);
   // Takes a lease off the list for good. It fails as kOutdated if the lease is not lost.

@@ -88,7 +88,8 @@ struct Estates {
 struct OpenRescue {
   std::string name;
   uint64_t generation = 0;
-  bool taken = false;  // Some process holds the lease.
+  bool taken = false;     // Some process holds the lease.
+  bool attended = false;  // Its rescuer will say whether the guest runs: see attend_rescues().
 };
 
 }  // namespace tenure

@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc`
 - **Found by:** the fix of [Z21](Z21.md)
-- **Known issue:** If a lost guest is started by hand, and that host dies or loses its disks for good during the last write before the grant, the lease stays in `tenure lost` with no definition. `tenure-ha` does not restart it, so start it again by hand. Rescues are not affected.
+- **Known issue:** If a lost guest is started by hand without libvirt, and that host dies or loses its disks for good during the last write before the grant, the lease stays in `tenure lost` with no definition. `tenure-ha` does not restart it, so start it again by hand. Rescues and starts by libvirt are not affected.
 
 **This is the price of Z21's fix.** It showed in 3 of 5,800 seeds with guests.
 

@@ -122,6 +122,10 @@ Expected<> AsyncClient::open_rescues(std::function<void(Expected<std::vector<Ope
       ask(impl_->conversation, {0, Action::kListRescues}, &LostReply::rescues, std::move(done)));
 }
 
+Expected<> AsyncClient::attend_rescues(OnDone done) {
+  return impl_->call(wire::AboutLost{0, Action::kAttend}, std::move(done));
+}
+
 Expected<> AsyncClient::guests_here(std::function<void(Expected<std::vector<LostLease>>)> done) {
   const auto leases = [](LostReply& reply) -> auto& { return reply.list.leases; };
   return without_id(ask(impl_->conversation, {0, Action::kListGuests}, leases, std::move(done)));

@@ -43,7 +43,13 @@ NodeEvents Host::node_events() {
 
 // No client was ever told of these grants, so nothing has been written under them.
 void Host::release_unclaimed() {
+  rescuers_.restore();
+  for (const OpenRescue& rescue : lost().rescues()) {
+    if (!rescue.taken && rescuers_.of(rescue.name) != nullptr)
+      claim({rescue.name, rescue.generation});
+  }
   for (const auto& [lease, generation, offered] : std::exchange(unclaimed_, {})) {
+    if (!offered) lost().note_taker(lease, Taker::kUnanswered);
     if (offered) {
       node_.close_offer(lease, generation, [] {});
     } else if (const Result<> released = node_.release(lease, ImageWrites::kEnded, [] {});
@@ -74,21 +80,6 @@ Node::RequestId Host::acquire(AcquireRequest request, std::function<void(Acquire
     --open_leases_;
     done(std::move(result));
   });
-}
-
-std::shared_ptr<bool> Host::note_taker(const std::string& lease) {
-  if (std::ranges::count(lost().rescues(), lease, &OpenRescue::name) == 0) return nullptr;
-  std::erase_if(takers_, [](const auto& taker) { return taker.second.expired(); });
-  auto is_answered = std::make_shared<bool>(false);
-  takers_[lease] = is_answered;
-  return is_answered;
-}
-
-Task<bool> Host::await_takers_answer(std::string lease) {
-  if (!takers_.contains(lease) || takers_.at(lease).expired()) co_return true;
-  const std::weak_ptr<bool> is_answered = takers_.at(lease);
-  while (!is_answered.expired() && !*is_answered.lock()) co_await loop_.scheduler().sleep(10ms);
-  co_return !is_answered.expired();
 }
 
 void Host::cancel(Node::RequestId request) {

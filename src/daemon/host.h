@@ -10,6 +10,7 @@
 #include "config/image_map.h"
 #include "daemon/event_file.h"
 #include "daemon/images/bundle_taker.h"
+#include "daemon/rescuers.h"
 #include "daemon/sessions/watched_names.h"
 #include "daemon/surveys.h"
 #include "monitor/monitor.h"
@@ -130,11 +131,7 @@ class Host {
   }
   void unwatch(Node::WatchId watch) { node_.unwatch(watch); }
   LostCalls& lost() { return node_.lost(); }
-  // For a grant to a client, which sets it once that client is answered. Null unless it is a
-  // rescue.
-  std::shared_ptr<bool> note_taker(const std::string& lease);
-  // False if the rescue's grant ends before the client that took it is answered.
-  Task<bool> await_takers_answer(std::string lease);
+  Rescuers& rescuers() { return rescuers_; }
   WatchedNames& watched_names() { return watched_names_; }
 
   Vitals vitals() const { return node_.vitals(); }
@@ -181,12 +178,12 @@ class Host {
   bool leaving_ = false;
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
-  std::map<std::string, std::weak_ptr<bool>> takers_;
   Notebook& notebook_;
   Node node_;
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;
   WatchedNames watched_names_;
+  Rescuers rescuers_{loop_, node_.lost(), notebook_};
   Together together_{loop_.scheduler(), node_};
   Surveys<Status> statuses_{loop_.scheduler()};
   Surveys<Answered<LostList>> lost_lists_{loop_.scheduler()};

@@ -20,6 +20,8 @@ class AwaitedClient {
   }
   ~AwaitedClient() { readable_.release(); }
 
+  Scheduler& scheduler() const { return scheduler_; }
+
   // `call` is invoked with the AsyncClient, the arguments and a callback.
   template <typename T = void, typename Call, typename... Arguments>
   Task<Expected<T>> ask(Call call, Arguments... arguments) {

@@ -2,6 +2,14 @@
 
 namespace tenure::ha {
 
+// The daemon gives this program's rescues back if it hangs.
+Task<> DaemonClient::keep_attending() {
+  for (;;) {
+    std::ignore = co_await client_.ask<void>(&AsyncClient::attend_rescues);
+    co_await client_.scheduler().sleep(5s);
+  }
+}
+
 Task<Expected<Estates>> DaemonClient::watch_estates(uint64_t seen) {
   return client_.ask<Estates>(&AsyncClient::watch_estates, seen);
 }

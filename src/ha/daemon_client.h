@@ -8,7 +8,7 @@ namespace tenure::ha {
 // The real daemon, through libtenure.
 class DaemonClient final : public LocalDaemon {
  public:
-  explicit DaemonClient(AwaitedClient& client) : client_(client) {}
+  explicit DaemonClient(AwaitedClient& client) : client_(client) { tasks_.spawn(keep_attending()); }
 
   Task<Expected<Estates>> watch_estates(uint64_t seen) override;
   Task<Expected<LostList>> lost(LostQuery query) override;
@@ -23,7 +23,10 @@ class DaemonClient final : public LocalDaemon {
   Task<Expected<>> record_rescue(LostLease guest, bool runs) override;
 
  private:
+  Task<> keep_attending();
+
   AwaitedClient& client_;
+  Tasks tasks_;
 };
 
 }  // namespace tenure::ha

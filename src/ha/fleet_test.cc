@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ha/test_fleet.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::ha {
 namespace {
@@ -181,6 +182,21 @@ TEST(Fleet, AFailedStartMovesOnUntilSomeHostSucceeds) {
   fleet.kill(1);
   EXPECT_LT(seconds_after_the_drain(fleet), 60);
   EXPECT_EQ(fleet.host(6).guests.size(), 20);
+}
+
+// K352.
+TEST(Fleet, OnlyLibvirtsHookSettlesAGuestWhoseStartHasFailed) {
+  TestFleet fleet(2);
+  fleet.prefix = wire::kGuestLeasePrefix;
+  const Guest& guest = fleet.add_guest(1);
+  fleet.start_time = std::chrono::seconds(fleet.config.start_timeout + 10);
+  fleet.kill(1);
+  fleet.env.run_for(fleet.start_time + 1min);
+  EXPECT_EQ(guest.state, Guest::kStarting);
+  fleet.stop_service(2);
+  fleet.boot(2);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(guest.state, Guest::kStarting);
 }
 
 TEST(Fleet, AGuestThatStartsNowhereIsTriedEverMoreRarely) {

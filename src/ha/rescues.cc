@@ -4,6 +4,7 @@
 
 #include "ha/insist.h"
 #include "ha/wording.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::ha {
 namespace {
@@ -12,13 +13,19 @@ constexpr Duration kLateAfterDrain = 500ms;
 constexpr Duration kPatienceAfterDrain = 30s;
 // A start that takes longer may be waiting for an array, so another may begin beside it.
 constexpr Duration kSlowStart = 10s;
-// A guest that has held its lease this long runs, whatever became of the command that started it.
+// A guest that outlives the command that was starting it by this long has nobody to speak for it,
+// and is taken to run. libvirt's guests have the hook.
 constexpr Duration kProofOfLife = 10s;
 // For a guest to take its lease, once the command that started it has succeeded.
 constexpr Duration kPatienceWithTakers = 30s;
 constexpr Duration kWarnEvery = 1min;
 constexpr Duration kFirstPoll = 10ms;
 constexpr Duration kLongestPoll = 500ms;
+
+// When a guest whose start has not succeeded counts as running all the same.
+Time proved_alive(const std::string& lease, Time now) {
+  return wire::is_guest_lease(lease) ? kNever : now + kProofOfLife;
+}
 
 }  // namespace
 
@@ -78,7 +85,8 @@ Task<> Rescues::rescue(LostLease guest) {
     } else {
       scheduler_.log(LogLevel::kWarning, "failed to start {}: {}", title, started.error());
     }
-    runs = co_await conclude(guest.name, *won, started ? Duration() : kProofOfLife);
+    runs = co_await conclude(guest.name, *won,
+                             started ? kLongAgo : proved_alive(guest.name, scheduler_.now()));
     if (runs) scheduler_.log(LogLevel::kInfo, "started {}", title);
     if (runs) record(guest, true);
     if (started && !runs)
@@ -188,10 +196,9 @@ Task<bool> Rescues::await_taker(std::string lease, uint64_t generation) {
   co_return false;
 }
 
-// Settles the rescue once a process has held its lease for `doubt`, and gives it back if none does.
+// Settles the rescue if a process holds its lease at `proved`, and gives it back if none does.
 // Returns whether the guest runs.
-Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Duration doubt) {
-  const Time proved = scheduler_.now() + doubt;
+Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Time proved) {
   while (const std::optional<OpenRescue> open = co_await find_open(lease, generation)) {
     if (!open->taken) {
       if (co_await daemon_.give_back(lease, generation)) co_return false;
@@ -208,7 +215,8 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Duration do
 // An earlier copy of this program was starting these when it ended.
 Task<> Rescues::adopt_open_rescues() {
   const auto adopt = [](Rescues& self, OpenRescue open) -> Task<> {
-    if (!co_await self.conclude(open.name, open.generation, kProofOfLife)) co_return;
+    const Time proved = proved_alive(open.name, self.scheduler_.now());
+    if (!co_await self.conclude(open.name, open.generation, proved)) co_return;
     self.scheduler_.log(LogLevel::kInfo, "found that {} has started", in_quotes(open.name));
     self.record({.name = open.name, .generation = open.generation}, true);
   };

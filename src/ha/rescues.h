@@ -42,7 +42,7 @@ class Rescues {
   Task<Result<>> start(Rescue& rescue, uint64_t generation);
   Task<bool> has_room_for(const LostLease& guest);
   Task<bool> await_taker(std::string lease, uint64_t generation);
-  Task<bool> conclude(std::string lease, uint64_t generation, Duration doubt);
+  Task<bool> conclude(std::string lease, uint64_t generation, Time proved);
   Task<> adopt_open_rescues();
   Task<std::optional<OpenRescue>> find_open(std::string lease, uint64_t generation);
   size_t starting() const;

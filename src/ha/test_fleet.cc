@@ -24,7 +24,7 @@ TestFleet::~TestFleet() {
 }
 
 Guest& TestFleet::add_guest(HostId host, int32_t priority, uint64_t memory) {
-  const std::string name = fmt::format("vm-{}", guests.size());
+  const std::string name = fmt::format("{}{}", prefix, guests.size());
   Guest& guest = guests.emplace_back();
   guest.lease = {.name = name,
                  .generation = ++clock_,

@@ -84,7 +84,8 @@ class TestFleet {
   TestEnv env;
   HaConfig config;
   Duration start_time = 1s;
-  DiskSet stalled;  // These arrays do not drain, though hosts reach them.
+  std::string prefix = "vm-";  // Of new guests' leases.
+  DiskSet stalled;             // These arrays do not drain, though hosts reach them.
   std::deque<Guest> guests;
   std::deque<Host> hosts;
   size_t ballots = 0;

@@ -106,7 +106,7 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const auto leases =
       guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
-  // A late start's grant would take the guest off the list of those that are lost.
+  // A late start would keep the guest's next rescuer waiting for its leases.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
   const Result<int> taken = vet_launch(libvirtd, *guest, [&] {
     const Expected<> held =

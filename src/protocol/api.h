@@ -59,6 +59,8 @@ struct AcquireRequest {
   bool tentative = false;
   // It continues work that has begun, and would do harm if it stopped now. So no cordon refuses it.
   bool is_admitted = false;
+  // Its holder has yet to start a guest. If that is lost, the grant is a rescue of it.
+  bool starts_guest = false;
 };
 
 struct Holder {

@@ -165,6 +165,19 @@ void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> 
   }));
 }
 
+bool LostCalls::note_taker(const std::string& lease, Taker taker) {
+  return leases_.lost() != nullptr && leases_.lost()->note_taker(lease, taker);
+}
+
+bool LostCalls::is_relisting(const std::string& lease) const {
+  return leases_.lost() != nullptr && leases_.lost()->is_relisting(lease);
+}
+
+bool LostCalls::is_open(const std::string& lease, Generation generation) const {
+  const std::optional<bool> reserved = leases_.is_reserved(lease, generation);
+  return reserved && (*reserved || leases_.lost()->is_rescuing(lease));
+}
+
 std::vector<LostLease> LostCalls::guests() const {
   return leases_.lost() != nullptr ? leases_.lost()->guests() : std::vector<LostLease>();
 }

@@ -16,6 +16,9 @@ class Leases;
 template <typename T = void>
 using Answered = tl::expected<T, AcquireResult>;
 
+// How far the client has come that was granted a lost lease.
+enum class Taker : uint8_t { kUnanswered, kRuns, kEnded };
+
 // A node's calls on lost leases and definitions, which tenure/async_client.h describes. A rescue is
 // an acquire with `if_lost`. No callback runs from inside its call.
 class LostCalls {
@@ -41,6 +44,14 @@ class LostCalls {
   void forget(std::string lease, Done<> done);
   // For tentative grants. Their holder may hear of them only once this has succeeded.
   void confirm(std::vector<std::string> leases, Time wait_ends, Done<> done);
+
+  // A grant that ends unanswered leaves its lease lost, and a rescue is settled only while its
+  // taker runs. Returns false if nothing depends on that.
+  bool note_taker(const std::string& lease, Taker taker);
+  // A guest that is taken back must not hear of that while this holds, or it could die unlisted.
+  bool is_relisting(const std::string& lease) const;
+  // Whether that rescue has yet to be taken or settled.
+  bool is_open(const std::string& lease, Generation generation) const;
 
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;

@@ -44,6 +44,7 @@ class Notebook {
     kReported = 'n',   // By lease: the newest term that a status has shown.
     kWill = 'l',       // Its head, its index, and the writes in flight.
     kRescue = 'q',     // By lease: one that has not ended.
+    kRescuer = 'Q',    // By lease: the client that made its rescue.
     kTold = 'v',       // By lease: the newest term and value that a watch has told of.
   };
 

@@ -114,7 +114,9 @@ auto fields(OneOf<Estate> auto& v) {
   return std::tie(v.host_id, v.leases, v.defined, v.token, v.host_name);
 }
 auto fields(OneOf<Estates> auto& v) { return std::tie(v.token, v.estates); }
-auto fields(OneOf<OpenRescue> auto& v) { return std::tie(v.name, v.generation, v.taken); }
+auto fields(OneOf<OpenRescue> auto& v) {
+  return std::tie(v.name, v.generation, v.taken, v.attended);
+}
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
                   v.wait_us);
@@ -164,6 +166,8 @@ template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
 constexpr size_t kOptionalFields<ForProcess> = 3;
+template <>
+constexpr size_t kOptionalFields<OpenRescue> = 1;
 
 }  // namespace
 }  // namespace tenure::wire

@@ -224,6 +224,7 @@ struct AboutLost {
     kSettle,
     kGiveBack,
     kForget,
+    kAttend,  // This one does not.
   };
 
   Id id = 0;

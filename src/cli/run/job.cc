@@ -143,14 +143,22 @@ Expected<> define(Client& client, const Job& job, uint64_t generation) {
   return client.define(lease, generation, *job.definition);
 }
 
-// A command that ends at once has failed to start. Its rescuer may not live to say otherwise.
+// A rescuer that attends says itself when the guest is up. With no such rescuer, a command that
+// has run for a while has started.
 void settle_once_started(const std::stop_token& ended, Client& client, const Job& job,
                          const Canceller* canceller) {
-  constexpr std::chrono::seconds kTimeToStart(10);
+  constexpr int kSecondsToStart = 10;
   std::mutex mutex;
   std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, ended, kTimeToStart, [] { return false; });
-  if (ended.stop_requested()) return;
+  for (int unattended = 0; unattended < kSecondsToStart;) {
+    std::condition_variable_any().wait_for(lock, ended, 1s, [] { return false; });
+    if (ended.stop_requested()) return;
+    const Expected<std::vector<OpenRescue>> open = client.open_rescues(canceller);
+    if (!open) continue;
+    const auto own = std::ranges::find(*open, *job.rescued, &OpenRescue::name);
+    if (own == open->end()) return;
+    unattended = own->attended ? 0 : unattended + 1;
+  }
   const Expected<> settled = client.settle(*job.rescued, 0, canceller);
   if (!settled && settled.error().code != ErrorCode::kCancelled)
     say("the rescue is not settled: " + settled.error().message);

@@ -7,7 +7,8 @@ namespace tenure {
 
 using Action = wire::AboutLost::Action;
 
-void LostRequests::serve(wire::AboutLost& request, Peer& peer) {
+void LostRequests::serve(wire::AboutLost& request, Peer& peer, uint64_t token) {
+  if (client_ == 0 && peer.privileged()) client_ = token != 0 ? token : scheduler_.random();
   if (host_.expired()) return send_(wire::Done{request.id, expired_error()});
   if (const Result<> started = start(request, peer); !started)
     send_(wire::Done{request.id, Error{ErrorCode::kRefused, started.error()}});
@@ -46,7 +47,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
   if (action == Action::kList || action == Action::kRead) {
     if (Result<> room = peer.user().check_room(Users::kReports, 1); !room) return room;
   }
-  if (action >= Action::kRead) {
+  if (action >= Action::kRead && action != Action::kAttend) {
     if (Result<> named = check_lease_name(lease); !named) return named;
   }
   switch (action) {
@@ -62,8 +63,16 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
     case Action::kListGuests:
       send_(wire::LostReply{.id = id, .list = {calls.guests()}});
       return {};
-    case Action::kListRescues:
-      send_(wire::LostReply{.id = id, .rescues = calls.rescues()});
+    case Action::kListRescues: {
+      std::vector<OpenRescue> open = calls.rescues();
+      for (OpenRescue& rescue : open) rescue.attended = host_.rescuers().is_attended(rescue);
+      send_(wire::LostReply{.id = id, .rescues = std::move(open)});
+      return {};
+    }
+    case Action::kAttend:
+      attends_ = true;
+      host_.rescuers().attend(client_);
+      send_(wire::Done{id});
       return {};
     case Action::kRead:
       calls.definition(lease, generation, answer(id, &wire::LostReply::definition, peer.user()));
@@ -80,7 +89,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
     case Action::kRescue:
       return rescue(request, peer.pid());
     case Action::kSettle:
-      settling_.spawn(settle(id, lease, generation));
+      calls.settle(lease, generation, confirm(id));
       return {};
     case Action::kGiveBack:
       calls.give_back(lease, generation, confirm(id));
@@ -98,24 +107,33 @@ Task<> LostRequests::watch(wire::Id id, uint64_t seen) {
   send_(wire::LostReply{.id = id, .estates = std::move(*estates)});
 }
 
-// A guest that dies before it hears of its grant must not pass for one that was stopped.
-Task<> LostRequests::settle(wire::Id id, std::string lease, Generation generation) {
-  if (co_await host_.await_takers_answer(lease))
-    co_return host_.lost().settle(lease, generation, confirm(id));
-  send_(wire::Done{id, Error{ErrorCode::kOutdated, "the process that took that rescue has ended"}});
+void LostRequests::once_relisted(std::vector<std::string> leases, std::function<void()> done) {
+  relisting_.spawn(await_relisted(std::move(leases), std::move(done)));
+}
+
+Task<> LostRequests::await_relisted(std::vector<std::string> leases, std::function<void()> done) {
+  for (const std::string& lease : leases) {
+    while (host_.lost().is_relisting(lease) && !host_.expired()) co_await scheduler_.sleep(2ms);
+  }
+  done();
 }
 
 Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {
   if (request.generation == 0 || request.generation == kAnyGeneration)
     return failure("a rescue needs the generation at which the lease is lost");
-  if (rescues_.size() >= 2 * kMaxLeasesPerHost) forget_ended_rescues();
+  // The last daemon may have died before it could answer.
+  if (const Rescuers::Rescuer* last = host_.rescuers().of(request.lease);
+      last != nullptr && last->client == client_ && last->request == request.id &&
+      host_.lost().is_open(request.lease, last->generation)) {
+    send_(wire::LostReply{.id = request.id, .generation = last->generation});
+    return {};
+  }
   // No guard is needed: a session ends these before it finishes.
-  const auto decided = [this, id = request.id](AcquireResult result) {
-    if (result.outcome != AcquireResult::Outcome::kGranted) {
-      rescues_.erase(id);
+  const auto decided = [this, id = request.id, lease = request.lease, pid](AcquireResult result) {
+    rescues_.erase(id);
+    if (result.outcome != AcquireResult::Outcome::kGranted)
       return send_(wire::Done{id, to_error(std::move(result))});
-    }
-    rescues_.at(id).generation = result.generation;
+    host_.rescuers().add(lease, {client_, id, pid, result.generation, attends_});
     host_.notebook().commit();
     send_(wire::LostReply{.id = id, .generation = result.generation});
   };
@@ -125,31 +143,23 @@ Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {
       .map([&](AcquireRequest asked) {
         asked.if_lost = request.generation;
         asked.reserves = true;
-        rescues_[request.id] = {request.lease, host_.acquire(std::move(asked), decided)};
+        rescues_[request.id] = host_.acquire(std::move(asked), decided);
       });
-}
-
-void LostRequests::forget_ended_rescues() {
-  std::set<Generation> open{0};
-  for (const OpenRescue& rescue : host_.lost().rescues()) open.insert(rescue.generation);
-  std::erase_if(rescues_,
-                [&](const auto& asked) { return !open.contains(asked.second.generation); });
 }
 
 void LostRequests::end(wire::Id id, const Error& error) {
   if (const auto watch = watches_.extract(id); watch && !watch.mapped().done())
     send_(wire::Done{id, error});
   const auto rescue = rescues_.extract(id);
-  if (!rescue) return;
-  const auto& [lease, request, generation] = rescue.mapped();
-  if (generation != 0) return host_.lost().give_back(lease, generation, [](const Answered<>&) {});
-  host_.cancel(request);
+  if (!rescue) return host_.rescuers().leave(client_, id);
+  host_.cancel(rescue.mapped());
   send_(wire::Done{id, error});
 }
 
 void LostRequests::end_all(const Error& error) {
   while (!watches_.empty()) end(watches_.begin()->first, error);
   while (!rescues_.empty()) end(rescues_.begin()->first, error);
+  host_.rescuers().leave(client_);
 }
 
 }  // namespace tenure

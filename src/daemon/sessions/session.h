@@ -62,8 +62,9 @@ class Session {
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
     bool reads_any_device = false;
-    std::map<uint32_t, std::weak_ptr<bool>> rescues;  // Grant::is_answered, by index.
-    Birth granted;                                    // No later than any grant in `unsent`.
+    std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
+    std::vector<std::string> presented;         // See LostCalls::is_relisting.
+    Birth granted;                              // No later than any grant in `unsent`.
   };
   struct Grant {
     Generation generation = 0;
@@ -82,7 +83,6 @@ class Session {
     bool offering = false;                        // It is then to be offered, and not released.
     Offspring offspring;                          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
-    std::shared_ptr<bool> is_answered;            // See Host::note_taker.
   };
   using Grants = std::multimap<std::string, Grant>;
   using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.
@@ -131,7 +131,7 @@ class Session {
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);
   void handle(wire::Watch& request);
-  void handle(wire::AboutLost& request) { lost_.serve(request, *peer_); }
+  void handle(wire::AboutLost& request) { lost_.serve(request, *peer_, token_); }
   void handle(wire::ForProcess& request);
   void handle(wire::Restart& request);
   void handle(wire::Flush& request);
@@ -209,6 +209,7 @@ class Session {
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
   static bool reads_any_device(const Grant& grant);
+  void note_takers(Taker taker);
   void prepare_decisions(wire::Id id);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);
@@ -240,7 +241,8 @@ class Session {
   // Not released yet, but perhaps taken. The client no longer writes for these.
   std::map<std::string, OpenOffer> offered_;
   Watching watches_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
-  LostRequests lost_{host_, [this](const wire::Reply& reply) { connection_.send(reply); }};
+  LostRequests lost_{loop_.scheduler(), host_,
+                     [this](const wire::Reply& reply) { connection_.send(reply); }};
   Places places_;
 
   std::string key_ = new_key(loop_);  // Of its notes.

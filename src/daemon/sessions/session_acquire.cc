@@ -220,8 +220,9 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
   made.offspring.granted = held_since(asked).value_or(acquires_[id].granted);
   made.has_value = !asked.value.empty();
-  made.is_answered = host_.note_taker(lease);
-  if (made.is_answered) acquires_[id].rescues[index] = made.is_answered;
+  const std::string& first = bundles_.first_of(lease);
+  if (host_.lost().note_taker(first, Taker::kUnanswered)) acquires_[id].were_lost[index] = first;
+  if (asked.presents != 0) acquires_[id].presented.push_back(first);
   note_grant(lease, add_grant(lease, made));
   // The offer of a share stands beside new shares, and only a take-back ends it.
   if (const auto open = offered_.find(lease);
@@ -283,6 +284,10 @@ void Session::prepare_decisions(wire::Id id) {
   peer_->once_enclosed(lifetime_.guard([this, id] {
     const auto open = acquires_.find(id);
     if (open == acquires_.end()) return;
+    if (!open->second.presented.empty()) {
+      return lost_.once_relisted(std::exchange(open->second.presented, {}),
+                                 [this, id] { prepare_decisions(id); });
+    }
     if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
     peer_->drop_stale_pages(lifetime_.guard(
         [this, id, count = open->second.unsent.size()] { send_decisions(id, count); }));
@@ -301,8 +306,8 @@ void Session::send_decisions(wire::Id id, size_t most) {
   unsent.erase(unsent.begin(), end);
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
-    const auto rescue = open->second.rescues.extract(decision.index);
-    if (rescue && !decision.error && !rescue.mapped().expired()) *rescue.mapped().lock() = true;
+    if (const auto lost = open->second.were_lost.extract(decision.index); lost && !decision.error)
+      host_.lost().note_taker(lost.mapped(), Taker::kRuns);
   }
   if (!unsent.empty()) {
     turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));
@@ -341,7 +346,10 @@ void Session::handle(wire::Abandon& request) {
                           : grant.request != request.id || decided.contains(grant.index);
     if (!seen) unseen.emplace_back(lease, grant.number);
   }
-  for (const auto& [lease, number] : unseen) release_unasked(lease, number, ImageWrites::kEnded);
+  for (const auto& [lease, number] : unseen) {
+    host_.lost().note_taker(bundles_.first_of(lease), Taker::kUnanswered);
+    release_unasked(lease, number, ImageWrites::kEnded);
+  }
   note_client();
 }
 

@@ -185,6 +185,7 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
       continue;
     settled[grant.index] = true;
     acquires_[request.id].reads_any_device |= reads_any_device(grant);
+    acquires_[request.id].presented.push_back(bundles_.first_of(lease));
     queue(request.id, {grant.index, grant.generation});
   }
   return settled;

@@ -145,6 +145,10 @@ void Session::check_offer(const std::string& lease, wire::Done& reply) const {
   }
 }
 
+void Session::note_takers(Taker taker) {
+  for (const auto& [lease, grant] : held_) host_.lost().note_taker(bundles_.first_of(lease), taker);
+}
+
 void Session::handle(wire::Flush& request) {
   const wire::Id id = request.id;
   if (std::exchange(flushing_, true))
@@ -156,6 +160,7 @@ void Session::handle(wire::Flush& request) {
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
+  note_takers(Taker::kEnded);
   // The release waits for its mounts, and says so in the status.
   constexpr size_t kMostDevices = 256;
   for (const auto& [lease, grant] : held_) {
@@ -166,6 +171,7 @@ void Session::handle(wire::Flush& request) {
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
   peer_->find_strays(only_images(), lifetime_.guard([this, scope, answer, ended](bool any) {
+    if (any) note_takers(Taker::kRuns);
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
     // A connection that holds nothing asks for another one.
     const auto has_image = [](const auto& held) { return held.second.has_image; };

@@ -119,6 +119,7 @@ class Ward {
   void take_fresh(Duration wait);
   void take_presented();
   void await_givers_writes();
+  void await_relisting();
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
   void undo_earlier_attempt(uint64_t token);

@@ -16,6 +16,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = 20ms;
+constexpr Duration kLookAtWillEvery = 2ms;
 // An offer that has been won cannot be handed back, so even a hold that does not wait has this.
 constexpr Duration kLeastWaitForGiver = 20s;
 // A giver that cannot drain, and whose process has ended, opens its offers this long after its last
@@ -149,7 +150,8 @@ void Ward::await_givers_writes() {
     const auto lease = leases_.find(name);
     return lease != leases_.end() && lease->second.use_after != kNever;
   });
-  if (hold_->error || gone_ || undrained == hold_->names.end()) return end_hold();
+  if (hold_->error || gone_) return end_hold();
+  if (undrained == hold_->names.end()) return await_relisting();
   const Time least = hold_->won + kLeastWaitForGiver + takers_extra();
   if (loop_.now() < std::max(hold_->asked + hold_->wait, least)) {
     hold_->next = &Ward::await_givers_writes;
@@ -158,6 +160,15 @@ void Ward::await_givers_writes() {
   fail_hold(*undrained, {.reason = "its image disks have not drained since it was handed over, so "
                                    "a write of its last holder's may still land"});
   end_hold();
+}
+
+void Ward::await_relisting() {
+  const auto is_relisting = [this](const AcquireRequest& request) {
+    return host_.lost().is_relisting(request.lease);
+  };
+  if (gone_ || std::ranges::none_of(hold_->presented, is_relisting)) return end_hold();
+  hold_->next = &Ward::await_relisting;
+  look_at_drains_.set(loop_.now() + kLookAtWillEvery);
 }
 
 }  // namespace tenure

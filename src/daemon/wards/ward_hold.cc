@@ -92,6 +92,7 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return refuse(lease.name, request.error());
   request->is_admitted = hold.is_admitted;
+  request->starts_guest = wire::is_guest_lease(lease.name);
   if (lease.shared && lease.presents != 0)
     return refuse(lease.name, "a process's shared leases are never offered");
   if (const auto found = leases_.find(lease.name); found != leases_.end()) {

@@ -173,6 +173,20 @@ Result<> undefine(const std::string& lease) {
       [&](Client client) { return client.undefine(lease, 0, &impatience); }));
 }
 
+// The generation of the guest's open rescue on this host, or 0.
+Result<uint64_t> open_rescue_of(const GuestStatus& guest) {
+  const auto open = Client::connect().and_then([](Client client) { return client.open_rescues(); });
+  if (!open) return failure("{}", open.error().message);
+  const auto found = std::ranges::find(*open, guest_lease(guest), &OpenRescue::name);
+  return found != open->end() ? found->generation : 0;
+}
+
+// Whether a lost guest was started by hand, and so perhaps from another definition.
+bool may_differ_from_lost(const Libvirtd& libvirtd, const std::string& name) {
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  return guest && guest->rescue == 0 && open_rescue_of(*guest).value_or(0) != 0;
+}
+
 }  // namespace
 
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
@@ -194,12 +208,9 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
 
 Result<> check_rescue_is_open(const GuestStatus& guest) {
   if (guest.rescue == 0 || guest.is_arriving()) return {};
-  const auto open = Client::connect().and_then([](Client client) { return client.open_rescues(); });
-  if (!open) return failure("{}", open.error().message);
-  const auto is_its = [&](const OpenRescue& rescue) {
-    return rescue.name == guest_lease(guest) && rescue.generation == guest.rescue;
-  };
-  if (std::ranges::any_of(*open, is_its)) return {};
+  const Result<uint64_t> open = open_rescue_of(guest);
+  if (!open) return failure("{}", open.error());
+  if (*open == guest.rescue) return {};
   return failure("the <rescue> in its metadata has ended, so this definition may be stale");
 }
 
@@ -208,7 +219,8 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
 Result<> note_start(const Libvirtd& libvirtd, const std::string& guest) {
   Changes changes(libvirtd, guest);
   return changes.note_running().and_then([&] {
-    return changes.is_any_unended() ? mark_as_changing(libvirtd, changes, guest) : Result<>();
+    const bool may_be_stale = changes.is_any_unended() || may_differ_from_lost(libvirtd, guest);
+    return may_be_stale ? mark_as_changing(libvirtd, changes, guest) : Result<>();
   });
 }
 

@@ -292,6 +292,24 @@ Task<std::optional<Outcome>> Ballots::foresee_drain(Bid& bid) {
   co_return undrained;
 }
 
+// No other host can win meanwhile. A claim counts all the same, as it may hide stray writes.
+Task<std::optional<Outcome>> Ballots::find_earlier_writer(Bid& bid) {
+  bid.writers.clear();
+  const Time blind_since = disks_.blind_since();
+  rounds_.note_claim();
+  bid.sight = co_await rounds_.next(bid);
+  if (auto reader = co_await list_suspects(bid)) co_return reader;
+  for (const HostId id : bid.suspects) {
+    const Epoch epoch = roster_.record(id).stamp.epoch;
+    if (std::optional<Outcome> rival = co_await clear(bid, id)) co_return rival;
+    if (roster_.record(id).stamp.epoch != epoch) co_return Outcome{Kind::kContended};
+  }
+  if (roster_.strays().changed_since(bid.sight.read_at) || disks_.blind_since() != blind_since ||
+      roster_.hidden().ids() != bid.hidden)
+    co_return Outcome{Kind::kContended};
+  co_return duties_.undrained(bid);
+}
+
 void Ballots::stand_in_line(Bid& bid) {
   if (bid.stage < Stage::kQueued && policy_.may_stand_in_line() &&
       handovers_.enter(bid, Stage::kQueued))

@@ -23,6 +23,8 @@ class Ballots {
   [[nodiscard]] bool may_grant(const Bid& bid) const;
   // If another host has won and is waiting for a drain: the drain that this bid would wait for too.
   Task<std::optional<Outcome>> foresee_drain(Bid& bid);
+  // For a lease that this host holds alone: what the bid's disks must wait for before any write.
+  Task<std::optional<Outcome>> find_earlier_writer(Bid& bid);
 
   // Shows other hosts that the bid waits, if there is room to.
   void stand_in_line(Bid& bid);

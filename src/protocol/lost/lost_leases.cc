@@ -9,6 +9,8 @@ constexpr Duration kCopyAgainAfter = 1s;
 // other rescue that is open.
 constexpr Duration kSettleTogether = 100ms;
 constexpr Duration kLongestSettling = 3s;
+// For a client to say that it has given up on its grant, or that its command has ended.
+constexpr Duration kTimeToHear = 2s;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -45,6 +47,7 @@ void LostLeases::start(const Holdings& kept) {
     std::string packed;
     std::apply([&](auto&... fields) { note.get(fields...); }, noted(rescue, packed));
     rescue.found.item = decode_index(packed, {}, disks_.layout()).value().items.at(0);
+    rescue.heard_by = scheduler_.now() + kTimeToHear;
   }
   for (auto& [lease, holding] : holdings_)
     holding.is_deferred = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
@@ -165,6 +168,14 @@ Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generatio
       co_return {};
     }
   }
+  if (asked.starts_guest && scheduler_.defends("a-start-is-a-rescue") &&
+      !(co_await estates_.find(lease)).empty()) {
+    std::optional<Estates::Lost> lost = co_await estates_.look_up(lease);
+    if (lost && lost->item.defined != Defined::kNone) {
+      co_await begin_rescue(std::move(*lost), generation, Rescue::Stage::kOpen);
+      co_return {};
+    }
+  }
   if (!asked.tentative) co_await sign(lease, generation);
   co_return {};
 }
@@ -204,11 +215,49 @@ void LostLeases::finish_signing(const std::string& lease) {
   Rescue& rescue = rescues_.at(lease);
   rescue.stage = Rescue::Stage::kGranted;
   rescue.is_redefined = true;
+  rescue.heard_by = scheduler_.now() + kTimeToHear;
   note(rescue);
-  tasks_.spawn([](LostLeases& self, Rescue granted) -> Task<> {
-    co_await self.write_receipts({granted.found});
-    self.end_rescue(granted.found.item.lease, granted.trial.generation);
-  }(*this, rescue));
+  tasks_.spawn(sign_once_heard(rescue));
+}
+
+Task<> LostLeases::sign_once_heard(Rescue granted) {
+  const std::string& lease = granted.found.item.lease;
+  if (scheduler_.defends("receipt-awaits-its-taker"))
+    co_await await_taker(lease, Rescue::Stage::kGranted);
+  if (Rescue& now = rescues_.at(lease); now.taker == Taker::kUnanswered) {
+    now.stage = Rescue::Stage::kUngranted;
+    note(now);
+    co_return co_await give_back(lease);
+  }
+  co_await write_receipts({granted.found});
+  end_rescue(lease, granted.trial.generation);
+}
+
+// Returns once the grant is known to be in use, has been released, or has left that stage.
+Task<> LostLeases::await_taker(std::string lease, Rescue::Stage stage) {
+  const Generation generation = held(lease);
+  while (is_at(lease, stage) && generation != 0 && held(lease) == generation) {
+    const Rescue& rescue = rescues_.at(lease);
+    const bool is_ending = stage == Rescue::Stage::kOpen && holdings_.at(lease).rests;
+    const Time due = rescue.taker == Taker::kRuns && !is_ending ? rescue.heard_by : kNever;
+    if (scheduler_.now() >= due) break;
+    co_await changed_.wait(due);
+  }
+}
+
+bool LostLeases::note_taker(const std::string& lease, Taker taker) {
+  Rescue* const rescue = find_rescue(lease, held(lease));
+  if (rescue == nullptr) return false;
+  rescue->taker = taker;
+  if (rescue->stage == Rescue::Stage::kGranted) rescue->heard_by = scheduler_.now() + kTimeToHear;
+  changed_.notify();
+  return true;
+}
+
+// An offer or a definition shows that an ordinary grant has been heard of.
+void LostLeases::note_use(const std::string& lease) {
+  if (is_at(lease, Rescue::Stage::kGranted) && note_taker(lease, Taker::kRuns))
+    rescues_.at(lease).heard_by = kLongAgo;
 }
 
 Task<> LostLeases::before_confirming(std::string lease) {
@@ -227,7 +276,7 @@ void LostLeases::confirm(const std::string& lease) {
     return;
   }
   holdings_.at(lease).is_deferred = false;
-  will_.add(lease, holdings_.at(lease), 0);
+  will_.add(lease, holdings_.at(lease));
 }
 
 Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation, Rescue::Stage stage) {
@@ -327,6 +376,7 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   open.stage = Rescue::Stage::kSettling;
   open.is_redefined = open.is_redefined || change;
   note(open);
+  changed_.notify();
   const Rescue rescue = open;
   const Generation generation = rescue.trial.generation;
   if (!change) {
@@ -359,7 +409,8 @@ void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding)
   const bool signs = is_at(asked.lease, Rescue::Stage::kUngranted);
   if (signs) finish_signing(asked.lease);
   noted.is_deferred = asked.tentative || (is_rescuing(asked.lease) && !signs);
-  will_.add(asked.lease, noted, asked.presents);
+  noted.presented = asked.presents;
+  will_.add(asked.lease, noted);
 }
 
 void LostLeases::note_end_of_bid(const std::string& lease) {
@@ -374,6 +425,7 @@ void LostLeases::note_rest(const std::string& lease, bool offered) {
   if (holdings_.contains(lease)) holdings_.at(lease).rests = true;
   released_.notify();
   will_.rest(lease);
+  if (offered) note_use(lease);
   const auto rescue = rescues_.find(lease);
   if (offered && rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
     tasks_.spawn(settle_unasked(lease));
@@ -381,6 +433,7 @@ void LostLeases::note_rest(const std::string& lease, bool offered) {
 
 void LostLeases::note_release(const std::string& lease) {
   holdings_.erase(lease);
+  changed_.notify();
   released_.notify();
   will_.drop(lease);
   if (is_at(lease, Rescue::Stage::kOpen) || is_at(lease, Rescue::Stage::kUngranted))
@@ -403,17 +456,25 @@ Task<> LostLeases::catch_up(const std::string& lease) {
   }
 }
 
-bool LostLeases::has_trial(const std::string& lease) const {
-  const auto rescue = rescues_.find(lease);
-  return rescue == rescues_.end() || rescue->second.found.item.trial != kNoSlot;
+// With no trial, it would stay listed for as long as it was open.
+void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
+  Holding& holding = holdings_.at(lease);
+  holding.image_disks = image_disks;
+  if (!is_at(lease, Rescue::Stage::kOpen)) return;
+  will_.add(lease, holding);
+  if (rescues_.at(lease).found.item.trial == kNoSlot) tasks_.spawn(settle_unasked(lease));
 }
 
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
                                     std::optional<Will::Change> change) {
+  const Generation meant = generation != 0 ? generation : held(lease);
+  // A guest that dies before it hears of its grant, or has failed, must not pass for one that runs.
+  if (!change) co_await await_taker(lease, Rescue::Stage::kOpen);
+  note_use(lease);
   while (is_at(lease, Rescue::Stage::kGranted)) co_await changed_.wait();
   const auto holding = holdings_.find(lease);
   Result<bool> changed = false;
-  if (holding != holdings_.end() && (generation == 0 || generation == holding->second.generation)) {
+  if (holding != holdings_.end() && meant == holding->second.generation) {
     changed = true;
     if (rescues_.contains(lease)) {
       changed = co_await settle(lease, std::move(change));

@@ -11,11 +11,12 @@ namespace tenure::wills {
 // Keeps the list of lost leases true as this host's grants begin and end:
 //
 // - A request can fail with its last write on one disk. So just before an exclusive grant of a lost
-//   lease comes a trial, which can be given back, and the receipt follows the grant. Only an item
-//   with no room for a trial has its receipt first.
+//   lease comes a trial, which can be given back, and the receipt follows once the client has had
+//   time to disown the grant. Only an item with no room for a trial has its receipt first.
 // - A share writes neither, and nor does a tentative grant that is released unconfirmed.
 // - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
+// - A guest's start is a rescue even if nobody asked for one, since it may yet fail.
 // - A lease leaves this host's will before any other host can be granted it.
 class LostLeases {
  public:
@@ -32,14 +33,14 @@ class LostLeases {
   // Call one of these after that, and the second even if it was cancelled.
   void note_grant(const AcquireRequest& asked, const Holding& holding);
   void note_end_of_bid(const std::string& lease);
+  // A reserved grant has passed to a holder that writes to those disks.
+  void note_taken(const std::string& lease, DiskSet image_disks);
   // Its holder has ended. Only an offer settles a rescue.
   void note_rest(const std::string& lease, bool offered);
   void note_release(const std::string& lease);
   // No other host may see a release or an offer while this holds.
   bool is_behind(const std::string& lease) const;
   Task<> catch_up(const std::string& lease);
-  // Whether the lease shows as being rescued. A full will may have no room for that.
-  bool has_trial(const std::string& lease) const;
   bool is_rescuing(const std::string& lease) const { return rescues_.contains(lease); }
   // For a bid that waits for a drain, so that its grant then has less to do. `granted_as` is
   // its generation if only that drain is left, and otherwise 0.
@@ -58,6 +59,8 @@ class LostLeases {
   Generation held(const std::string& lease) const;
   Task<> before_confirming(std::string lease);
   void confirm(const std::string& lease);
+  bool note_taker(const std::string& lease, Taker taker);
+  bool is_relisting(const std::string& lease) const { return will_.is_relisting(lease); }
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
@@ -72,6 +75,9 @@ class LostLeases {
     Trial trial;
     Stage stage = Stage::kOpen;
     bool is_redefined = false;  // Its old definition must not be read any more.
+    // A successor does not know these. It hears again from a taker that has anything to say.
+    Taker taker = Taker::kRuns;
+    Time heard_by = kLongAgo;  // Its taker has had time for that by then.
   };
 
   Task<> hurry_through_takeovers();
@@ -80,6 +86,9 @@ class LostLeases {
   Task<> sign(std::string lease, Generation generation);
   bool is_at(const std::string& lease, Rescue::Stage stage) const;
   void finish_signing(const std::string& lease);
+  Task<> sign_once_heard(Rescue granted);
+  Task<> await_taker(std::string lease, Rescue::Stage stage);
+  void note_use(const std::string& lease);
   Task<> begin_rescue(Estates::Lost lost, Generation generation, Rescue::Stage stage);
   Task<> resume_rescue(Rescue rescue);
   Task<> await_copy(const Rescue& rescue);

@@ -10,12 +10,19 @@ using enum WillSpace::Use;
 
 constexpr const char* kHeadNote = "head";
 constexpr const char* kIndexNote = "index";
+constexpr const char* kDatesNote = "dates";
 
 // A host that keeps being granted leases lists them ever later, up to once a second.
 constexpr Duration kListAfter = 20ms;
 constexpr Duration kListEvery = 1s;
 constexpr int kStepsToSlowest = 16;
 constexpr Duration kForgiveAfter = 10min;
+
+// Since when a guest has run, if it has deaths to be forgiven.
+struct Date {
+  uint64_t slot = 0;
+  Time since;
+};
 
 }  // namespace
 
@@ -40,22 +47,36 @@ void Will::start(const Holdings& kept) {
     start_from(head, packed, decode_index(packed, head, disks_.layout()).value_or(Index()),
                head.epoch == self_.epoch);
     ready_ = was_durable;
-    // The last daemon may have died as it took one off the list.
-    for (const auto& [slot, item] : items_) {
+    std::string_view dates;
+    notes[kDatesNote].get(dates);
+    Notebook::Note each(dates);
+    for (size_t left = dates.size() / sizeof(Date); left > 0; --left) {
+      Date date;
+      each.get(date);
+      if (items_.contains(date.slot) && scheduler_.defends("will-keeps-its-dates"))
+        items_.at(date.slot).since = date.since;
+    }
+    // The last daemon may have died as it took one off the list, or put one back.
+    for (auto& [slot, item] : items_) {
+      if (!item.inherited && item.state == State::kListed && !(was_durable && item.sure))
+        item.listed_by = hurry() + 1;
       if (!was_durable && item.state != State::kListed) unlisting_[item.lease] = hurry();
     }
     list_soon();
   }
   for (const auto& [lease, slot] : std::unordered_map(held_)) {
     const auto holding = kept.find(lease);
-    if (holding == kept.end() || holding->second.generation != items_.at(slot).generation) {
+    if (holding != kept.end() && holding->second.presented == items_.at(slot).generation &&
+        scheduler_.defends("take-back-outlasts-a-restart")) {
+      add(lease, holding->second);
+    } else if (holding == kept.end() || holding->second.generation != items_.at(slot).generation) {
       drop(lease);
     } else if (holding->second.rests) {
       rest(lease);
     }
   }
   for (const auto& [lease, holding] : kept) {
-    if (!held_.contains(lease)) add(lease, holding, 0);
+    if (!held_.contains(lease)) add(lease, holding);
   }
   tasks_.spawn(keep_writing());
 }
@@ -158,8 +179,10 @@ Task<> Will::write() {
   std::array<uint8_t, kSectorBytes> sector{};
   std::ranges::copy(*out.finish().data, sector.begin());
   notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, false);
-  if (!unnoted_index_.empty())
+  if (!unnoted_index_.empty()) {
     notebook_.put(Notebook::Kind::kWill, kIndexNote, std::exchange(unnoted_index_, {}));
+    note_dates();
+  }
 
   WillCopies::Parts parts{index_};
   for (const auto& [slot, item] : items_) {
@@ -172,6 +195,16 @@ Task<> Will::write() {
   co_await copies_.write(head_, std::move(parts), ready_ ? space_.own_slots() : Range{0, 0},
                          awaited);
   notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, true);
+}
+
+void Will::note_dates() {
+  std::string dates;
+  for (const auto& [slot, item] : items_) {
+    const Date date{slot, item.since};
+    if (!item.inherited && item.hosts_lost > 0)
+      dates.append(reinterpret_cast<const char*>(&date), sizeof date);
+  }
+  notebook_.put(Notebook::Kind::kWill, kDatesNote, dates);
 }
 
 void Will::count_items() {
@@ -224,6 +257,7 @@ void Will::note_durable() {
   for (auto next = items_.begin(); next != items_.end();) {
     Own& item = (next++)->second;
     item.sure = item.sure || item.place;
+    if (item.listed_by > durable_) hurry();
     if (item.gone_after == 0) continue;
     free(item);
     items_.erase(std::prev(next));
@@ -291,9 +325,9 @@ void Will::drop_inherited(Slot slot) {
   list_soon();
 }
 
-void Will::add(const std::string& lease, const Holding& holding, Generation presented) {
+void Will::add(const std::string& lease, const Holding& holding) {
   Own* const item = find(lease);
-  if (item == nullptr || item->generation != presented || item->defined == Defined::kNone) {
+  if (item == nullptr || item->generation != holding.presented || item->defined == Defined::kNone) {
     drop(lease);
     waiting_[lease] = {holding, scheduler_.now()};
     if (!holding.is_deferred) list_soon();
@@ -305,7 +339,7 @@ void Will::add(const std::string& lease, const Holding& holding, Generation pres
   item->sure = false;
   item->place.reset();
   needs_index_ = true;
-  hurry();
+  item->listed_by = hurry() + 1;  // The version after its first confirms an item.
 }
 
 void Will::list_soon() {

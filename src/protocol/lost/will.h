@@ -18,7 +18,8 @@ struct Holding {
   bool rests = false;  // It is on offer, or its holder has ended.
   // A rescue, or a tentative grant. It has no item until it is changed, or added again.
   bool is_deferred = false;
-  uint32_t user = 0;  // As in AcquireRequest.
+  Generation presented = 0;  // The offer that it took.
+  uint32_t user = 0;         // As in AcquireRequest.
 };
 using Holdings = std::map<std::string, Holding>;
 
@@ -47,9 +48,13 @@ class Will {
     if (!ready_) hurry();
   }
 
-  // A lease is listed a moment later, so a brief grant costs nothing. `presented` keeps the
-  // definition, if that offer was this host's.
-  void add(const std::string& lease, const Holding& holding, Generation presented);
+  // A lease is listed a moment later, so a brief grant costs nothing. One that took this host's own
+  // offer keeps the definition.
+  void add(const std::string& lease, const Holding& holding);
+  // Whether such a one would not be listed yet.
+  bool is_relisting(const std::string& lease) const {
+    return held_.contains(lease) && items_.at(held_.at(lease)).listed_by > durable_;
+  }
   void rest(const std::string& lease) { unlist(lease, Item::State::kResting); }
   void drop(const std::string& lease) { unlist(lease, Item::State::kDropped); }
   // No other host may be granted the lease until this is false.
@@ -80,6 +85,7 @@ class Will {
     bool shown = false;             // Some version lists it.
     uint64_t gone_after = 0;        // The version that drops it.
     uint64_t copied_tag = 0;        // Of the lost body that it was set aside for.
+    uint64_t listed_by = 0;         // The version that lists it again, after a take-back.
     Time since;
     uint64_t changes = 0;
   };
@@ -92,6 +98,7 @@ class Will {
   Task<> keep_writing();
   Task<> await_work();
   Task<> write();
+  void note_dates();
   void make_index();
   void count_items();
   void note_durable();

@@ -83,7 +83,7 @@ Task<> Leases::serve(std::string name) {
     if (!lease.when_written.empty()) {
       co_await write_state(name, lease);
     } else if (const RequestId taker = taker_of(lease); taker != 0) {
-      pass_on(name, lease, taker);
+      co_await serve_taker(name, lease, taker);
     } else if (const std::optional<RequestId> id = next_in_line(name, lease)) {
       co_await pursue(name, lease, *id);
       if (lost_) lost_->note_end_of_bid(name);

@@ -177,6 +177,8 @@ class Leases {
   Task<bool> ask_wills(RequestId id, const Bid& bid);
   bool is_being_granted(RequestId id) const;
   RequestId taker_of(const Lease& lease) const;
+  Task<> serve_taker(const std::string& name, Lease& lease, RequestId id);
+  Task<> widen(const std::string& name, Lease& lease, RequestId id);
   void pass_on(const std::string& name, Lease& lease, RequestId id);
 
   void hold(Lease& lease, RequestId id, const Bid& bid);

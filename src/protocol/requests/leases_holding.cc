@@ -16,6 +16,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.user = requests_.at(id).asked.user;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
+  if (lease.is_reserved) note(bid.lease, lease);
   if (lost_)
     lost_->note_grant(
         requests_.at(id).asked,

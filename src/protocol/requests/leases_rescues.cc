@@ -2,10 +2,17 @@
 
 #include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
+#include "protocol/requests/refusal.h"
 
 namespace tenure {
 
+namespace {
+
 using State = LeaseState;
+
+constexpr Duration kLookAgainAfter = 250ms;
+
+}  // namespace
 
 void Leases::start_wills() {
   if (!lost_) return;
@@ -14,6 +21,7 @@ void Leases::start_wills() {
     if (lease.is_held())
       kept[name] = {.generation = lease.holder.generation,
                     .image_disks = lease.image_disks,
+                    .presented = handovers_->taken(name),
                     .user = lease.user};
     if (lease.state == State::kOffered)
       kept[name] = {offered(name), handovers_->offer(name).drained, true};
@@ -75,25 +83,56 @@ Leases::RequestId Leases::taker_of(const Lease& lease) const {
   if (!lease.is_reserved || shut_ || !member_->live()) return 0;
   const auto taker = std::ranges::find_if(lease.queue, [&](RequestId id) {
     const AcquireRequest& asked = requests_.at(id).asked;
-    return asked.user == 0 && !asked.shared && asked.if_lost == 0 &&
+    return asked.user == 0 && !asked.shared && asked.if_lost == 0 && check_cordon_for(asked) &&
            (asked.presents == 0 || asked.presents == lease.holder.generation);
   });
   return taker == lease.queue.end() ? 0 : *taker;
 }
 
-// Nobody has written under the grant, so it serves as it is, if its ballot waited for those disks.
-// Otherwise the request must win the lease for itself.
-void Leases::pass_on(const std::string& name, Lease& lease, RequestId id) {
-  AcquireRequest& asked = requests_.at(id).asked;
-  const bool is_rescue = lost_->has_trial(name);
-  if (!is_rescue || (image_disks_of(id) & ~lease.image_disks).any() ||
-      (!asked.value.empty() && !publish(name, asked.value, [] {}))) {
-    asked.presents = 0;
-    lease.presenters.erase(id);
-    if (is_rescue && lost_->is_rescuing(name)) asked.if_lost = lease.holder.generation;
-    release(name, ImageWrites::kEnded, [] {});
-    return;
+// Returns once the request has the grant, or is no longer its taker.
+Task<> Leases::serve_taker(const std::string& name, Lease& lease, RequestId id) {
+  Tasks widening;
+  const auto has_its_disks = [&] { return (image_disks_of(id) & ~lease.image_disks).none(); };
+  if (!has_its_disks()) widening.spawn(widen(name, lease, id));
+  const auto is_over = [&] { return taker_of(lease) != id || !lease.when_written.empty(); };
+  co_await lease.changed.until([&] { return is_over() || has_its_disks(); });
+  if (!is_over()) pass_on(name, lease, id);
+}
+
+// The grant's ballot did not wait for that request's disks. They drain under the grant, since a
+// release would let another host in. Even a request that does not wait has time for one check.
+Task<> Leases::widen(const std::string& name, Lease& lease, RequestId id) {
+  AcquireRequest asked = requests_.at(id).asked;
+  asked.presents = 0;
+  const Time deadline =
+      std::max(requests_.at(id).deadline, scheduler_.now() + 2 * disks_.timers().drain);
+  Bid bid(name, asked, image_disks_of(id), lease.holder.generation);
+  bid.stage = Bid::Stage::kWon;
+  while (scheduler_.defends("rescue-drains-its-takers-disks")) {
+    std::optional<Outcome> obstacle = co_await ballots_->find_earlier_writer(bid);
+    if (!obstacle && strays_->find(name) != nullptr)
+      obstacle = {.kind = Outcome::Kind::kAbandoned,
+                  .host = strays_->find(name)->holder,
+                  .undrained = strays_->find(name)->undrained};
+    if (!obstacle) break;
+    if (!is_pending(id)) co_return;
+    if (scheduler_.now() >= deadline) co_return withdraw(id)(explain(*obstacle, asked));
+    co_await scheduler_.sleep(kLookAgainAfter);
   }
+  Entry entry = *member_->ledger().find(name);
+  entry.name_disks(entry.named_disks() | NamedDisks{bid.image_disks});
+  member_->write(entry);
+  co_await member_->mirror().await_durable(member_->mirror().newest());
+  lease.image_disks |= bid.image_disks;
+  lease.changed.notify();
+}
+
+// Nobody has written under the grant, so it serves as it is.
+void Leases::pass_on(const std::string& name, Lease& lease, RequestId id) {
+  const AcquireRequest& asked = requests_.at(id).asked;
+  const Result<> published = asked.value.empty() ? Result<>() : publish(name, asked.value, [] {});
+  if (!published) return withdraw(id)(refused(published.error()));
+  lost_->note_taken(name, lease.image_disks);
   scheduler_.reached("lost: passed a rescue on");
   lease.is_reserved = false;
   Entry entry = *member_->ledger().find(name);

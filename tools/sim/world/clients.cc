@@ -51,7 +51,8 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
                          .shared = ask.shared,
                          .value = ask.value,
                          .pid = ask.pid,
-                         .if_lost = ask.if_lost};
+                         .if_lost = ask.if_lost,
+                         .starts_guest = ask.starts_guest};
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {

@@ -25,6 +25,7 @@ struct Ask {
   std::string value;
   uint32_t pid = 0;
   Generation if_lost = 0;
+  bool starts_guest = false;
   bool only_grants = false;  // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.

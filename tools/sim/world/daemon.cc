@@ -128,7 +128,9 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       if (result.clean) context_.reach("sim: a clean offer is taken");
       Ledger::Grant& grant = context_.ledger.grants[request.lease][result.generation];
       std::tie(grant.host, grant.boot) = std::pair(name_.host, name_.boot);
-      const bool rescues = request.if_lost != 0 && request.if_lost != kAnyGeneration;
+      const bool rescues =
+          (request.if_lost != 0 && request.if_lost != kAnyGeneration) ||
+          (request.starts_guest && node_->lost().is_open(request.lease, result.generation));
       // A daemon that a trap has killed still runs to the end of its step, to no effect.
       if (!rescues && !request.shared && !request.tentative)
         process().emit([this, &grant] { grant.settle(process().now()); });

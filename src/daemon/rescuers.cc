@@ -1,0 +1,89 @@
+#include "daemon/rescuers.h"
+
+#include "base/in_quotes.h"
+
+namespace tenure {
+namespace {
+
+// Looks are counted in the place of time, so that a pause of the daemon is not held against
+// anybody.
+constexpr Duration kLookEvery = 1s;
+constexpr int kMostSilentLooks = 30;
+
+}  // namespace
+
+void Rescuers::restore() {
+  for (auto [lease, noted] : notebook_.inherited(Notebook::Kind::kRescuer)) {
+    Rescuer rescuer;
+    noted.get(rescuer.client, rescuer.request, rescuer.pid, rescuer.generation, rescuer.attends);
+    add(lease, rescuer);
+    if (auto process = Process::open(loop_.io(), rescuer.pid))
+      by_lease_.at(lease).process = std::move(*process);
+  }
+  end([](const std::string&, const Watched& rescuer) { return rescuer.process == nullptr; });
+}
+
+void Rescuers::note(const std::string& lease) {
+  const Rescuer& rescuer = by_lease_.at(lease);
+  notebook_.put(Notebook::Kind::kRescuer, lease, rescuer.client, rescuer.request, rescuer.pid,
+                rescuer.generation, rescuer.attends);
+}
+
+void Rescuers::add(const std::string& lease, Rescuer rescuer) {
+  by_lease_[lease] = {rescuer};
+  note(lease);
+  if (!std::exchange(is_looking_, true)) tasks_.spawn(keep_looking());
+}
+
+const Rescuers::Rescuer* Rescuers::of(const std::string& lease) const {
+  const auto found = by_lease_.find(lease);
+  return found == by_lease_.end() ? nullptr : &found->second;
+}
+
+bool Rescuers::is_attended(const OpenRescue& rescue) const {
+  const Rescuer* const rescuer = of(rescue.name);
+  return rescuer != nullptr && rescuer->generation == rescue.generation && rescuer->attends;
+}
+
+void Rescuers::attend(uint64_t client) {
+  for (auto& [lease, rescuer] : by_lease_) {
+    if (rescuer.client != client) continue;
+    rescuer.silent_looks = 0;
+    if (!std::exchange(rescuer.attends, true)) note(lease);
+  }
+}
+
+void Rescuers::leave(uint64_t client, std::optional<wire::Id> request) {
+  end([&](const std::string&, const Watched& rescuer) {
+    return rescuer.client == client && (!request || rescuer.request == request);
+  });
+}
+
+Task<> Rescuers::keep_looking() {
+  while (!by_lease_.empty()) {
+    co_await loop_.scheduler().sleep(kLookEvery);
+    end([this](const std::string& lease, Watched& rescuer) {
+      if (!lost_.is_open(lease, rescuer.generation)) return true;
+      if (rescuer.process && rescuer.process->exited()) return true;
+      if (!rescuer.attends || ++rescuer.silent_looks <= kMostSilentLooks) return false;
+      loop_.scheduler().log(LogLevel::kWarning, "process {} hangs, so it no longer rescues {}",
+                            rescuer.pid, in_quotes(lease));
+      return true;
+    });
+  }
+  is_looking_ = false;
+}
+
+// A rescue that a process has taken stays open.
+void Rescuers::end(const std::function<bool(const std::string& lease, Watched&)>& picks) {
+  for (auto next = by_lease_.begin(); next != by_lease_.end();) {
+    auto& [lease, rescuer] = *next++;
+    if (!picks(lease, rescuer)) continue;
+    if (lost_.is_open(lease, rescuer.generation))
+      lost_.give_back(lease, rescuer.generation, [](const Answered<>&) {});
+    notebook_.erase(Notebook::Kind::kRescuer, lease);
+    by_lease_.erase(std::prev(next));
+  }
+}
+
+}  // namespace tenure

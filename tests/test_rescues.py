@@ -1,0 +1,156 @@
+"""A lost guest leaves the list only when its starter says that it runs."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from libvirtd_files import Libvirtd, definitions_at, guest_lease
+from small_cluster import PATIENCE, eventually
+from test_libvirt_library import library_path  # noqa: F401
+from test_lost import PAST_A_START, finish, lose, lost
+from test_restart import crash_and_resume
+
+# flake8: noqa: F811
+
+# Only its first try starts the guest, which runs until the file `runs` goes. The command succeeds
+# when the file `up` comes.
+START = """#!/bin/sh
+cd "$(dirname "$0")"
+mkdir tried || exit 1
+until [ -e go ] || ! [ -e "$0" ]; do sleep 0.05; done
+"$1" run "$TENURE_LEASE" -- sh -c 'touch runs; while [ -e runs ]; do sleep 0.05; done
+                                   touch ended; exit 1' &
+echo $! >pid
+until [ -e up ] || ! [ -e "$0" ]; do sleep 0.05; done
+"""
+
+
+class Start:
+    """tenure-ha has rescued "vm", and begun its start command."""
+
+    def __init__(self, cluster, folder):
+        self.folder = folder
+        self.host = lose(cluster, folder, "vm")
+        (folder / "start").write_text(START)
+        (folder / "start").chmod(0o755)
+        (folder / "ha.toml").write_text(
+            f'[ha]\nstart = ["{folder}/start", "{cluster.bin_dir}/tenure"]\n')
+        with open(folder / "log", "w") as log:
+            self.service = cluster.start(cluster.bin_dir / "tenure-ha", "--config",
+                                         folder / "ha.toml", env=self.host.environment, stderr=log)
+        eventually((folder / "tried").exists)
+
+    def launch(self):
+        (self.folder / "go").touch()
+        eventually((self.folder / "runs").exists)
+        pid = self.folder / "pid"
+        self.host.cluster.adopt(eventually(lambda: pid.exists() and pid.read_text()))
+
+    def crash(self):
+        (self.folder / "runs").unlink()
+        eventually((self.folder / "ended").exists)
+
+    def is_lost(self):
+        return lost(self.host).get("vm", {}).get("definition") == "ready"
+
+
+@pytest.fixture
+def start(cluster, tmp_path):
+    return Start(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("end", ["the guest", "the service"])
+def test_a_slow_start_that_ends_has_failed(start, end):
+    start.launch()
+    time.sleep(PAST_A_START)
+    start.crash() if end == "the guest" else start.service.terminate()
+    eventually(start.is_lost)
+
+
+def test_a_guest_that_ends_while_the_daemon_is_away_has_failed_to_start(start):
+    start.launch()
+    start.host.daemon.kill()
+    start.host.daemon.wait()
+    start.crash()
+    (start.folder / "up").touch()
+    start.host.start_daemon()
+    log = start.folder / "log"
+    eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
+    assert "started " not in log.read_text()
+    start.service.terminate()
+    eventually(start.is_lost)
+
+
+def test_the_rescue_of_a_service_that_hangs_is_given_back(start):
+    start.service.send_signal(signal.SIGSTOP)
+    assert not start.is_lost()
+    time.sleep(25)  # It has 30 s.
+    eventually(start.is_lost)
+
+
+@pytest.mark.parametrize("crash", [False, True], ids=["reload", "crash"])
+def test_a_restart_keeps_a_rescue_while_its_rescuer_lives(cluster, python, tmp_path, crash):
+    host = lose(cluster, tmp_path, "taken", "untaken")
+    rescuer = python(host, """
+        for lease in client.lost():
+            print(client.rescue(lease, wait=30))
+        sys.stdin.read()
+        """)
+    generation, _ = (rescuer.stdout.readline().strip() for _ in range(2))
+    crash_and_resume(host) if crash else host.tenure("restart").check_returncode()
+    rescue = {"TENURE_LEASE": "taken", "TENURE_RESCUE": generation}
+    done = cluster.tenure("run", "taken", "--wait", "30", "--", "printenv", "TENURE_GENERATION",
+                          env={**host.environment, **rescue})
+    assert done.stdout.strip() == generation, done.stderr
+    assert "untaken" not in lost(host)
+    rescuer.kill()
+    eventually(lambda: "untaken" in lost(host))
+
+
+def test_a_rescue_that_is_named_for_its_image_is_taken_at_once(cluster, python, tmp_path):
+    (image := tmp_path / "vm.img").touch()
+    host = lose(cluster, tmp_path, str(image))
+    rescuer = python(host, "print(client.rescue(client.lost()[0], wait=30)); sys.stdin.read()")
+    rescue = {"TENURE_LEASE": str(image), "TENURE_RESCUE": rescuer.stdout.readline().strip()}
+    guest = cluster.start(cluster.bin_dir / "tenure", "run", image, "--wait", "600", "--",
+                          "printenv", "TENURE_GENERATION", env={**host.environment, **rescue},
+                          stdout=subprocess.PIPE)
+    assert guest.communicate(timeout=PATIENCE)[0].strip() == rescue["TENURE_RESCUE"]
+
+
+def test_a_start_by_libvirt_counts_only_from_its_hook(cluster, tmp_path, library_path):
+    host = lose(cluster, tmp_path, guest_lease("vm"))
+    libvirtd = Libvirtd(host, library_path)
+    failing = libvirtd.launch("vm")
+    assert failing.outcome == "started" and not lost(host)
+    failing.process.kill()
+    assert eventually(lambda: lost(host))[guest_lease("vm")]["definition"] == "ready"
+
+    running = libvirtd.start("vm")
+    assert libvirtd.hook("vm", "started").returncode == 0
+    assert "ready" not in definitions_at(host.socket).values()
+    running.process.kill()
+    eventually(lambda: host.status(guest_lease("vm"))["leases"][0]["state"] == "free")
+    assert not lost(host)
+
+
+def test_a_guest_whose_host_dies_as_it_resumes_is_listed(cluster, python):
+    for number in range(3):
+        cluster.stop_disk(number)
+        path = cluster.folder / f"disk{number}"
+        cluster.export(path, "--filter=fua", "--filter=delay", "file", path, "fuamode=discard",
+                       "delay-write=10ms")
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta = cluster.join("alpha", "beta")
+    finish(python(alpha, """
+        witness, lease = (client.acquire(name, wait=30) for name in ("witness", "vm"))
+        for name in "witness", "vm":
+            client.define(name, tenure.Definition(tenure.Guest(), b"xml"))
+        lease.offer()
+        resumed = client.acquire("vm", presents=lease.generation, wait=30)
+        os.kill(int(sys.argv[1]), signal.SIGKILL)
+        os._exit(0)
+        """, alpha.daemon.pid))
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    assert lost(beta)["vm"]["definition"] == "ready"

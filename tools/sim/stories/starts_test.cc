@@ -1,0 +1,158 @@
+// From a lost lease's next grant until its guest runs.
+
+#include "sim/stories/lost_stage.h"
+
+namespace tenure::sim {
+namespace {
+
+class Start : public LostStage {
+ public:
+  explicit Start(bool is_defined = true) {
+    EXPECT_THAT(acquire(kHolder, lease), granted());
+    EXPECT_TRUE(!is_defined || define(kHolder, lease, "xml"));
+    wait(1min);
+  }
+
+  void in_daemon(const Step& step) { world.boot(kRival)->daemon().process().run(step); }
+  // As a client of the daemon rescues. Another host then waits for the lease.
+  Generation reserve() {
+    const AcquireRequest rescue{.lease = lease,
+                                .wait = 10s,
+                                .image_disks = DiskSet().set(kA),
+                                .if_lost = list(kRival).at(0).generation,
+                                .reserves = true};
+    in_daemon([&] {
+      node(kRival).acquire(rescue, [this](const auto& won) { reserved_ = won.generation; });
+    });
+    wait(15s);
+    ask(kWitness, {.lease = lease, .wait = 5min});
+    wait(5s);
+    return reserved_;
+  }
+
+  const std::string lease = image_on(kA);
+
+ private:
+  Generation reserved_ = 0;
+};
+
+// K354, K355.
+TEST(Starts, OneByHandThatFailsLeavesTheGuestLost) {
+  Start cluster;
+  cluster.bury(kHolder);
+  const Ask start{.lease = cluster.lease, .wait = 10s, .starts_guest = true};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, start)), granted());
+  EXPECT_EQ(cluster.names(kWitness), Names{});
+  cluster.release(kRival, cluster.lease);
+  ASSERT_EQ(cluster.body(kWitness, cluster.lease), "xml");
+
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, start)), granted());
+  ASSERT_TRUE(cluster.define(kRival, cluster.lease, "new"));
+  cluster.release(kRival, cluster.lease);
+  EXPECT_EQ(cluster.names(kWitness), Names{});
+}
+
+// Z22, for libvirt.
+TEST(Starts, OneWhoseHostDiesAtAnyStepLeavesTheDefinition) {
+  for (const Point point : every_step(18)) {
+    Start cluster;
+    cluster.bury(kHolder);
+    cluster.ask(kRival, {.lease = cluster.lease, .wait = 10s, .starts_guest = true});
+    cluster.upon(kRival, point, [&] { cluster.kill_host(kRival); });
+    cluster.wait(2 * kFailover);
+    EXPECT_EQ(cluster.body(kWitness, cluster.lease), "xml") << point;
+  }
+}
+
+// K105.
+TEST(Starts, AGrantThatNoClientHeardOfLeavesTheGuestLost) {
+  for (const bool was_sent : {false, true}) {
+    Start cluster;
+    cluster.bury(kHolder);
+    Node& node = cluster.node(kRival);
+    bool is_granted = false;
+    cluster.in_daemon([&] {
+      node.acquire({.lease = cluster.lease, .wait = 10s}, [&](const AcquireResult& result) {
+        is_granted = result.generation != 0;
+        node.lost().note_taker(cluster.lease, was_sent ? Taker::kRuns : Taker::kUnanswered);
+      });
+    });
+    ASSERT_TRUE(cluster.world.run_until([&] { return is_granted; }, 1min, 1ms));
+    cluster.wait(was_sent ? 1s : 20s);
+    cluster.in_daemon([&] {
+      node.lost().note_taker(cluster.lease, Taker::kUnanswered);
+      EXPECT_TRUE(node.release(cluster.lease, ImageWrites::kEnded, [] {}));
+    });
+    cluster.wait(1s);
+    EXPECT_EQ(cluster.body(kWitness, cluster.lease), "xml") << was_sent;
+  }
+}
+
+// K419.
+TEST(Starts, ARescuePassesToItsTakerWhateverDisksThatNames) {
+  for (const bool is_defined : {false, true}) {
+    Start cluster(is_defined);
+    cluster.bury(kHolder);
+    const Generation rescue = cluster.reserve();
+    const Ask taker{.lease = cluster.lease, .names_disk = false};
+    const AcquireResult taken = cluster.await(cluster.ask(kRival, taker));
+    EXPECT_THAT(taken, granted());
+    EXPECT_EQ(taken.generation, rescue);
+  }
+}
+
+TEST(Starts, ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained) {
+  Start cluster;
+  cluster.release(kHolder, cluster.lease);
+  ASSERT_THAT(cluster.await(cluster.ask(kHolder, {.lease = cluster.lease, .names_disk = false})),
+              granted());
+  cluster.wait(5s);
+  cluster.stall({kC}, 3min);
+  cluster.bury(kHolder);
+  const Generation rescue = cluster.reserve();
+  ASSERT_NE(rescue, 0);
+  Ask taker{.lease = cluster.lease, .names_disk = false};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, taker)).reason, HasSubstr("drain"));
+  taker.wait = 3min;
+  const Story::Call& patient = cluster.ask(kRival, taker);
+  cluster.wait(3min);
+  ASSERT_TRUE(patient.granted());
+  EXPECT_EQ(patient.result->generation, rescue);
+}
+
+// K356.
+TEST(TakeBacks, OneThatIsRelistedOutlastsItsHostThoughTheDaemonDiedAtAnyStep) {
+  for (const Point point : every_step(18)) {
+    LostStage cluster;
+    cluster.run_guest(kHolder, "vm", "xml");
+    std::optional<Ask> back;
+    cluster.clients(kHolder).offer("vm", [&](auto ask) { back = ask; });
+    cluster.wait(5s);
+    back.value().wait = 1min;
+    const Story::Call& call = cluster.ask(kHolder, *back);
+    cluster.upon(kHolder, point, [&] { cluster.kill_daemon(kHolder, 10ms); });
+    cluster.wait(1min);
+    ASSERT_TRUE(call.granted()) << point;
+    ASSERT_FALSE(cluster.node(kHolder).lost().is_relisting("vm")) << point;
+    cluster.bury(kHolder);
+    EXPECT_EQ(cluster.body(kRival, "vm"), "xml") << point;
+  }
+}
+
+// K362.
+TEST(Starts, DeathsAreForgivenAfterTenMinutesThoughTheDaemonRestarts) {
+  for (const auto& [runs_on, deaths] : {std::pair(2min, 2), std::pair(7min, 1)}) {
+    Start cluster;
+    cluster.bury(kHolder);
+    ASSERT_THAT(cluster.await(cluster.start_rescue(kRival, cluster.list(kRival).at(0))), granted());
+    ASSERT_TRUE(cluster.finish<void>(cluster.start_settle(kRival, cluster.lease)));
+    cluster.wait(5min);
+    cluster.kill_daemon(kRival, 10ms);
+    cluster.wait(runs_on);
+    cluster.bury(kRival);
+    EXPECT_EQ(cluster.list(kWitness).at(0).hosts_lost, deaths);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
