@@ -7,6 +7,7 @@ import pytest
 from small_cluster import PATIENCE, Host, eventually
 from test_events import events, told
 from test_maintenance import QUICK, disk_state, generation, start_maintenance
+from test_new_disks import blank_files
 from test_status import stop
 
 
@@ -61,6 +62,15 @@ def test_a_disk_that_is_restored_to_before_it_is_repaired(cluster):
     eventually(lambda: disk_state(alpha, 0) == "foreign")
     done = alpha.tenure("disk", "repair", "0", "--vacated")
     assert done.returncode == 0, done.stderr
+
+
+def test_the_new_disks_get_the_sector_size_of_the_old(cluster):
+    files = blank_files(cluster, "a", "b", "c")
+    cluster.format(*QUICK, "--sector-size", "4096", "--will-size", "16KiB", disks=files[:1])
+    done = cluster.tenure("maintain", "--add-disks", *files)
+    assert done.returncode == 0, done.stderr
+    dump = json.loads(cluster.tenure("dump", "--json", *files).stdout)
+    assert [disk["sector_bytes"] for disk in dump["disks"]] == [4096] * 3
 
 
 def test_wrong_lists_are_refused_and_the_cluster_stays_open(cluster):

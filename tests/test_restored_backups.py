@@ -133,3 +133,46 @@ def test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease(cluster, ol
     cluster.servers[own].kill()
     restore(cluster, 1)
     assert not (start(beta, old_list) and beta.gets("vm", wait=PATIENCE))
+
+
+@pytest.fixture
+def guest(cluster):
+    """Its host has noted a pulse that is later than the backup."""
+    cluster.disks = cluster.disks[:1]
+    cluster.format(*QUICK)
+    alpha = Host(cluster, "alpha")
+    assert start(alpha)
+    (cluster.folder / "definition").write_text("old")
+    guest = alpha.hold("db", "--definition", cluster.folder / "definition", "--wait", str(PATIENCE))
+    back_up(cluster, 1)
+    notes = set()
+    eventually(lambda: notes.update(
+        path.read_bytes() for path in alpha.folder.glob("state/*.pulse")) or len(notes) > 4)
+    guest.host = alpha
+    return guest
+
+
+@pytest.mark.parametrize("state", [
+    "state", pytest.param("none", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="T647"))])
+def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, state):
+    guest.stdin.close()
+    guest.wait(PATIENCE)
+    leave(guest.host)
+    restore(cluster, 1)
+    words = ["--state-dir", guest.host.folder / state, *cluster.disks]
+    refused = cluster.tenure("maintain", *words)
+    assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
+
+    maintain(cluster, "--forget-lost", *words)
+    assert start(guest.host)
+    lost = eventually(lambda: (done := guest.host.tenure("lost")).returncode == 0 and done)
+    assert "db" not in lost.stdout
+
+
+def test_but_those_of_a_power_loss_are(cluster, guest):
+    for process in guest.host.daemon, guest:
+        process.kill()
+    maintain(cluster, "--state-dir", guest.host.folder / "state", *cluster.disks)
+    [beta] = cluster.join("beta")
+    eventually(lambda: "db" in beta.tenure("lost").stdout)

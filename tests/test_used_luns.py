@@ -1,4 +1,4 @@
-"""A LUN that had partitions, and of which only the start has been zeroed."""
+"""A LUN that has been used, and of which only the start has been zeroed."""
 
 import os
 import struct
@@ -50,3 +50,11 @@ def test_a_maintenance_removes_those_that_are_back(cluster):
     assert partition_table(file) == "gpt"
     assert cluster.tenure("maintain", file).returncode == 0
     assert partition_table(file) == "PMBR"
+
+
+def test_old_data_further_in_does_not_undo_the_sector_size(cluster):
+    [file] = blank_files(cluster, "lun")
+    with open(file, "r+b") as lun:
+        os.pwrite(lun.fileno(), b"old", 17 << 20)
+    done = cluster.tenure("format", file, "--hosts", "2", "--sector-size", "4096")
+    assert done.returncode == 1 and "holds other data" in done.stderr

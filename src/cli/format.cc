@@ -63,7 +63,8 @@ int format(const Arguments& arguments) {
                         .allows_no_wwid = arguments.allows_no_wwid,
                         .will_sectors = arguments.will_sectors,
                         .ids = arguments.ids,
-                        .grouping = arguments.grouping};
+                        .grouping = arguments.grouping,
+                        .sector_bytes = arguments.sector_bytes};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 

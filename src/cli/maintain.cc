@@ -9,6 +9,7 @@
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
 #include "platform/disks/seen_clusters.h"
+#include "protocol/io/raw_disk.h"
 #include "watchdog/resets/option.h"
 #include "wire/setback_error.h"
 
@@ -61,6 +62,25 @@ Result<uint32_t> this_machine() {
   return failure("cannot read {}", kBootId);
 }
 
+// Disks that are added get the first one's --sector-size. An NBD server chooses its own.
+Result<DiskList> open_disks(EventLoop& loop, const Arguments& arguments) {
+  const std::vector<std::string>& addresses = arguments.config.disks;
+  const auto queues = std::make_shared<QueueWatch>(addresses, arguments.config.uncounted_queue);
+  size_t sector_bytes = kSectorBytes;
+  return DiskList::open(addresses, [&](size_t place) {
+    auto disk = find_route(addresses[place]).and_then([&](const Route& route) {
+      return open_disk(
+          loop, addresses[place], route,
+          {.least_sector_bytes = is_nbd(route) ? kSectorBytes : sector_bytes, .queues = queues});
+    });
+    if (disk && place == 0 && arguments.add_disks) {
+      RawDisk first(loop.scheduler(), **disk, place);
+      if (loop.complete(first.connect())) sector_bytes = (*disk)->slot_bytes();
+    }
+    return disk;
+  });
+}
+
 int maintain_disks(const Arguments& arguments) {
   const size_t listed = arguments.config.disks.size();
   if (listed == 0) return report({ErrorCode::kRefused, std::string(kNameTheDisks)});
@@ -77,8 +97,9 @@ int maintain_disks(const Arguments& arguments) {
                              .machine = *machine,
                              .take_over = arguments.take_over,
                              .on_step = say};
-  options.newest_seen = std::bind_front(
-      &SeenClusters::newest, SeenClusters(arguments.state_dir.value_or(kPackagedStateDir)));
+  const SeenClusters seen(arguments.state_dir.value_or(kPackagedStateDir));
+  options.newest_seen = std::bind_front(&SeenClusters::newest, seen);
+  options.last_pulse = std::bind_front(&SeenClusters::last_pulse, seen);
   for (const size_t disk : arguments.without) {
     if (disk >= listed) {
       return report(
@@ -100,10 +121,7 @@ int maintain_disks(const Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop("tenure", LogLevel::kWarning);
-  const Result<DiskList> disks =
-      DiskList::open(loop, arguments.config.disks,
-                     {.queues = std::make_shared<QueueWatch>(arguments.config.disks,
-                                                             arguments.config.uncounted_queue)});
+  const Result<DiskList> disks = open_disks(loop, arguments);
   if (!disks) return report({ErrorCode::kRefused, disks.error()});
   const Chore<Maintained> done =
       loop.complete(maintain(loop.scheduler(), disks->pointers(), std::move(options)));
@@ -126,10 +144,11 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
   add_queue_option(command, arguments->queue_bound, "");
   add_will_option(command, arguments->will_sectors);
-  // Lets the layout change while guests are lost; no other gain was measured. Off, because nothing
-  // would start those guests again. Give it if they are not wanted. See journal/lost-leases.md.
+  // Lets the layout change, or a backup be used, while guests are lost; no other gain was measured.
+  // Off, because nothing would start those guests again. Give it if they are not wanted. See
+  // journal/lost-leases.md.
   command.add_flag("--forget-lost", arguments->forget_lost,
-                   "Let --hosts or --will-size take lost guests off the list");
+                   "Empty the list of lost leases, and the events");
   // Off, so that a longer list never changes the cluster by mistake. See journal/more-disks.md.
   command.add_flag("--add-disks", arguments->add_disks,
                    "Add the blank disks that end the list, to make 3 or 5");

@@ -29,6 +29,10 @@ void Daemon::explain_resets(const std::string& state_dir) {
       [this](const Reset& reset) { host_.set_last_reset(reset.sentence, reset.last_boot); });
 }
 
+void Daemon::note_pulses(const std::string& state_dir) {
+  pulse_noter_.emplace(loop_, SeenClusters(state_dir), [this] { return host_.vitals(); });
+}
+
 Result<> Daemon::run() {
   if (Result<> restored = server_.restore(); !restored) return restored;
   tasks_.spawn(hold_clients_until_fit());

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/pulse_noter.h"
 #include "daemon/restart/notebook_file.h"
 #include "daemon/restart/successor.h"
 #include "daemon/sessions/server.h"
@@ -36,6 +37,7 @@ class Daemon {
   }
   // Keeps a note of what would explain a reset, and reads those of earlier boots.
   void explain_resets(const std::string& state_dir);
+  void note_pulses(const std::string& state_dir);
   // Returns once the host has left, or cannot join.
   Result<> run();
 
@@ -63,6 +65,7 @@ class Daemon {
   Host host_;
   Server server_;
   std::optional<Witness> witness_;
+  std::optional<PulseNoter> pulse_noter_;
   asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
   Result<> outcome_;
   Tasks tasks_;

@@ -232,7 +232,10 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
                  **watchdog});
   daemon.set_image_map(options.image_disks);
   daemon.set_unapplied(std::move(unapplied));
-  if (options.state_dir) daemon.explain_resets(*options.state_dir);
+  if (options.state_dir) {
+    daemon.explain_resets(*options.state_dir);
+    daemon.note_pulses(*options.state_dir);
+  }
   return daemon.run();
 }
 

@@ -223,7 +223,7 @@ void Snapshot::form_groups(HostId host_ids) {
   }
   // However many disks are from before a maintenance, they show nothing of today's leases.
   const auto newest = std::ranges::max_element(groups, {}, [this](const Group& group) {
-    return group.cluster.origin == groups.front().cluster.origin ? group.cluster.revision : 0;
+    return group.cluster.follows(groups.front().cluster) ? group.cluster.revision : 0;
   });
   std::rotate(groups.begin(), newest, newest + 1);
 }

@@ -30,10 +30,17 @@ size_t disks_of(ClusterId origin, const std::vector<Result<Label>>& labels) {
 // Whether maintenance has neither left the disk behind nor stopped halfway on it.
 bool is_current(Check& check, const std::string& name, const Label& label,
                 const std::vector<Result<Label>>& labels) {
+  const auto is_of_most = [&](const Label& one) {
+    const size_t alike = std::ranges::count_if(labels, [&](const Result<Label>& other) {
+      return other && other->state == Label::State::kOpen && other->cluster == one.cluster;
+    });
+    return alike >= majority_of(labels.size());
+  };
   const auto is_outdated = [&](const Result<Label>& one) {
     return one && std::ranges::any_of(labels, [&](const Result<Label>& other) {
              return other && other->kind == Label::Kind::kTenure &&
-                    other->state == Label::State::kOpen && one->predates(other->cluster);
+                    other->state == Label::State::kOpen && one->predates(other->cluster) &&
+                    (other->cluster.follows(one->cluster) || !is_of_most(*one));
            });
   };
   if (is_outdated(label)) {
@@ -180,7 +187,7 @@ Cluster check_labels(const std::vector<std::string>& disks, Findings& findings) 
     const Cluster& cluster = labels[place]->cluster;
     loop.complete(
         merge_marks({loop.scheduler(), *opened[place], place}, cluster, marks[cluster.id]));
-    if (cluster.revision >= newest.revision) newest = cluster;
+    if (cluster.floor >= newest.floor) newest = cluster;
   }
   for (size_t place = 0; place < opened.size(); ++place) {
     judge(check, *opened[place], place, labels, marks);

@@ -51,8 +51,10 @@ class DiskSource {
       looks.push_back(look_at({scheduler_, *disk, looks.size()}));
     co_await run_together(scheduler_, std::move(looks));
     if (found_.empty()) co_return tl::unexpected(Error{ErrorCode::kUnavailable, trouble_});
-    const auto revision = [](const Labelled& found) { return found.label.cluster.revision; };
-    cluster_ = std::ranges::max_element(found_, {}, revision)->label.cluster;
+    const auto progress = [](const Labelled& found) {
+      return std::pair(found.label.cluster.floor, found.label.cluster.revision);
+    };
+    cluster_ = std::ranges::max_element(found_, {}, progress)->label.cluster;
     for (const Labelled& found : found_) {
       if (found.label.cluster.origin != cluster_.origin)
         co_return tl::unexpected(Error{ErrorCode::kRefused, "those are several clusters' disks"});

@@ -488,6 +488,19 @@ TEST_F(BadStartTest, ADiskWhoseFirstSectorIsUnreadableIsStillOpened) {
   EXPECT_FALSE(read(0));
 }
 
+class BadProbeTest : public FaultyDeviceTest {
+  std::vector<std::string> plugin() override {
+    return {"eval", "get_size=echo 64M", "pwrite=cat > /dev/null",
+            "pread=if [ $4 = $((17 << 20)) ]; then echo EIO >&2; exit 1; fi; head -c $3 /dev/zero"};
+  }
+};
+
+// T641.
+TEST_F(BadProbeTest, SoIsOneWithABadSectorWhereWideSlotsHaveTheirHeader) {
+  EXPECT_TRUE(read(0));
+  EXPECT_FALSE(read((17 << 20) / kSectorBytes));
+}
+
 // Before Linux 6.5, a store to a page after a fork moves it from under a read that is in flight.
 TEST_F(FaultyDeviceTest, AForkDuringAReadLosesNoSector) {
   ASSERT_TRUE(write(8, sectors(1, 7)));

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "protocol/io/cluster_memory.h"
 
 namespace tenure {
 
-// The files behind a ClusterMemory: for each cluster, a copy of the newest header seen.
+// The files behind a ClusterMemory: for each cluster, a copy of the newest header seen, and the
+// last pulse.
 class SeenClusters {
  public:
   explicit SeenClusters(const std::filesystem::path& state_dir) : folder_(state_dir) {}
@@ -15,6 +17,10 @@ class SeenClusters {
   Cluster newest(const Cluster& seen) const;
   // Puts it on file, unless one as new is there.
   Result<> remember(const Cluster& seen) const;
+
+  std::optional<LastPulse> last_pulse(const Cluster& revision) const;
+  // It is not synced, and a failure is ignored: an older pulse is true too.
+  void note_pulse(const Cluster& revision, const LastPulse& pulse) const;
 
  private:
   std::filesystem::path file_of(const Cluster& cluster) const;

@@ -41,9 +41,18 @@ tl::expected<size_t, IoError> Slots::find_slot_bytes() const {
   const bool has_headers = file_.bytes() >= kWideHeadersAt + kWideHeadersBytes;
   const auto sample = scratch(kDiskStartBytes + (has_headers ? kWideHeadersBytes : 0));
   IoResult read = file_.read(0, sample.first(kDiskStartBytes));
-  // A bad sector at the start must not keep a disk from being opened, and so from being mended.
+  // A bad sector must not keep a disk from being opened, and so from being mended.
   if (!read) std::ranges::fill(sample, 0);
-  if (has_headers) read = file_.read(kWideHeadersAt, sample.last(kWideHeadersBytes));
+  // A blank start tells nothing by itself, as it may have been wiped.
+  const bool start_tells = slot_bytes_of(sample.first(kDiskStartBytes), 0) != 0;
+  bool has_a_header = false;
+  for (size_t offset = 0; has_headers && offset < kWideHeadersBytes; offset += kWideSlotBytes) {
+    const auto slot = sample.subspan(kDiskStartBytes + offset, kWideSlotBytes);
+    read = file_.read(kWideHeadersAt + offset, slot);
+    if (!read) std::ranges::fill(slot, 0);
+    has_a_header |= read.has_value();
+  }
+  if (start_tells || has_a_header) read = {};
   return read.map([&] { return slot_bytes_of(sample, blank_slot_bytes_); });
 }
 

@@ -178,6 +178,9 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
   for (Disk* disk : disks) {
     result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()), options);
     if (!result) co_return result;
+    // What it holds where wide slots have the headers has decided its slots.
+    if (disk->slot_bytes() < options.sector_bytes)
+      co_return targets.back().fault("holds other data");
   }
   cluster.layout =
       layout_for(options, std::ranges::min_element(targets, {}, &RawDisk::size)->size());

@@ -20,6 +20,7 @@ struct FormatOptions {
   std::optional<uint32_t> will_sectors;  // Unset: the usual number, or as many as fit.
   HostId ids = 0;  // The most in all, as far as they fit. Spare ones lie behind gates.
   Grouping grouping;
+  size_t sector_bytes = kSectorBytes;  // The least, with which the disks were opened.
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

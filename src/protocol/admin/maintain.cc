@@ -90,7 +90,8 @@ class Maintenance {
     if (done) done = co_await read_and_plan();
     if (done) warn_of_missing_wwids();
     if (done) done = co_await look_for_hosts();
-    if (done) done = co_await check_no_guest_is_forgotten();
+    if (done) done = check_no_open_id_is_lost();
+    if (done) done = co_await check_lost_guests();
     if (done) done = co_await announce();
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
@@ -138,14 +139,49 @@ class Maintenance {
                    "off, add --take-over");
   }
 
-  // The wills stay as they are, unless they would have to move.
-  bool keeps_wills() const { return bench_.last_cluster().layout == result_.cluster.layout; }
+  // Hosts have opened those, so the cluster has grown to need them.
+  Chore<> check_no_open_id_is_lost() const {
+    const HostId left = result_.cluster.layout.host_ids;
+    for (const Remains& disk : remains_) {
+      if (options_.hosts || result_.upgraded || is_behind(disk) || disk.hosts.size() <= left)
+        continue;
+      return setback(
+          Setback::kRefused,
+          fmt::format("{} host IDs are open, and with such wills the disks have room for "
+                      "{}. Grow them, or say with --hosts how many hosts there are",
+                      disk.hosts.size(), left));
+    }
+    return {};
+  }
 
-  Task<Chore<>> check_no_guest_is_forgotten() {
-    if (keeps_wills() || options_.forget_lost) co_return {};
+  bool keeps_wills() const {
+    return !options_.forget_lost && bench_.last_cluster().layout == result_.cluster.layout;
+  }
+
+  // Whether every disk lacks something that this machine has seen on a majority.
+  bool are_all_restored() const {
+    const Cluster last = bench_.last_cluster();
+    if (options_.newest_seen(last).floor > last.floor) return true;
+    const std::optional<LastPulse> own = options_.last_pulse(last);
+    return own && std::ranges::none_of(remains_, [&](const Remains& disk) {
+             return disk.sealed() ||
+                    (disk.label.cluster.id == last.id && own->id <= disk.hosts.size() &&
+                     disk.hosts[own->id - 1].last_pulse >= own->stamp);
+           });
+  }
+
+  Task<Chore<>> check_lost_guests() {
+    if (options_.forget_lost || (keeps_wills() && !are_all_restored())) co_return {};
     const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
     if (!lost) co_return setback(Setback::kUnavailable, lost.error());
     if (!*lost) co_return {};
+    if (keeps_wills()) {
+      co_return setback(
+          Setback::kRefused,
+          fmt::format("the disks are from a backup, so guests such as {} would be started as they "
+                      "were then. Add --forget-lost, and start the guests yourself",
+                      in_quotes(**lost)));
+    }
     co_return setback(
         Setback::kRefused,
         fmt::format("a change of size empties the list of lost leases, and {} is there with its "
@@ -189,12 +225,13 @@ class Maintenance {
       next.layout = layout_of_ids(*options_.hosts, 0, next.layout.grouping);
     } else if (result_.upgraded) {
       next.layout = trim_to_fit(next.layout, bench_.least_size());
-      result_.ids_given_up = last.layout.host_ids - next.layout.host_ids;
     }
     if (options_.hosts || next.layout.will_sectors == 0)
       next.layout = with_wills(next.layout, bench_.least_size(), last.layout.will_sectors);
     next.layout.will_sectors = options_.will_sectors.value_or(next.layout.will_sectors);
     if (options_.hosts || options_.will_sectors) plan_spare_ids(last.layout);
+    if (!options_.hosts && next.layout.host_ids < last.layout.host_ids)
+      result_.ids_given_up = last.layout.host_ids - next.layout.host_ids;
     // Disks that must grow anyway should get room for wills too.
     if (next.layout.will_sectors == 0 && next.layout.sectors() > bench_.least_size())
       next.layout = with_wills(next.layout, ~SectorNo{0});
@@ -349,6 +386,10 @@ class Maintenance {
     co_return setback(Setback::kBusy, host + " is running. Every host must leave first");
   }
 
+  const Remains& remains_of(const Label& label) const {
+    return *std::ranges::find(remains_, label.place, [](auto& disk) { return disk.label.place; });
+  }
+
   // It may be a retired LUN, on another array than the images.
   bool is_behind(const Remains& disk) const {
     const Label& label = disk.label;
@@ -358,10 +399,9 @@ class Maintenance {
 
   // That label of format 3, with all that the disks show and the next revision must keep.
   Label with_seal(Label label, uint32_t will_sectors) const {
-    const auto place_of = [](const Remains& disk) { return disk.label.place; };
     const Marks marks = carry_copies(remains_);
     label.seal = {marks.copies, marks.luns, newest_marks(remains_).setting, will_sectors,
-                  is_behind(*std::ranges::find(remains_, label.place, place_of))};
+                  is_behind(remains_of(label))};
     label.copy = marks.copies[label.place];
     label.cluster.dated = result_.cluster.dated;
     return label;
@@ -384,7 +424,11 @@ class Maintenance {
                          last_is_old = bench_.newest().is_old()](Label& label) {
       Cluster& own = label.cluster;
       const bool has_wills = keeps && own.layout == next.layout &&
+                             !remains_of(label).is_of_another_history &&
                              (label.state == State::kSealed || own.revision == last.revision);
+      // While disks are being added, the IDs of sealed labels show how far that has come.
+      if (!label.is_old() && (label.state != State::kSealed || !bench_.has_new_disks()))
+        own.id = last.id;
       label.state = State::kSealed;
       own.floor = next.floor;
       if (label.kind != Label::Kind::kVersion1) own.queue_bound = depth_of(remains_);

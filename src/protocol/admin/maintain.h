@@ -20,7 +20,7 @@ struct MaintenanceOptions {
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
-  // The operator's word that lost guests may go from the list, if the wills must move.
+  // The operator's word that lost guests are to go from the list.
   bool forget_lost = false;
   // The operator's word that blank disks at the end of the list are to be added to the cluster.
   bool add_disks = false;
@@ -31,6 +31,10 @@ struct MaintenanceOptions {
   // The operator's word that any unfinished run on another machine has ended.
   bool take_over = false;
   ClusterMemory newest_seen = std::identity();
+  // Of this machine's daemon, if it has run in that revision.
+  std::function<std::optional<LastPulse>(const Cluster&)> last_pulse = [](const Cluster&) {
+    return std::nullopt;
+  };
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};
@@ -40,7 +44,7 @@ struct Maintained {
   Cluster cluster;
   bool upgraded = false;  // From an old disk format.
   size_t disks_added = 0;
-  HostId ids_given_up = 0;  // Spare ones, for which the upgraded disks have no room.
+  HostId ids_given_up = 0;  // Spare ones, for which the disks no longer have room.
   size_t bad_sectors = 0;   // Among the doors and records that it replaced.
 };
 

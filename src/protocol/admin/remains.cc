@@ -61,6 +61,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       const SectorNo address = layout.pulse(id, slot);
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
+      host.last_pulse = std::max(host.last_pulse, pulse.stamp);
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
@@ -133,7 +134,8 @@ Marks newest_marks(std::span<const Remains> disks) {
   const uint32_t revision = newest_revision(disks);
   Marks newest;
   for (const Remains& disk : disks) {
-    if (disk.label.cluster.revision == revision) newest.merge(disk.marks);
+    if (disk.label.cluster.revision == revision && !disk.is_of_another_history)
+      newest.merge(disk.marks);
   }
   return newest;
 }
@@ -152,7 +154,8 @@ Result<> check_enough(std::span<const Remains> disks) {
     const Label& label = disk.label;
     const Marks& own = marks[label.cluster.id];
     if (own.level > kFeatureLevel) return failure("{}", kNeedsLaterRelease);
-    const bool current = label.cluster.revision == revision && !disk.missed_a_repair(newest);
+    const bool current = label.cluster.revision == revision && !disk.is_of_another_history &&
+                         !disk.missed_a_repair(newest);
     sound += disk.sealed() || (current && !disk.hides_every_record() && !own.stale(label.place));
     behind += label.seal.was_behind || disk.missed_a_repair(newest) || (!current && !disk.sealed());
   }

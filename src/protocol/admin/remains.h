@@ -26,6 +26,7 @@ struct Remains {
     bool may_live = false;    // It has neither left nor had a verdict.
     size_t bad_doors = 0;
     Generation highest = 0;
+    Stamp last_pulse;
     std::string name;
     std::map<SectorNo, Bytes> signs_of_life;  // What could be read of the sectors that it writes.
     std::vector<SectorNo> unheard;            // Where it may renew, and reads fail.
@@ -46,6 +47,8 @@ struct Remains {
 
   Label label;
   std::string lun;  // Its WWID, which a copy's label does not have.
+  // A restore has given its revision up, whose number then counts as no higher than the newest.
+  bool is_of_another_history = false;
   // Of these, a sealed disk has only the marks that its Seal keeps.
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;

@@ -141,12 +141,18 @@ Result<> Workbench::check_label(size_t index) const {
   return label.kind == Label::Kind::kTenure ? disk.check_size(label.cluster.layout) : Result<>();
 }
 
+// A restore can leave two histories, of which neither follows the other. Hosts ran on the larger.
 const Label& Workbench::newest() const {
-  const auto progress = [this](const Label& label) {
-    return std::tuple(label.cluster.revision, label.state != Label::State::kSealed,
-                      std::ranges::count(labels_, label.cluster, &Label::cluster));
+  const auto members = std::span(labels_).first(size());
+  const auto progress = [&](const Label& label) {
+    const auto is_later = [&](const Label& other) { return other.cluster.follows(label.cluster); };
+    const auto is_alike = [&](const Label& other) { return other.cluster.id == label.cluster.id; };
+    return std::tuple(std::ranges::none_of(members, is_later),
+                      std::ranges::count_if(members, is_alike),
+                      label.state != Label::State::kSealed, label.cluster.floor,
+                      std::ranges::count(members, label.cluster, &Label::cluster));
   };
-  return *std::ranges::max_element(std::span(labels_).first(size()), {}, progress);
+  return *std::ranges::max_element(members, {}, progress);
 }
 
 Cluster Workbench::last_cluster() const {
@@ -247,6 +253,12 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
     if (!remains) co_return setback(Setback::kUnavailable, remains.error());
     // Majorities are of the disks on which hosts can have run, whatever each label counts.
     remains->label.cluster.disks = has_new_disks() ? size() : listed_;
+    const Cluster& last = newest().cluster;
+    Cluster& own = remains->label.cluster;
+    remains->is_of_another_history =
+        own.revision > last.revision ||
+        (own.revision == last.revision && own.id != last.id && !remains->sealed());
+    own.revision = std::min(own.revision, last.revision);
     remains->lun = disks_[index].wwid();
     found.push_back(std::move(*remains));
   }

@@ -12,6 +12,12 @@ namespace tenure {
 // Is told of a revision, and returns the newest that it knows of the same cluster.
 using ClusterMemory = std::function<Cluster(const Cluster&)>;
 
+// A host's newest that a majority has acknowledged.
+struct LastPulse {
+  HostId id = 0;
+  Stamp stamp;
+};
+
 // The revisions' numbers do not tell, as they repeat after a restore.
 inline bool is_newer(const Cluster& one, const Cluster& other) {
   return std::pair(one.disks, one.floor) > std::pair(other.disks, other.floor);

@@ -26,8 +26,7 @@ std::optional<Cluster> likeliest_cluster(const Disks& disks) {
   if (cluster) return cluster;
   for (size_t place = 0; place < disks.size(); ++place) {
     const Label& label = disks[place].label();
-    if (label.kind == Label::Kind::kTenure &&
-        (!cluster || label.cluster.revision > cluster->revision))
+    if (label.kind == Label::Kind::kTenure && (!cluster || label.cluster.follows(*cluster)))
       cluster = label.cluster;
   }
   return cluster;

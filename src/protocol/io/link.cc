@@ -423,8 +423,7 @@ void Link::update_session() {
                     label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
                     label_.state != Label::State::kSealed && !replaced() && !is_a_copy();
   if (label_.kind != Label::Kind::kUnread) {
-    later_ = cluster_ && label_.cluster.origin == cluster_->origin &&
-             label_.cluster.revision > cluster_->revision;
+    later_ = cluster_ && label_.cluster.follows(*cluster_);
   }
   heard_ = last_heard();
   if (ours && heard_ && *heard_ < scheduler_.now() - time_for_a_restore_)

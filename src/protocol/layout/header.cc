@@ -93,8 +93,8 @@ Label decode_header(const Bytes& sectors, size_t copy) {
 }  // namespace
 
 bool Label::predates(const Cluster& current) const {
-  return kind == Kind::kTenure && cluster.origin == current.origin &&
-         cluster.revision <= current.revision && (cluster != current || state == State::kSealed);
+  return kind == Kind::kTenure && cluster.origin == current.origin && !cluster.follows(current) &&
+         (cluster != current || state == State::kSealed);
 }
 
 // One LUN can have names of several kinds, as over SCSI and NVMe.

@@ -36,6 +36,12 @@ struct Cluster {
   // The least kFeatureLevel that a host must have. Marks::level can raise it while hosts run.
   uint8_t level = kFeatureLevel;
 
+  // Whether maintenances may have made this revision from that one. After a restore the numbers
+  // repeat, and a higher one with a lower floor is of the history that was given up.
+  bool follows(const Cluster& other) const {
+    return origin == other.origin && revision > other.revision && floor >= other.floor;
+  }
+
   bool operator==(const Cluster&) const = default;
 };
 

@@ -147,6 +147,17 @@ TEST_F(Growth, MaintenanceKeepsTheWillsBehindAGate) {
   EXPECT_EQ(cluster.body(kWitness, "vm"), "x");
 }
 
+// T644.
+TEST_F(Growth, LargerWillsTakeNoOpenIdAway) {
+  cluster.reboot(kHolder, {.host_id = 100});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  const uint32_t larger = 2 * cluster.full_layout(kHolder).will_sectors;
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+  Maintainer run(cluster.world, kRival, {.most_ids = 100, .will_sectors = larger});
+  ASSERT_FALSE(run.await());
+  EXPECT_THAT(run.result()->error().reason, HasSubstr("100 host IDs are open"));
+}
+
 // T450. The kernel keeps the write, so a claimant that gave up could not disarm.
 TEST(SpareIds, ALunThatStallsWhileOneIsFilledResetsNobody) {
   Stage cluster({.hostility = {.keeps_writes = true},

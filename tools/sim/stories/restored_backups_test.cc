@@ -1,6 +1,6 @@
 // The runbook's restore: every host stops, most disks go back to a backup, and a maintenance runs.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/lost_stage.h"
 #include "sim/world/maintainer.h"
 
 namespace tenure::sim {
@@ -8,9 +8,9 @@ namespace {
 
 using std::chrono::years;
 
-class Backups : public Stage {
+class Backups : public LostStage {
  public:
-  using Stage::Stage;
+  using LostStage::LostStage;
 
   void back_up() { copies_ = {contents(kA), contents(kB), contents(kC)}; }
   void restore(const Disks& disks) {
@@ -88,6 +88,38 @@ TEST(RestoredBackups, AClockThatIsCenturiesAheadUsesUpFewGenerations) {
   const Generation before = cluster.acquire(kHolder, "vm").generation;
   cluster.world.context().wall_errors[kWitness] = years(150);
   EXPECT_LT(cluster.maintain().value().cluster.floor - before, Generation{1} << 51);
+}
+
+// T642. The run at the end is killed after each of its first writes, or not at all.
+TEST(RestoredBackups, OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp) {
+  for (const int missed : {1, 2}) {
+    for (uint32_t nth = 5; nth <= 10; ++nth) {
+      SCOPED_TRACE(fmt::format("{} missed, write {}", missed, nth));
+      Backups cluster;
+      cluster.back_up();
+      for (int count = 0; count < missed; ++count) cluster.maintain_and_grant();
+      cluster.run_guest(kRival, "old", "x");
+      cluster.wait(5s);
+      cluster.restore({kA, kB});
+      cluster.kill_disk(kC);
+      ASSERT_TRUE(cluster.maintain(DiskSet().set(kC)));
+      ASSERT_TRUE(cluster.start_all());
+      cluster.run_guest(kHolder, image_on(kB), "y");
+      cluster.bury(kHolder);
+      cluster.start_disk(kC);
+      cluster.wait(10s);
+      EXPECT_THAT(cluster.view(kRival).disks[kC].detail, HasSubstr("tenure disk repair 2"));
+      ASSERT_THAT(cluster.acquire(kRival, image_on(kA), 1min), granted());
+      ASSERT_TRUE(cluster.release(kRival, image_on(kA)));
+
+      cluster.restore({});
+      if (Maintainer run(cluster.world, kWitness, {}); nth > 5)
+        run.upon_write(nth, [&] { run.kill(); }, [](DiskNumber) { return Layout::scratch(); });
+      ASSERT_TRUE(cluster.maintain());
+      ASSERT_TRUE(cluster.start_all());
+      EXPECT_THAT(cluster.names(kRival), testing::ElementsAre(image_on(kB)));
+    }
+  }
 }
 
 // K431.
