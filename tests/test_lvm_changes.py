@@ -4,6 +4,7 @@ import fcntl
 from errno import EAGAIN
 
 import pytest
+from lvmlockd import FIRST_SLOT
 from small_cluster import eventually
 from test_libvirt_library import library_path  # noqa: F401
 from test_lvm import LV, OTHER_LV, machines, show_luns, write_metadata  # noqa: F401
@@ -41,6 +42,21 @@ def test_and_one_that_lvmlockd_releases_under_it(machines):  # noqa: F811
     eventually(lambda: beta.lock("VGLK", "ex") == 0)
 
 
+def test_an_lvm_shell_keeps_them_only_while_it_runs_a_command(machines):  # noqa: F811
+    alpha, beta = machines
+    shell = alpha.root / f"proc/{start_command(alpha).pid}"
+    (shell / "cmdline").write_text("/sbin/lvm\0")
+    (shell / "fd").mkdir()
+    for descriptor in "1", "3":
+        (shell / "fd" / descriptor).symlink_to("socket:[7]")
+    assert alpha.lock(LV, "ex") == 0
+    alpha.restart()
+    assert alpha.start() == alpha.adopt(LV, "ex") == alpha.unlock(LV) == 0
+    assert beta.lock(LV, "ex") == -EAGAIN
+    (shell / "fd/3").unlink()
+    eventually(lambda: beta.lock(LV, "ex") == 0)
+
+
 def wholes(machine):
     return {lease["name"] for lease in machine.host.status()["leases"]
             if lease["name"].startswith("__LIBVIRT__IMAGES__/")}
@@ -68,6 +84,30 @@ def test_a_volumes_lock_comes_to_guard_a_lun_that_is_added(machines, step, mode)
     assert alpha.lease()["image_disks"] == [1, 2]
     assert beta.lock(LV, "ex") == -EAGAIN
     assert beta.lock(LV, "sh") == (0 if mode == "sh" else -EAGAIN)
+
+
+def test_luns_are_found_though_lvmlockd_has_cut_the_groups_name(machines):  # noqa: F811
+    alpha, _ = machines
+    show_luns(alpha)
+    set_luns(alpha, "pv1")
+    lun = alpha.root / "dev/sdb"
+    lun.write_bytes(lun.read_bytes().replace(b'vg {\nid = "group"', b'vg-long {\nid = ""'))
+    alpha.activate("ex")
+    assert wholes(alpha) and alpha.lease()["image_disks"] == [1]
+
+
+def test_no_volume_is_locked_until_some_lun_shows_the_groups_metadata(machines):  # noqa: F811
+    alpha, _ = machines
+    show_luns(alpha)
+    alpha.put("sys/class/block/vg-lvmlock/dm/uuid", "LVM-" + "g" * 32 + "v" * 32)
+    lun = alpha.root / "dev/sdc"
+    write_metadata(lun, ["unlinked", "pv1"])
+    assert alpha.lock(LV, "ex") < 0  # That is another group's.
+
+    ours = b'"gggggg-' + b"g" * 26 + b'"\n'
+    lun.write_bytes(lun.read_bytes().replace(b'"group"\n'.ljust(len(ours)), ours))
+    alpha.activate("ex")
+    assert wholes(alpha) and alpha.lease()["image_disks"] == [1, 2]
 
 
 def lease_of_the_new_lun(machine):
@@ -104,3 +144,11 @@ def test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once(machines):  # 
         set_luns(machine, "pv1", "pv2")
     assert beta.unlock("VGLK") == 0
     assert not beta.host.gets(lun, wait=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T634")
+def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
+    alpha, beta = machines
+    assert beta.write(FIRST_SLOT, LV) == alpha.host.tenure("cordon", "alpha").returncode == 0
+    assert alpha.lock("VGLK", "ex") == 0
+    assert alpha.lock(LV, "ex") == 0

@@ -19,4 +19,4 @@ It is also kept until the commands that ran at the drop have ended. `lvmlockctl 
 
 ## Cost
 
-An idle `lvm` shell keeps such a lock until it exits.
+None.

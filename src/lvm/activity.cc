@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <sstream>
@@ -28,11 +29,25 @@ std::optional<uint64_t> start_of(const fs::path& process) {
   return fields >> start ? std::optional(start) : std::nullopt;
 }
 
+// It has no arguments, and is connected to lvmlockd only during each command that is typed.
+bool is_an_idle_shell(const fs::path& process) {
+  const auto is_a_connection = [](const fs::path& descriptor) {
+    std::error_code gone;
+    return std::stoi(descriptor.filename()) > STDERR_FILENO &&
+           read_symlink(descriptor, gone).native().starts_with("socket:");
+  };
+  const std::string words = first_line(process / "cmdline");
+  return fs::path(words).filename() == std::string("lvm\0", 4) &&
+         std::ranges::count(words, '\0') == 1 &&
+         std::ranges::none_of(entries_of(process / "fd"), is_a_connection);
+}
+
 // Every command is a link to one program. dmeventd runs them inside itself, with a lock file open.
 bool is_a_command(const fs::path& process) {
   std::error_code gone;
   const std::string program = read_symlink(process / "exe", gone).filename();
-  if (!program.starts_with("dmeventd")) return program == "lvm" || program == "lvm (deleted)";
+  if (!program.starts_with("dmeventd"))
+    return (program == "lvm" || program == "lvm (deleted)") && !is_an_idle_shell(process);
   return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
     return read_symlink(descriptor, gone).native().starts_with("/run/lock/lvm/");
   });
@@ -81,7 +96,9 @@ void Commands::add_running() {
 
 bool Commands::may_run() {
   if (are_unknown_) add_running();
-  std::erase_if(starts_, [](const auto& each) { return start_of(each.first) != each.second; });
+  std::erase_if(starts_, [](const auto& each) {
+    return start_of(each.first) != each.second || !is_a_command(each.first);
+  });
   return are_unknown_ || !starts_.empty();
 }
 

@@ -166,6 +166,8 @@ Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
   const bool is_recent =
       lock.kind == Kind::kVolume && metadata != wanted_.end() && !metadata->second.as_leftover;
   storage_ = PhysicalVolumes::of(name_, lock_volume_, is_recent ? &storage_ : nullptr);
+  if (lock.kind == Kind::kVolume && !lock.mode_in(held) && storage_.are_unknown)
+    return refusal("its physical volumes cannot be found, so they could not be guarded");
   const std::vector<std::string> wholes = missing_wholes(held);
   if (lock.kind != Kind::kVolume || lock.mode_in(held) || wholes.empty())
     return lock.become(mode, account_, held, on_storage(), {});

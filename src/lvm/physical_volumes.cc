@@ -18,10 +18,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// LVM has no library that reads its metadata, and its commands would scan every array. Whatever
-// this cannot make out only leaves the group with every disk as an image disk.
+// LVM has no library that reads its metadata, and its commands would scan every array.
 constexpr size_t kSector = 512;
-constexpr size_t kMostTextBytes = 64 << 10;  // Enough for 250 physical volumes.
+constexpr size_t kUsualTextBytes = 64 << 10;  // Enough for 250 physical volumes.
+constexpr size_t kMostTextBytes = 4 << 20;
 
 // 0 beyond the end.
 uint64_t number_at(std::string_view bytes, size_t at) {
@@ -51,12 +51,12 @@ uint64_t first_metadata_area(const std::string& device) {
 }
 
 // An area is a header and a ring of text.
-std::string start_of_metadata(const std::string& device) {
+std::string start_of_metadata(const std::string& device, size_t most) {
   const uint64_t area = first_metadata_area(device);
   const std::string header = area != 0 ? read_uncached(device, area, kSector).value_or("") : "";
   const uint64_t end = number_at(header, 32);
   const uint64_t text = number_at(header, 40);
-  const uint64_t bytes = std::min(number_at(header, 48), kMostTextBytes);
+  const uint64_t bytes = std::min(number_at(header, 48), most);
   const bool is_ignored = (number_at(header, 60) & 1) != 0;
   if (is_ignored || text == 0 || text >= end) return "";
   const uint64_t first = std::min(bytes, end - text);
@@ -70,10 +70,10 @@ struct Listed {
   std::string hint;  // Its path on the host that last wrote the metadata.
 };
 
-std::vector<Listed> listed_in(std::string_view metadata, const std::string& group) {
+std::vector<Listed> listed_in(std::string_view metadata) {
   const size_t start = metadata.find("\nphysical_volumes {");
   const size_t end = metadata.find("\nlogical_volumes {", start);
-  if (!metadata.starts_with(group + " {") || end == metadata.npos) return {};
+  if (end == metadata.npos) return {};
   std::vector<Listed> listed;
   std::istringstream lines{std::string(metadata.substr(start, end - start))};
   for (std::string line; std::getline(lines, line);) {
@@ -94,29 +94,62 @@ fs::path folder_behind(const fs::path& link, const fs::path& root) {
   return missing ? "" : canonical(root / "sys/class/block" / node.filename(), missing);
 }
 
-// udev has no link to one that another host has made since this one booted.
-fs::path folder_of(const Listed& volume, std::vector<fs::path> guesses, const fs::path& root) {
-  fs::path linked = folder_behind(root / "dev/disk/by-id" / ("lvm-pv-uuid-" + volume.uuid), root);
-  if (!linked.empty()) return linked;
-  guesses.push_back(root / fs::path(volume.hint).relative_path());
-  for (const fs::path& guess : guesses) {
-    fs::path folder = folder_behind(guess, root);
-    if (!folder.empty() && has_uuid(guess, volume.uuid)) return folder;
+// A search of these may wait for any array, so it is the last resort. A multipath device comes
+// before its paths. Logical volumes hold guests' data, and are left out.
+std::vector<fs::path> all_devices(const fs::path& root) {
+  std::vector<fs::path> devices;
+  for (const fs::path& folder : entries_of(root / "sys/class/block")) {
+    const std::string uuid = first_line(folder / "dm/uuid");
+    if (uuid.starts_with("LVM-")) continue;
+    devices.insert(uuid.empty() ? devices.end() : devices.begin(),
+                   root / "dev" / folder.filename());
   }
-  return "";
+  return devices;
 }
 
-// One is empty if it is not found.
-std::vector<fs::path> folders_of(const std::string& group, const std::string& lock_volume,
-                                 const fs::path& root) {
-  const fs::path own = folder_behind(lock_volume, root);
-  if (own.empty()) return {};
-  std::vector<fs::path> below = entries_of(own / "slaves");
-  std::vector<Listed> listed;
-  for (fs::path& device : below) {
-    device = root / "dev" / device.filename();
-    if (listed.empty()) listed = listed_in(start_of_metadata(device), group);
+// udev has no link to one that another host has made since this one booted.
+fs::path folder_of(const Listed& volume, std::vector<fs::path> guesses, const fs::path& root) {
+  const auto among = [&](const std::vector<fs::path>& devices) {
+    for (const fs::path& device : devices) {
+      fs::path folder = folder_behind(device, root);
+      if (!folder.empty() && has_uuid(device, volume.uuid)) return folder;
+    }
+    return fs::path();
+  };
+  guesses.push_back(root / fs::path(volume.hint).relative_path());
+  fs::path folder = folder_behind(root / "dev/disk/by-id" / ("lvm-pv-uuid-" + volume.uuid), root);
+  if (folder.empty()) folder = among(guesses);
+  return folder.empty() ? among(all_devices(root)) : folder;
+}
+
+// From the first of those devices whose metadata is in use, and has that UUID for its group.
+std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_view group) {
+  for (const fs::path& device : devices) {
+    const std::string text = start_of_metadata(device, kUsualTextBytes);
+    std::string head = text.substr(0, text.find("\nphysical_volumes {"));
+    std::erase(head, '-');
+    if (text.empty() || head.find(group) == std::string::npos) continue;
+    std::vector<Listed> listed = listed_in(text);
+    if (listed.empty()) listed = listed_in(start_of_metadata(device, kMostTextBytes));
+    if (!listed.empty()) return listed;
   }
+  return {};
+}
+
+// One is empty if it is not found. There is only such a one if the metadata is not.
+std::vector<fs::path> folders_of(const std::string& lock_volume, const fs::path& root) {
+  constexpr size_t kUuid = 32;
+  const fs::path own = folder_behind(lock_volume, root);
+  std::error_code missing;
+  if (own.empty()) return std::vector<fs::path>(fs::is_block_file(lock_volume, missing) ? 1 : 0);
+  std::vector<fs::path> below = entries_of(own / "slaves");
+  for (fs::path& device : below) device = root / "dev" / device.filename();
+  std::vector<Listed> listed = listed_on(below, "");
+  // It is "LVM-", the group's UUID, and the volume's.
+  if (const std::string uuid = first_line(own / "dm/uuid");
+      listed.empty() && uuid.size() > 4 + kUuid)
+    listed = listed_on(all_devices(root), uuid.substr(4, kUuid));
+  if (listed.empty()) return {fs::path()};
   std::vector<fs::path> folders;
   folders.reserve(listed.size());
   for (const Listed& volume : listed) folders.push_back(folder_of(volume, below, root));
@@ -128,8 +161,10 @@ std::vector<fs::path> folders_of(const std::string& group, const std::string& lo
 PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string& lock_volume,
                                     const PhysicalVolumes* recent) {
   const fs::path root = system_root();
-  PhysicalVolumes found{.devices = folders_of(group, lock_volume, root)};
-  if (recent != nullptr && recent->devices == found.devices) return *recent;
+  PhysicalVolumes found{.devices = folders_of(lock_volume, root)};
+  found.are_unknown =
+      !found.devices.empty() && std::ranges::all_of(found.devices, &fs::path::empty);
+  if (recent != nullptr && !recent->are_unknown && recent->devices == found.devices) return *recent;
 
   const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
   const NamedDrives named = named_drives(config.image_disks.names, root);

@@ -26,6 +26,7 @@ struct PhysicalVolumes {
       devices;                   // Their folders in sysfs. Empty unless all are found.
   std::set<std::string> leases;  // The identity leases of those found, and of what they lie in.
   ImageDisks image_disks;        // Unset unless each one's array is seen to have a disk.
+  bool are_unknown = false;      // The group is on block devices, and none was found.
 };
 
 }  // namespace tenure::lvm
