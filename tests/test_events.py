@@ -162,6 +162,15 @@ def test_a_disk_that_was_away_or_is_new_gets_every_log(cluster):
     assert len(restarted(history)) == 40
 
 
+def test_a_disk_that_was_away_gets_the_log_of_a_host_that_left_meanwhile(cluster):
+    cluster.format(*QUICK)
+    _, beta = cluster.join("alpha", "beta")
+    cluster.stop_disk(2)
+    leave(beta)
+    cluster.serve(cluster.folder / "disk2")
+    eventually(lambda: ("leave", "beta") in told(on_one_disk(cluster, 2)))
+
+
 def test_a_hung_disk_is_named_and_a_damaged_log_is_too(cluster, hosts):
     restart_guests(hosts[1], ["vm"])
     eventually(lambda: restarted(on_one_disk(cluster, 1)))

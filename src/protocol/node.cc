@@ -186,7 +186,7 @@ class Node::Impl {
                        fmt::format("{} as ID {}, with release {}",
                                    resuming ? "its daemon was replaced, and carried on" : "joined",
                                    member_->id(), release_as_text(this_release()))});
-    if (config_.keeps_events) chronicle_.open(*member_);
+    if (config_.keeps_events) chronicle_.open(*member_, *roster_);
     roster_->board().note_joined();
     roster_->changed().notify();
     recovery_->set_own_id(member_->id());

@@ -68,10 +68,12 @@ Task<> Chronicle::count_verdicts() {
           "found dead: " + counted(std::exchange(uncounted_verdicts_, 0), "more host")});
 }
 
-void Chronicle::open(const Membership& member) {
+void Chronicle::open(const Membership& member, const Roster& roster) {
   if (disks_.layout().events().count == 0) return;
   member_ = &member;
   tasks_.spawn(load());
+  for (size_t place = 0; place < disks_.size(); ++place)
+    tasks_.spawn(keep_idle_logs_up(place, roster));
 }
 
 Task<bool> Chronicle::await_saved(Time deadline) {
@@ -130,6 +132,21 @@ void Chronicle::copy_idle_logs_to(size_t place, const Roster& roster) {
   if (member_ != nullptr) tasks_.spawn(copy_logs(place, roster));
 }
 
+// A disk that was away or restored may lack events whose hosts have gone. One host copies those,
+// once it has had time to learn which are live.
+Task<> Chronicle::keep_idle_logs_up(size_t place, const Roster& roster) {
+  const auto session = [&] { return disks_.taking_writes()[place] ? disks_[place].session() : 0; };
+  for (;;) {
+    co_await disks_.changed().until([&] { return session() != 0; });
+    const auto has_broken = [&, began = session()] { return session() != began; };
+    const Time settled = disks_.scheduler().now() + disks_.time_to_settle();
+    if (co_await disks_.changed().until(has_broken, settled)) continue;
+    const auto is_lower = [this](HostId id) { return id < member_->id(); };
+    if (std::ranges::none_of(roster.live_ids(), is_lower)) co_await copy_logs(place, roster);
+    co_await disks_.changed().until(has_broken);
+  }
+}
+
 Task<> Chronicle::copy_logs(size_t place, const Roster& roster) {
   co_await disks_.changed().until(
       [&] { return disks_.taking_writes()[place] && member_->may_write(place); });
@@ -137,8 +154,12 @@ Task<> Chronicle::copy_logs(size_t place, const Roster& roster) {
   const Reading heads = co_await read({layout.event_head(0), layout.open_ids() + 1});
   for (HostId id = kMaintenanceLog; id <= layout.open_ids(); ++id) {
     if (id != kMaintenanceLog && std::ranges::count(roster.live_ids(), id) > 0) continue;
-    Log log{id, newest_of(copies_in(heads, disks_.cluster(), layout.event_head(id)))};
-    if (!log.head.events.empty()) co_await write(log, 0, place);
+    const SectorNo head = layout.event_head(id);
+    Log log{id, newest_of(copies_in(heads, disks_.cluster(), head))};
+    const auto has = heads.answered()[place]
+                         ? decode_page(heads.copy(place, head), disks_.cluster(), head)
+                         : std::nullopt;
+    if (has ? has->is_behind(log.head) : !log.head.events.empty()) co_await write(log, 0, place);
   }
 }
 

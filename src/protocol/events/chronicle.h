@@ -18,7 +18,7 @@ class Chronicle {
   void record(Event event);
   void record_verdict(const Roster& roster, HostId id);
   // Carries on the log that the ID's earlier holders have left.
-  void open(const Membership& member);
+  void open(const Membership& member, const Roster& roster);
   // Returns once each disk that keeps up has every event so far, or at the deadline.
   Task<bool> await_saved(Time deadline);
   // Gives a new disk the logs that have no holder to do so.
@@ -39,6 +39,7 @@ class Chronicle {
   Task<> load();
   void append(const Event& event);
   Task<> keep_up(size_t place);
+  Task<> keep_idle_logs_up(size_t place, const Roster& roster);
   Task<> copy_logs(size_t place, const Roster& roster);
   Task<Reading> read(Range range);
   Task<> fetch_ring(Log& log);
