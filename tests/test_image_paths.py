@@ -53,7 +53,8 @@ def test_nor_does_it_keep_the_image_from_a_holder_of_the_name(hosts, pool, pytho
         """, pool / "old")
     program.stdout.readline()
     waiter = beta.start_tenure("elect", "Boss", "--image", pool / "old", "--", "true")
-    eventually(lambda: "held by beta" in alpha.tenure("who", "--image", pool / "old").stdout)
+    assert "waiting" in waiter.stderr.readline()
+    eventually(lambda: "tenure_leases_waiting 1" in beta.tenure("metrics").stdout)
     program.communicate("\n", timeout=2 * PATIENCE)
     assert program.returncode == 0 and waiter.wait(PATIENCE) == 0
 

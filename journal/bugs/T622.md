@@ -15,7 +15,7 @@ A call took its leases in the order of their names. A path sorts before the imag
 
 ## Fix
 
-The name of an image is taken only once the image is held. If that goes against the order of names, the call lets go of the image every few seconds, so that no waits form a cycle.
+The name of an image is taken only once the image is held. A call that waits keeps nothing ([T660](T660.md)), so no waits form a cycle.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "daemon/images/ties.h"
 #include "images/leases.h"
@@ -17,9 +18,11 @@ using Part = BundlePlan::Part;
 // How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
 constexpr Duration kLongestPause = 250ms;
-// How long a call waits for a name out of order, before it lets go of its images for a moment.
-constexpr Duration kPatienceWithNames = 1s;
-constexpr Duration kMostPatienceWithNames = 4s;
+
+Together::Refusal as_timeout(Together::Refusal refusal) {
+  if (refusal.result.outcome == Ending::kBusy) refusal.result.outcome = Ending::kTimeout;
+  return refusal;
+}
 
 // The generation of `image` that is on offer with the one that `first` presents, or 0 if it came
 // without that image.
@@ -112,6 +115,8 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
   if (!plan) co_return done(std::move(plan));
   call->plan = std::move(*plan);
 
+  co_await find_presented_alias(call, images->front().storage.aliases.size());
+  if (call->cancelled) co_return;
   Refused refusal = co_await take_all(call);
   if (call->cancelled) co_return;
   if (!refusal) co_return done(std::exchange(call->plan, {}));
@@ -163,31 +168,34 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     const bool is_a_name = !is_identity(request.lease) && call->plan.bundles[place].size() > 1;
     (is_a_name ? names : images).push_back(place);
   }
-  // Other calls wait in the order of the leases' names, so one may hold a name and want an image.
-  const auto name_at = [&](size_t place) -> std::string_view { return parts[place].request.lease; };
-  const bool may_deadlock = !names.empty() && !images.empty() &&
-                            name_at(std::ranges::min(names, {}, name_at)) <
-                                name_at(std::ranges::max(images, {}, name_at));
 
-  for (Duration patience = kPatienceWithNames;;
-       patience = std::min(2 * patience, kMostPatienceWithNames)) {
+  // It keeps nothing while it waits: a part that it kept would show it as the image's holder, and
+  // could be what a presenter needs. So it waits for the one part in its way, and tries the rest.
+  for (bool has_waited = false;; has_waited = !has_waited) {
     Refused refusal = co_await take_images(call, images);
-    if (refusal || call->cancelled) co_return refusal;
-    const Duration left = call->wait_left(scheduler_.now());
-    refusal = co_await take_together(call, names, may_deadlock ? std::min(left, patience) : left);
-    if (!refusal || call->cancelled || !may_deadlock || scheduler_.now() >= call->deadline ||
-        call->wait_left(scheduler_.now()) > left - patience)
+    if (!refusal && !call->cancelled) refusal = co_await take_together(call, names, 0s);
+    if (!refusal || call->cancelled || call->order.wait == 0s ||
+        refusal->result.outcome == Ending::kRefused)
       co_return refusal;
+    if (scheduler_.now() >= call->deadline) co_return as_timeout(std::move(*refusal));
     give_back_all(call);
-    co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
+    if (has_waited) {
+      // Two calls may each have won another part.
+      co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
+    } else {
+      const std::vector<size_t> awaited{refusal->index};
+      refusal = co_await take_together(call, awaited, call->wait_left(scheduler_.now()));
+      if (refusal) co_return refusal;
+    }
     if (call->cancelled) co_return std::nullopt;
   }
 }
 
 Task<BundleTaker::Refused> BundleTaker::take_together(Shared call, std::vector<size_t> places,
                                                       Duration wait) {
-  if (places.empty()) co_return std::nullopt;
   std::vector<Part>& parts = call->plan.parts;
+  std::erase_if(places, [&](size_t place) { return parts[place].generation != 0; });
+  if (places.empty()) co_return std::nullopt;
   std::vector<AcquireRequest> requests;
   for (const size_t place : places)
     requests.emplace_back(parts[place].request).tentative =
@@ -217,7 +225,7 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
   }
 
   while (!places.empty()) {
-    Refused refusal = co_await take_together(call, places, call->wait_left(scheduler_.now()));
+    Refused refusal = co_await take_together(call, places, 0s);
     if (refusal || call->cancelled) co_return refusal;
     for (const size_t gate : call->plan.gates) give_back(call, gate);
 
@@ -232,10 +240,7 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
     }
     if (!refusal || call->cancelled || call->order.wait == 0s) co_return refusal;
     give_back_all(call);
-    if (scheduler_.now() >= call->deadline) {
-      if (refusal->result.outcome == Ending::kBusy) refusal->result.outcome = Ending::kTimeout;
-      co_return refusal;
-    }
+    if (scheduler_.now() >= call->deadline) co_return refusal;
     refusal =
         co_await pass_through(call, {marks[next]}, rivals[next], call->wait_left(scheduler_.now()));
     if (refusal || call->cancelled) co_return refusal;
@@ -258,6 +263,24 @@ Task<BundleTaker::Refused> BundleTaker::pass_through(Shared call, Together::Refu
       mark.result.outcome == Ending::kGranted)
     co_return std::nullopt;
   co_return mark;
+}
+
+// The giver of an image may have its generation from an alias, as one from before an upgrade has.
+// That alias then becomes the bundle's first lease.
+Task<> BundleTaker::find_presented_alias(Shared call, size_t aliases) {
+  std::vector<Part>& parts = call->plan.parts;
+  AcquireRequest& first = parts.front().request;
+  if (first.presents == 0 || aliases == 0 ||
+      call->order.leases.front().naming != WantedLease::Naming::kImage)
+    co_return;
+  std::vector<std::string> leases;
+  for (const Part& part : std::span(parts).first(1 + aliases)) leases.push_back(part.request.lease);
+  const std::vector<LeaseStatus> seen = co_await look_at(call, leases);
+  const auto presented = std::ranges::find_if(seen, [&](const LeaseStatus& lease) {
+    return (lease.holder && lease.holder->generation == first.presents) ||
+           std::ranges::count(lease.readers, first.presents, &Holder::generation) != 0;
+  });
+  if (presented != seen.end()) first.lease.swap(parts[presented - seen.begin()].request.lease);
 }
 
 // Works out how a presenter is to ask for the rest of its bundle. It takes from the giver what was

@@ -39,6 +39,7 @@ class BundleTaker {
   Task<Refused> take_images(Shared call, std::vector<size_t> places);
   Task<Refused> take_together(Shared call, std::vector<size_t> places, Duration wait);
   Task<Refused> confirm(Shared call);
+  Task<> find_presented_alias(Shared call, size_t aliases);
   Task<Refused> follow_offer(Shared call);
   Task<bool> giver_shares_image(Shared call);
   Task<Refused> find_companions_offers(Shared call);

@@ -9,9 +9,6 @@ namespace tenure {
 namespace {
 
 constexpr size_t kFewSuspects = 48;
-// Places in queues must not use up the room for leases, but even a full host gets a few.
-constexpr size_t kRoomForQueues = kMaxLeasesPerHost / 4;
-constexpr size_t kLeastPlacesInLine = 64;
 constexpr Duration kOutOfLinesFor = 1s;
 // Enough for a drain check on a healthy disk, so that a usual takeover needs only one ballot.
 constexpr Duration kKeepsClaimFor = 2800ms;
@@ -53,10 +50,9 @@ DiskSet BallotPacer::writable() const {
   });
 }
 
+// Readers yield only to a writer that is in line. A claim that needs the room takes it back.
 bool BallotPacer::may_stand_in_line() const {
-  const Ledger& ledger = member_.ledger();
-  return (ledger.size() < kRoomForQueues || ledger.in_line() < kLeastPlacesInLine) &&
-         voting_.can_vote() && !roster_.is_on_probation() &&
+  return voting_.can_vote() && !roster_.is_on_probation() &&
          scheduler_.now() >= out_of_lines_until_;
 }
 

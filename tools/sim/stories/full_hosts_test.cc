@@ -30,6 +30,17 @@ TEST_F(FullHosts, GiveUpPlacesInLineForFreeLeases) {
   EXPECT_THAT(stage.await(*waiters[1]), granted());
 }
 
+TEST_F(FullHosts, StandInLineWhileTheyHaveRoom) {
+  ASSERT_EQ(take(kHolder, "vm", 1024), 1024);
+  for (int n = 0; n <= 64; ++n) {
+    const Ask share{.lease = fmt::format("base-{}", n), .election = true, .shared = true};
+    ASSERT_THAT(stage.await(stage.ask(kRival, share)), granted());
+    stage.ask(kHolder, share.lease, 1h);
+    stage.wait(1s);
+    EXPECT_THAT(stage.await(stage.ask(kRival, share)), busy()) << n;
+  }
+}
+
 TEST_F(FullHosts, WaitForTheEntryOfAReleasedHandoverToGo) {
   ASSERT_EQ(take(kHolder, "vm", kMaxLeasesPerHost - 1), kMaxLeasesPerHost - 1);
   const Generation generation = stage.acquire(kHolder, "paused").generation;

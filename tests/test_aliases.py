@@ -1,0 +1,73 @@
+"""Hosts that spell an image differently have its identity in common, and not its aliases."""
+
+import hashlib
+
+import pytest
+from small_cluster import PATIENCE, eventually
+from test_bundles import attempt, await_waiter, offer
+
+# A call's leases are ordered by their digests, so one image would not meet each order.
+EXPORTS = [f"vm{n}" for n in range(4)]
+
+
+def lease_of(identity):
+    return "__LIBVIRT__IMAGES__/" + hashlib.md5(identity.encode()).hexdigest()
+
+
+def spellings(export):
+    return (f"nbd://{server}/{export}" for server in ("filer.example", "filer2.example"))
+
+
+@pytest.mark.parametrize("export", EXPORTS)
+def test_a_waiter_keeps_no_part_of_an_image(hosts, export):
+    alpha, beta = hosts
+    one, other = spellings(export)
+    generation, giver = offer(alpha, "--image", one)
+    beta.start_tenure("run", "--image", other, "--wait", "forever", "--", "cat").stderr.readline()
+    eventually(lambda: "tenure_leases_waiting 0" not in beta.tenure("metrics").stdout)
+    assert attempt(alpha, "--image", other, "--take", generation, "--wait", "20") == 0
+    assert giver.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("export", EXPORTS)
+def test_its_generation_is_from_after_its_wait(hosts, export):
+    """Only the alias is in the way, as under a host of 0.4.0."""
+    alpha, beta = hosts
+    image, _ = spellings(export)
+    reader = alpha.hold("--shared", lease_of(image))
+    waiter = beta.start_tenure("run", "--image", image, "--wait", "forever", "--", "printenv",
+                               "TENURE_GENERATION")
+    await_waiter(beta)
+    meanwhile = int(beta.tenure("run", "other", "--", "printenv", "TENURE_GENERATION").stdout)
+    reader.stdin.close()
+    assert int(waiter.stdout.readline()) > meanwhile
+
+
+def test_an_offer_of_only_the_alias_can_be_taken(hosts):
+    """A holder from before an upgrade has no more."""
+    alpha, beta = hosts
+    image, _ = spellings("vm")
+    generation, _ = offer(alpha, lease_of(image))
+    generation, _ = offer(beta, "--image", image, "--take", generation)
+    assert attempt(alpha, "--image", image, "--take", generation, "--wait", "20") == 0
+
+
+class StillListed(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillListed,
+                   reason="T666: only a grant of that very alias takes it off the list")
+def test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling(cluster):
+    cluster.format("--timers", "fast")
+    alpha, beta = cluster.join("alpha", "beta")
+    one, other = spellings("vm")
+    alpha.hold("--image", one)
+    (cluster.folder / "guest").write_text("Once this is saved, so is all that the host holds.")
+    alpha.hold("guest", "--definition", cluster.folder / "guest")
+    alpha.daemon.kill()
+    assert attempt(beta, "--image", other, "--wait", "55") == 0
+    listed = beta.tenure("lost")
+    assert "guest" in listed.stdout
+    if listed.stdout.count("lost by") > 1:
+        raise StillListed
