@@ -1,6 +1,7 @@
 #include "images/network_disks.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/unescaped.h"
 
@@ -10,6 +11,9 @@ namespace {
 using Text = std::string_view;
 
 constexpr Text kNbdPort = "10809";
+constexpr std::array<Text, 13> kProtocols{"ftp",   "ftps", "gluster", "http", "https",
+                                          "iscsi", "nbd",  "nfs",     "rbd",  "sheepdog",
+                                          "ssh",   "tftp", "vxhs"};
 
 std::string in_lower_case(Text text) {
   std::string lower(text);
@@ -41,11 +45,7 @@ std::string protocol_of(Text text) {
 std::string plainest(Text address) {
   const std::string protocol = protocol_of(address);
   Text name = split(address, "://").second;
-  if (protocol == "nbd") {
-    const Text port = split_number(name, ':').second;
-    const bool is_a_server = !port.empty() && name.find('/') == Text::npos;
-    return network_address(protocol, is_a_server ? "" : name, "", port);
-  }
+  if (protocol == "nbd") return network_address(protocol, name);
   if (const auto [target, lun] = split_number(name, '/'); protocol == "iscsi")
     return network_address(protocol, (in_lower_case(target) + "/").append(lun));
   while (name.starts_with('/')) name.remove_prefix(1);
@@ -55,9 +55,9 @@ std::string plainest(Text address) {
 // The target and the LUN come last, with or without a server.
 std::optional<std::string> address_on_iscsi(Text rest) {
   const auto [start, lun] = split_number(split(rest, "?").first, '/');
-  const Text target = start.substr(start.rfind('/') + 1);
+  const std::string target = percent_decoded(start.substr(start.rfind('/') + 1)).value_or("");
   if (target.empty() || lun.empty()) return std::nullopt;
-  return network_address("iscsi", (std::string(target) + "/").append(lun));
+  return network_address("iscsi", (target + "/").append(lun));
 }
 
 // Ceph has no URLs with servers.
@@ -82,17 +82,21 @@ std::optional<std::string> address_of_unnamed_export(Text rest) {
 std::string network_address(Text protocol, Text name, Text server, Text port) {
   std::string whole(name);
   if (protocol == "iscsi" && name.find('/') == Text::npos) whole += "/0";
-  if (whole.empty()) whole.append(server).append(":").append(port.empty() ? kNbdPort : port);
+  if (whole.empty()) {
+    whole.append(server).append(":").append(port.empty() ? kNbdPort : port);
+    if (!server.starts_with('/')) whole += '/';
+  }
   return std::string(protocol) + "://" + std::filesystem::path(whole).lexically_normal().native();
 }
 
 std::optional<std::string> address_in_url(Text url) {
   const std::string protocol = protocol_of(url);
-  const Text rest = split(url, "://").second;
+  const Text rest = split(split(url, "://").second, "#").first;
+  if (std::ranges::count(kProtocols, protocol) == 0 || rest.empty()) return std::nullopt;
   if (protocol == "rbd") return address_on_ceph(rest);
   if (protocol == "iscsi") return address_on_iscsi(rest);
   const auto name = percent_decoded(split(split(rest, "?").first, "/").second);
-  if (protocol.empty() || rest.empty() || !name) return std::nullopt;
+  if (!name) return std::nullopt;
   if (protocol == "nbd" && name->empty()) return address_of_unnamed_export(rest);
   // Gluster's names have a volume and a file.
   const bool has_server = protocol == "gluster" ? name->find('/') != Text::npos : !name->empty();
@@ -100,6 +104,12 @@ std::optional<std::string> address_in_url(Text url) {
 }
 
 Storage storage_at_address(const std::string& address) {
+  const auto [server, path] = split(split(address, "://").second, "/");
+  if (const Text port = split_number(server, ':').second;
+      address.starts_with("nbd://") && address.ends_with('/') && path.empty() && !port.empty()) {
+    // Release 0.4 goes by the server and the port.
+    return {.identity = "nbd://:" + std::string(port), .aliases = {"nbd://" + std::string(server)}};
+  }
   Storage storage{.identity = plainest(address)};
   storage.add_alias(address);
   return storage;

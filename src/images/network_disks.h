@@ -1,7 +1,8 @@
 #pragma once
 
 // What a network disk is called. Its *address* is its protocol and name, as in "rbd://pool/vm". A
-// server can have many names, so it is no part of the address unless the disk has no name.
+// server can have many names, so it is no part of the address unless the disk has no name, as in
+// "nbd://server:10809/".
 
 #include <optional>
 #include <string>

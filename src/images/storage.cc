@@ -10,6 +10,7 @@
 #include <map>
 #include <optional>
 #include <regex>
+#include <utility>
 
 #include "config/image_map.h"
 #include "images/network_disks.h"
@@ -249,20 +250,34 @@ std::optional<std::string> path_within(const fs::path& path, const std::string& 
   return rest.empty() || *rest.begin() == ".." ? std::nullopt : std::optional(rest.native());
 }
 
-// The innermost folder comes last, and counts. Each mount in it numbers its own inodes. Hosts may
-// be shown different numbers, so the file's path in the folder counts too.
-void apply_names(const Location& location, const ImageNames& names, Storage& storage) {
-  for (const auto& [folder, name] : names) {
-    const std::optional<std::string> rest = path_within(location.file, folder);
-    if (!rest) continue;
-    storage.local = name == ImageMap::kLocal;
-    storage.identity = storage.local ? "" : identity_by_name(name + "/" + *rest);
-    storage.aliases.clear();
-    if (storage.local || location.inode == 0 || *rest == ".") continue;
-    storage.aliases = {storage.identity};
-    storage.identity = fmt::format("inode {} of {}/{}", location.inode, identity_by_name(name),
-                                   path_within(location.mount.folder, folder).value_or("."));
+// Each mount in a named folder numbers its own inodes.
+std::string identity_by_inode(const Location& location, const ImageNames::value_type& named) {
+  return fmt::format("inode {} of {}/{}", location.inode, identity_by_name(named.second),
+                     path_within(location.mount.folder, named.first).value_or("."));
+}
+
+// The innermost folder comes last, and counts. Hosts may be shown different inode numbers, so the
+// file's path in it counts too. A file can move to any other named folder of its mount, so the
+// first of all their names stands for them.
+void apply_names(const Location& location, const ImageNames& names, const fs::path& root,
+                 Storage& storage) {
+  const auto own = std::find_if(names.rbegin(), names.rend(), [&](const auto& named) {
+    return path_within(location.file, named.first).has_value();
+  });
+  if (own == names.rend()) return;
+  storage.local = own->second == ImageMap::kLocal;
+  if (storage.local) return;
+  storage.identity = identity_by_name(own->second + "/" + *path_within(location.file, own->first));
+  if (location.inode == 0 || location.file == location.mount.folder) return;
+
+  const ImageNames::value_type* first = &*own;
+  for (const auto& other : names) {
+    if (other.second != ImageMap::kLocal && other.second < first->second &&
+        mount_of(other.first, root).folder == location.mount.folder)
+      first = &other;
   }
+  storage.aliases = {std::exchange(storage.identity, identity_by_inode(location, *first))};
+  storage.add_alias(identity_by_inode(location, *own));
 }
 
 bool is_from_server(const std::string& kind) {
@@ -378,7 +393,7 @@ Storage storage_at(const Location& location, const fs::path& root, const ImageNa
   } else if (is_cluster_file_system(location.mount)) {
     storage = as_a_file_in(storage_of_device(device, named_drives(names, root)), location.inode);
   }
-  if (storage.identity.empty()) apply_names(location, names, storage);
+  if (storage.identity.empty()) apply_names(location, names, root, storage);
   return storage;
 }
 

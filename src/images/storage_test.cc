@@ -135,6 +135,19 @@ TEST_F(StorageTest, AFileOnAServerIsOneImageHoweverItIsMounted) {
   EXPECT_FALSE(mounted("//filer/vms", "mnt", "cifs").dated);
 }
 
+TEST_F(StorageTest, AFileKeepsItsIdentityInAnotherNamedFolder) {
+  sys_.put("proc/self/mounts", "/dev/sda / ext4 rw 0 0");
+  for (const char* file : {"gold/vm", "silver/other"}) sys_.put(file, "");
+  const ImageNames names{{sys_ / "gold", "b"}, {sys_ / "silver", "a"}};
+  const auto identity = [&](const char* file) {
+    return storage_of(sys_ / file, folder_.path(), names).identity;
+  };
+  const std::string before = identity("gold/vm");
+  rename(sys_ / "gold/vm", sys_ / "silver/vm");
+  EXPECT_EQ(identity("silver/vm"), before);
+  EXPECT_NE(identity("silver/other"), before);
+}
+
 // Here the server's folder is missing, so any look inside it would fail.
 TEST_F(StorageTest, AFilesServerIsFoundWithoutAskingIt) {
   sys_.put("proc/self/mounts", fmt::format("filer:/locks {} nfs rw 0 0", (sys_ / "mnt").native()));

@@ -152,6 +152,7 @@ Task<> StrayRecords::keep_watching() {
     for (const HostId id : ids) {
       for (auto& [key, stray] : of_id(strays_, id)) watch(reading, id, stray);
       revive_if_renewing(id);
+      name_if_ended(id);
     }
     // No lookout may know of the host that outranks a stray, once that has written over its record.
     co_await judge_due(disks_, roster_, ids);
@@ -179,6 +180,19 @@ void StrayRecords::watch(const Reading& reading, HostId id, Stray& stray) {
   scheduler_.reached("strays: saw a ring stand still");
   stray.ended_by = changed_ = scheduler_.now();
   roster_.changed().notify();
+}
+
+// Or every later daemon would wait for the ID's last holder again.
+void StrayRecords::name_if_ended(HostId id) {
+  const Notice& notice = roster_.board()[id];
+  const Incarnation host = roster_.incarnation(id);
+  if (may_run(id) || !strays_.contains({id, host}) || !notice.has_verdict_on(host) ||
+      !scheduler_.defends("an-unnamed-holder-is-named"))
+    return;
+  Notice verdict = notice.next_verdict(notice.retired);
+  verdict.named = host.salt;
+  roster_.board().post(id, verdict);
+  roster_.drain_for(id, disks_.all());
 }
 
 void StrayRecords::revive_if_renewing(HostId id) {

@@ -77,6 +77,7 @@ class StrayRecords {
   DiskSet drain(const Stray& stray, DiskSet wanted);
   Task<> keep_watching();
   void watch(const Reading& reading, HostId id, Stray& stray);
+  void name_if_ended(HostId id);
   void revive_if_renewing(HostId id);
 
   Disks& disks_;

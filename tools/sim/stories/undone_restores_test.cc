@@ -1,5 +1,6 @@
 // I1. Every disk is restored, a host joins, and then one of those restores is undone.
 
+#include "protocol/layout/notices.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -133,6 +134,28 @@ TEST(WrongWallClocks, LetNoUndoneRestoreBringBackAVerdict) {
   cluster.swap_disk(kA, later_a);
   cluster.world.start(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, "vm", 10s), testing::Not(granted()));
+}
+
+// T667. Release 0.4 leaves an earlier holder's name in its verdicts.
+TEST(OldVerdicts, ThatNameAnotherHostCostOneWait) {
+  Stage cluster;
+  const HostId id = cluster.id_of(kHolder).value();
+  cluster.acquire(kHolder, "vm");
+  const auto cluster_id = cluster.world.boot(kHolder)->daemon().node().vitals().cluster->id;
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
+  cluster.wait(2min);
+  NoticePage page;
+  page[Layout::place_in_notice_page(id)] = {.retired = 1, .drained = 0b111, .named = 77};
+  ExtentBuilder verdict(cluster_id, cluster.layout().notice_page(id));
+  encode_notices(page, verdict);
+  const Extent written = verdict.finish();
+  for (const DiskNumber disk : {kA, kB, kC})
+    cluster.contents(disk).write(written.first, *written.data);
+
+  cluster.world.start(kRival);
+  cluster.wait(2min);
+  cluster.world.start(kWitness);
+  EXPECT_THAT(cluster.acquire(kWitness, "vm", 15s), granted());
 }
 
 }  // namespace
