@@ -20,4 +20,4 @@ It reads the pulses of the hosts that it takes for silent before it leaps.
 
 ## Cost
 
-One more read in such a join. A host that has joined during the wait, on a cluster where none ran, can still go unseen.
+One more read in such a join. [K117](K117.md) is about a host that joins during the wait.

@@ -1,0 +1,23 @@
+# R301. While one array hangs, a restart of a second stops new leases for up to 70 s
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc`
+- **Found by:** a reader of the journal, who wrote none of the code
+- **Known issue:** If one array hangs and a second restarts, leases that name no image disks can wait up to 70 s from the hang. Name each lease's image disks.
+
+## How it showed
+
+[K17](K17.md) admitted it. In the simulator a new name waited 67 s, where it waits 38 s beside an array that refuses connections.
+
+## Cause
+
+A blind host drains an array until no host has heard from it for a fence time and an expiry, if its connection stands. A request may have been lost, and its successor may be slow.
+
+## Fix
+
+None yet. A shorter wait would take an array that some host still uses for one that is down for everyone, and skip a drain.
+
+## Cost
+
+None.
