@@ -15,7 +15,7 @@ A crash with a pulse in flight costs that slot until the disk has drained, and e
 
 ## Fix
 
-A daemon that finds three slots spent on too many disks drains for them urgently. Until then it serves no client, and renews only once in a quarter of its expiry. So whatever a client can do to a daemon, it cannot use up the ring.
+A daemon that finds three slots spent on too many disks drains for them urgently. Until then, or for a fence time and a drain at most, it serves no client, and renews only once in a quarter of its expiry. So whatever a client can do to a daemon, it cannot use up the ring.
 
 Kills from outside still can: [R300](R300.md).
 

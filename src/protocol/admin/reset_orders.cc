@@ -214,13 +214,9 @@ Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member) {
       co_await scheduler.sleep_until(std::min(due, scheduler.now() + 1s));
     }
     const ResetOrder& order = roster.board().marks().order;
-    if (order.id != member.id() || order.host != member.incarnation()) continue;
-    const Time now = scheduler.now();
-    const Generation clock = roster.clock().at(now);
-    if (clock >= order.lapses) continue;
-    // A forged order must not overflow a time.
-    const Duration left(std::min<Generation>(order.lapses - clock, Duration(1h).count()));
-    co_await member.take_order(now + left + kTimeToObey);
+    if (order.id == member.id() && order.host == member.incarnation() &&
+        roster.clock().at(scheduler.now()) < order.lapses)
+      co_await member.take_order(order.lapses + kTimeToObey.count());
   }
   co_await member.hasten_reset();
 }

@@ -72,8 +72,8 @@ class Membership {
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
   // Says in its record that it has heard a ResetOrder. It obeys, for good, only if a majority has
-  // that by `limit`. So a later read of the record can prove that it never will.
-  Task<> take_order(Time limit);
+  // that before the generation clock reaches `limit`. So a later read can prove that it never will.
+  Task<> take_order(Generation limit);
   // For a host that obeys: brings the watchdog's deadline forward, and then tells the peers.
   Task<> hasten_reset();
 

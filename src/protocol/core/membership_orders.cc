@@ -4,16 +4,20 @@
 
 namespace tenure {
 
-Task<> Membership::take_order(Time limit) {
+Task<> Membership::take_order(Generation limit) {
+  constexpr Duration kLookAtTheClockEvery = 100ms;
   // A feeder that hangs could act on the order long after it had lapsed.
   co_await await_callback<bool>(scheduler_,
                                 [this](auto done) { watchdog_.ping([done] { done(true); }); });
-  if (leaving_ || scheduler_.now() >= limit) co_return;
+  // The clock can leap, and the pulses then tell the peers that the time is up.
+  const auto is_late = [&] { return roster_.clock().at(scheduler_.now()) >= limit; };
+  if (leaving_ || is_late()) co_return;
   ordered_ = true;
   const Mirror::Version version = mirror_.touch();
   mirror_.hurry();
-  const bool is_saved = co_await mirror_.await_majority(version, limit);
-  obeys_ = ordered_ = is_saved && scheduler_.now() < limit;
+  for (bool is_saved = false; !is_saved && !is_late();)
+    is_saved = co_await mirror_.await_majority(version, scheduler_.now() + kLookAtTheClockEvery);
+  obeys_ = ordered_ = !is_late();
   commit_progress();
   if (!obeys_) mirror_.touch();
 }

@@ -88,6 +88,8 @@ Task<> Pulses::regain_slots(size_t place) {
 bool Pulses::is_regaining_slots() const {
   const DiskSet spent = disks_.where([this](size_t d) { return rings_[d].spent.any(); });
   if (spent.none() || disks_.is_majority(disks_.taking_writes() & ~spent)) return false;
+  // A disk that never drains must not shut the clients out for good.
+  if (scheduler_.now() > resumed_ + disks_.time_to_settle()) return false;
   return disks_.is_majority(disks_.taking_writes()) || scheduler_.now() < resumed_ + kTimeToConnect;
 }
 

@@ -39,5 +39,26 @@ TEST(SpentRings, OutlastAClientThatCrashesEveryDaemonInMidPulse) {
   }
 }
 
+TEST(SpentRings, ShutNoClientOutForGoodIfTheDisksNeverDrain) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.slow({kA, kB, kC}, {.latency = 30ms}, kForGood);
+  const auto is_regaining = [&] {
+    return cluster.world.boot(kHolder)->daemon().node().vitals().regains_slots;
+  };
+  while (!is_regaining()) {
+    ASSERT_TRUE(sends_a_pulse(cluster, 1min));
+    cluster.kill_daemon(kHolder, 500ms);
+    cluster.wait(510ms);
+  }
+  for (int blip = 0; blip < 40; ++blip) {
+    cluster.blip({kHolder}, {kA, kB, kC});
+    for (int look = 0; look < 15; ++look, cluster.wait(100ms)) {
+      ASSERT_TRUE(cluster.up(kHolder));
+      ASSERT_FALSE(blip > 30 && is_regaining());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
