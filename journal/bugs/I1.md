@@ -23,4 +23,4 @@ The first fix gave each verdict a date. That needed a right wall clock, and [did
 
 ## Cost
 
-If a verdict is lost, or its judge never saw the host's record, a reader of that record waits a fence time for its leases. So it does if a host of release 0.4 judges an ID that a later release has judged before.
+If a verdict is lost, or its judge never saw the host's record, a reader of that record waits a fence time for its leases. It then posts that name.

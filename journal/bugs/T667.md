@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `OldVerdicts.ThatNameAnotherHostCostOneWait` in `tools/sim/stories/undone_restores_test.cc`
+- **Test:** `VerdictsThatNameAnotherHost.CountIfAnEarlierReleaseGaveThem`, `VerdictsThatNameAnotherHost.OtherwiseCostOneWait` in `tools/sim/stories/undone_restores_test.cc`
 - **Found by:** a tester of the fixes, who wrote none of the code
 
 ## How it showed
@@ -15,8 +15,10 @@ That release carries the last name over to the next verdict. Since [I1](I1.md)'s
 
 ## Fix
 
-The first to prove it posts a verdict that names it.
+A spare bit says that a verdict counts only for the host that it names. Release 0.4 clears that bit whenever it writes a notice, so its verdicts count as they did.
+
+The first attempt only had a host post a name once it had outwaited the holder. That left one wait after each upgrade. It stays, for verdicts whose judge never saw the record.
 
 ## Cost
 
-One fence time for those leases, once after the upgrade. Nothing tells that verdict from one that an undone restore has brought back.
+While hosts of release 0.4 run, [I1](I1.md)'s defence can be lost.

@@ -44,7 +44,8 @@ Json header(SectorView sector, SectorNo address) {
 }
 
 Json notice(const Notice& notice) {
-  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard] = notice;
+  const auto& [retired, drained, claimed, highest, named, round, stranded, laggard,
+               names_every_host] = notice;
   return {{"retired", retired},
           {"drained", places_in(drained)},
           {"claimed", claimed},
@@ -52,7 +53,8 @@ Json notice(const Notice& notice) {
           {"named", named},
           {"round", round},
           {"stranded", stranded.salt},
-          {"laggard", laggard}};
+          {"laggard", laggard},
+          {"names_every_host", names_every_host}};
 }
 
 Json setting(const TimerSetting& setting) {

@@ -293,7 +293,7 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
 // An epoch is claimed only once the one before it is retired. That does not show whose it was.
 void Roster::note_epoch(HostId id, Epoch epoch) {
   if (epoch > board_[id].retired + 1)
-    board_.learn(id, {.retired = epoch - 1, .named = Notice::kNobody});
+    board_.learn(id, {.retired = epoch - 1, .names_every_host = true});
 }
 
 void Roster::note_news(HostId id) {
@@ -379,7 +379,6 @@ void Roster::retire(HostId id, Generation highest) {
   const bool was_watched = renewals(id).stamp().incarnation() == incarnation(id) ||
                            !scheduler_.defends("a-verdict-names-only-the-host-watched");
   if (was_watched || board_[id].has_verdict_on(record(id))) verdict.named = incarnation(id).salt;
-  if (verdict.named == 0) verdict.named = Notice::kNobody;
   board_.post(id, verdict);
   // After a power loss every joiner gives verdicts, so only a running host hurries, and only for
   // an ID that may have held leases.

@@ -10,22 +10,26 @@ namespace tenure {
 
 static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4) + 4 <= kPayloadBytes);
 
-constexpr uint8_t kLaggard = 0x80;  // It shares a byte with the drained disks.
+// These share a byte with the drained disks.
+constexpr uint8_t kLaggard = 0x80;
+constexpr uint8_t kNamesEveryHost = 0x40;
 
 bool Notice::has_verdict_on(const Record& record) const {
   const Incarnation host = record.stamp.incarnation();
-  return has_verdict_on(host) &&
-         (host.is_blind() || named == host.salt || named == 0 || host.epoch == 0 || record.left);
+  return has_verdict_on(host) && (host.is_blind() || named == host.salt || !names_every_host ||
+                                  host.epoch == 0 || record.left);
 }
 
 Notice Notice::next_verdict(Epoch epoch) const {
-  if (epoch > retired) return {.retired = epoch, .named = named};
-  return {.retired = retired, .named = named, .round = static_cast<uint8_t>(round + 1)};
+  if (epoch > retired) return {.retired = epoch, .named = named, .names_every_host = true};
+  return {.retired = retired,
+          .named = named,
+          .round = static_cast<uint8_t>(round + 1),
+          .names_every_host = names_every_host};
 }
 
 bool Notice::has_the_verdict_of(const Notice& earlier) const {
-  return earlier.retired == retired && earlier.round == round &&
-         std::max(earlier.named, kNobody) == std::max(named, kNobody);
+  return earlier.retired == retired && earlier.round == round && earlier.named == named;
 }
 
 void Notice::merge(const Notice& other) {
@@ -36,6 +40,8 @@ void Notice::merge(const Notice& other) {
   highest = std::max(highest, other.highest);
   stranded = std::max(stranded, other.stranded);
   laggard = laggard || other.laggard;
+  names_every_host = (has_the_verdict_of(own) && own.names_every_host) ||
+                     (has_the_verdict_of(other) && other.names_every_host);
   if (!has_the_verdict_of(own)) drained.reset();
   if (has_the_verdict_of(other)) drained |= other.drained;
 }
@@ -131,7 +137,8 @@ void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   out.begin_sector();
   for (const Notice& notice : page) {
     out.put(notice.retired)
-        .put<uint8_t>(notice.drained.to_ulong() | (notice.laggard ? kLaggard : 0));
+        .put<uint8_t>(notice.drained.to_ulong() | (notice.laggard ? kLaggard : 0) |
+                      (notice.names_every_host ? kNamesEveryHost : 0));
     out.put(notice.claimed).put(notice.highest);
     out.put(notice.named << 8 | notice.round)
         .put(notice.stranded.salt << 8 | notice.stranded.count);
@@ -145,6 +152,7 @@ static NoticePage read_notices(FieldReader& fields) {
     const auto bits = fields.get<uint8_t>();
     notice = {retired, bits, fields.get<Epoch>(), fields.get<Generation>()};
     notice.laggard = (bits & kLaggard) != 0;
+    notice.names_every_host = (bits & kNamesEveryHost) != 0;
     const auto verdict = fields.get<uint32_t>();
     notice.named = verdict >> 8;
     notice.round = static_cast<uint8_t>(verdict);

@@ -19,9 +19,7 @@ struct Notice {
   // These two stand in for doors and records that too few disks hold.
   Epoch claimed = 0;       // Somebody has tried for this epoch.
   Generation highest = 0;  // A record with this `highest` was written.
-  // The salt of the last holder known to have ended before those drain checks, or else kNobody.
-  // Release 0.4 names only a blind one, and otherwise leaves this as it was.
-  static constexpr uint32_t kNobody = 1;
+  // The salt of the last holder known to have ended before those drain checks.
   uint32_t named = 0;
   // Counts the verdicts that have followed the first, with no new epoch to retire.
   uint8_t round = 0;
@@ -34,6 +32,8 @@ struct Notice {
   } stranded;
   // Too few disks have the pages of some holder that has ended: see trust/page_audit.h.
   bool laggard = false;
+  // Release 0.4 names only a blind holder, and clears this whenever it writes the notice.
+  bool names_every_host = false;
 
   // A host that compared every disk knew of each earlier verdict, so any later one is on it too.
   bool has_verdict_on(Incarnation host) const {

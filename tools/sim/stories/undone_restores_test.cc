@@ -136,24 +136,39 @@ TEST(WrongWallClocks, LetNoUndoneRestoreBringBackAVerdict) {
   EXPECT_THAT(cluster.acquire(kWitness, "vm", 10s), testing::Not(granted()));
 }
 
-// T667. Release 0.4 leaves an earlier holder's name in its verdicts.
-TEST(OldVerdicts, ThatNameAnotherHostCostOneWait) {
-  Stage cluster;
+// Every host dies, and the holder of "vm" gets a verdict with an earlier holder's name.
+void judge_under_another_name(Stage& cluster, bool names_every_host) {
   const HostId id = cluster.id_of(kHolder).value();
   cluster.acquire(kHolder, "vm");
   const auto cluster_id = cluster.world.boot(kHolder)->daemon().node().vitals().cluster->id;
   for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
   cluster.wait(2min);
   NoticePage page;
-  page[Layout::place_in_notice_page(id)] = {.retired = 1, .drained = 0b111, .named = 77};
+  page[Layout::place_in_notice_page(id)] = {
+      .retired = 1, .drained = 0b111, .named = 77, .names_every_host = names_every_host};
   ExtentBuilder verdict(cluster_id, cluster.layout().notice_page(id));
   encode_notices(page, verdict);
   const Extent written = verdict.finish();
   for (const DiskNumber disk : {kA, kB, kC})
     cluster.contents(disk).write(written.first, *written.data);
+}
 
+// T667.
+TEST(VerdictsThatNameAnotherHost, CountIfAnEarlierReleaseGaveThem) {
+  Stage cluster;
+  judge_under_another_name(cluster, false);
   cluster.world.start(kRival);
   cluster.wait(2min);
+  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
+  EXPECT_FALSE(cluster.world.context().reached.contains("strays: saw a ring stand still"));
+}
+
+TEST(VerdictsThatNameAnotherHost, OtherwiseCostOneWait) {
+  Stage cluster;
+  judge_under_another_name(cluster, true);
+  cluster.world.start(kRival);
+  cluster.wait(2min);
+  EXPECT_TRUE(cluster.world.context().reached.contains("strays: saw a ring stand still"));
   cluster.world.start(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, "vm", 15s), granted());
 }
