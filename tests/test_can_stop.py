@@ -4,8 +4,7 @@ import json
 import signal
 import subprocess
 
-import pytest
-from small_cluster import Host, eventually
+from small_cluster import PATIENCE, Host, eventually
 from stand_in_disk import Control
 from test_cluster_health import NO_VERDICTS
 from test_status import stop
@@ -51,7 +50,6 @@ def test_no_yes_is_given_without_every_hosts_word(cluster):
     assert alpha.tenure("disk", "can-stop", "0").returncode == 69
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R503")
 def test_a_path_that_is_too_slow_for_another_host_is_noticed(cluster):
     cluster.format("--ride-out", "10")
     [beta] = cluster.join("beta")
@@ -66,3 +64,16 @@ def test_a_path_that_is_too_slow_for_another_host_is_noticed(cluster):
     control.do("slow", id="slow", latency_ms=1000)
     eventually(lambda: can_stop(alpha, 1).get("unfit_disks") == [0])
     assert not any(can_stop(beta, 1).get("can_stop") for _ in range(20))
+
+
+def test_grants_go_on_after_a_yes_that_follows_every_daemons_reload(cluster):
+    cluster.format("--timers", "fast")
+    alpha, gone = cluster.join("alpha", "gone")
+    assert gone.tenure("leave").returncode == 0
+    gone.daemon.wait(PATIENCE)
+    assert alpha.tenure("restart").returncode == 0
+    eventually(lambda: can_stop(alpha, 2).get("can_stop"))
+
+    cluster.stop_disk(2)
+    done = alpha.tenure("run", "new", "--image-disk", "0", "--wait", "5", "--", "true")
+    assert done.returncode == 0, done.stderr

@@ -142,6 +142,8 @@ struct Status {
     std::optional<double> latency_s;  // Of a small request, just now.
     uint64_t bad_sector_count = 0;
     std::vector<BadSector> bad_sectors;  // The first 64.
+    // It is newly connected, so for this long grants may wait while another disk is down.
+    double settles_in_s = 0;
   };
   struct Host {
     uint32_t id = 0;
@@ -157,6 +159,7 @@ struct Status {
     double fence_s = 0;
     std::string release;  // Of its daemon, as in "0.4.0". Empty if that is not known.
     uint32_t leases = 0;  // How many it held, claimed or was giving up at that renewal.
+    std::vector<uint32_t> slow_disks;  // Those that then took it longer than the timers allow.
   };
   struct Lease {
     std::string name;

@@ -15,7 +15,7 @@ It looked only at each disk's state, which is `ok` up to 3 s.
 
 ## Fix
 
-A disk that is slower than the manual allows for the timers counts as unfit, and the command says that the outcome is unknown. What is left is [R503](R503.md).
+A disk that is slower than the manual allows for the timers counts as unfit, and the command says that the outcome is unknown. [R503](R503.md) extends that to other hosts' paths.
 
 ## Cost
 

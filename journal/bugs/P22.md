@@ -16,4 +16,4 @@ With every array at 1.9 s, leases were granted and the daemons said `healthy`. F
 
 ## Options
 
-Allow the first request 5 s. Every look at a stalled disk would then take 2 s longer.
+Allowing the first request 5 s was tried, and the test still failed. By reading, a slow server is sent further probes meanwhile, which the request queues behind. Left to try: fewer probes for a reader, or a patience that starts anew at each answer.

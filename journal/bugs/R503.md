@@ -1,10 +1,9 @@
 # R503. `can-stop` does not see a path that is slow only for another host
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py`
 - **Found by:** the work on K406
-- **Known issue:** `tenure disk can-stop` can say yes although one host's own path to another array is too slow for the timers, and that host may then be reset. Look at every host's disk latency first.
 
 ## How it showed
 
@@ -12,12 +11,12 @@ One host's path to disk 0 took longer than the timers allow. There `can-stop 1` 
 
 ## Cause
 
-A pulse says which disks its host lacks, but not how slow the rest are.
+A pulse said which disks its host lacks, but not which are slow.
 
 ## Fix
 
-Left to try: a set of slow disks in the pulse, and in each host's status.
+It says that too. A host of 0.4.0 names none.
 
 ## Cost
 
-None.
+One byte of the pulse.

@@ -50,6 +50,13 @@ Expected<Status> hear_every_host(const std::string& socket, uint32_t disk) {
   }
 }
 
+Status with_new_disks_unverified(Status status) {
+  for (Status::Disk& disk : status.disks) {
+    if (disk.state == "ok" && disk.settles_in_s > 0) disk.state = "unverified";
+  }
+  return status;
+}
+
 std::string as_text(const Status& status, uint32_t disk, const DiskLoss& loss) {
   if (loss.is_harmless()) {
     return fmt::format(
@@ -60,13 +67,13 @@ std::string as_text(const Status& status, uint32_t disk, const DiskLoss& loss) {
   for (const std::string& host : loss.silent)
     text += printable(host) + " is silent, and may need this disk to recover.\n";
   for (const uint32_t other : loss.unfit) {
-    const Status::Disk& seen = status.disks[other];
-    text += seen.state != "ok"
-                ? fmt::format("Disk {} is {}, and grants would depend on it.\n", other, seen.state)
+    const std::string& state = status.disks[other].state;
+    text += state != "ok"
+                ? fmt::format("Disk {} is {}, and grants would depend on it.\n", other, state)
                 : fmt::format(
-                      "Disk {} takes {:.1f} s, so whether hosts could renew on it in time is "
+                      "Disk {} is slow for some host, so whether that could renew in time is "
                       "unknown.\n",
-                      other, seen.latency_s.value_or(0));
+                      other);
   }
   return text;
 }
@@ -78,8 +85,12 @@ std::string as_text(const Status& status, uint32_t disk, const DiskLoss& loss) {
 int can_stop(const std::string& socket, uint32_t disk) {
   Expected<Status> status = hear_every_host(socket, disk);
   if (status && loss_of_disk(*status, disk).is_harmless()) {
-    std::this_thread::sleep_for(kTimeToNotice);
-    status = hear_every_host(socket, disk);
+    Duration wait = kTimeToNotice;
+    for (uint32_t other = 0; other < status->disks.size(); ++other) {
+      if (other != disk) wait = std::max(wait, from_seconds(status->disks[other].settles_in_s));
+    }
+    std::this_thread::sleep_for(wait);
+    status = hear_every_host(socket, disk).map(with_new_disks_unverified);
   }
   if (!status) return report(status.error());
   const DiskLoss loss = loss_of_disk(*status, disk);

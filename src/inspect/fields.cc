@@ -137,7 +137,7 @@ Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_settled, disowned,
                reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used, lacks,
                level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span, votes,
-               owes_drains, open_ids, release, leases] = pulse;
+               owes_drains, open_ids, release, leases, slow] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},

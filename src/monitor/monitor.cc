@@ -75,6 +75,11 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
   const Vitals vitals = node_.vitals();
   if (!vitals.cluster) co_return done(std::move(status));
   status.cluster = inspect::cluster_name(vitals.cluster->origin);
+  // Only the wills of hosts that have ended are read by grants: see WillReader::is_sure.
+  const bool has_wills = vitals.cluster->revision > 0 ||
+                         std::ranges::any_of(status.hosts, [](const Status::Host& host) {
+                           return host.state != "live" || host.epoch > 1;
+                         });
   for (size_t place = 0; place < checks_.size(); ++place) {
     // The check's own reads may have failed since the status was made.
     if (const DiskStatus& now = vitals.disks[place].status;
@@ -83,6 +88,8 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
       status.disks[place].detail = now.detail;
     }
     status.disks[place].latency_s = to_seconds(vitals.disks[place].delay);
+    if (const Time settles = vitals.disks[place].settles; has_wills && settles > scheduler_.now())
+      status.disks[place].settles_in_s = to_seconds(settles - scheduler_.now());
     if (const auto& stray = checks_[place].stray_write();
         stray && status.disks[place].detail.empty())
       status.disks[place].detail = "it " + *stray;

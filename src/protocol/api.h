@@ -158,6 +158,7 @@ struct HostStatus {
   Span span;  // The same, as are the rest.
   ReleaseNumber release{};
   uint32_t leases = 0;
+  DiskSet slow;
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.

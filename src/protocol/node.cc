@@ -103,6 +103,9 @@ class Node::Impl {
       const bool is_retired = noted.copy < roster_->board().marks().copies[place];
       vitals.disks[place].pulse = is_retired || disks_[place].unshared() ? 0 : noted.acknowledged();
       vitals.disks[place].pulse_copy = noted.copy;
+      if (disks_.usable()[place])
+        vitals.disks[place].settles =
+            disks_[place].session_began() + disks_.longest_span().fence_with_drift();
     }
     vitals.on_probation = roster_->is_on_probation();
     vitals.found_dead = member_->has_verdict();

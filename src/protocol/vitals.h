@@ -37,6 +37,7 @@ struct Vitals {
     // The last pulse that it acknowledged, unless it is unshared, replaced or gone, and its copy.
     uint64_t pulse = 0;
     uint32_t pulse_copy = 0;
+    Time settles = kLongAgo;  // See Disks::settled.
   };
 
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.

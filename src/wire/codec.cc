@@ -26,11 +26,12 @@ auto fields(OneOf<Error> auto& v) {
 }
 auto fields(OneOf<Status::BadSector> auto& v) { return std::tie(v.sector, v.part); }
 auto fields(OneOf<Status::Disk> auto& v) {
-  return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors);
+  return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors,
+                  v.settles_in_s);
 }
 auto fields(OneOf<Status::Host> auto& v) {
   return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned, v.expiry_s,
-                  v.fence_s, v.release, v.leases);
+                  v.fence_s, v.release, v.leases, v.slow_disks);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,

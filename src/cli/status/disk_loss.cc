@@ -4,16 +4,9 @@
 #include <set>
 
 #include "cli/status/status_facts.h"
+#include "protocol/latency_limit.h"
 
 namespace tenure::cli {
-namespace {
-
-// Up to this latency no load resets a host: 0.3 s with the `quick` timers, and 2 s by default.
-double most_latency_s(const Status& status) {
-  return status.timers ? std::clamp((status.timers->expiry_s - 2) / 14, 0.3, 2.0) : 2.0;
-}
-
-}  // namespace
 
 DiskLoss loss_of_disk(const Status& status, uint32_t disk) {
   const size_t all = status.disks.size();
@@ -23,26 +16,31 @@ DiskLoss loss_of_disk(const Status& status, uint32_t disk) {
     missing.insert(disk);
     return 2 * missing.size() < all;
   };
+  const Duration limit =
+      latency_limit(from_seconds(status.timers.value_or(Status::Timing()).expiry_s));
   std::set<uint32_t> unfit;
   for (uint32_t other = 0; other < all; ++other) {
     const Status::Disk& seen = status.disks[other];
-    if (other != disk && (seen.state != "ok" || seen.latency_s > most_latency_s(status)))
+    if (other != disk && (seen.state != "ok" || seen.latency_s > to_seconds(limit)))
       unfit.insert(other);
   }
   DiskLoss loss;
-  bool needs_unfit = !leaves_a_majority({}, unfit);
+  std::set<uint32_t> needed = leaves_a_majority({}, unfit) ? std::set<uint32_t>() : unfit;
   for (const Status::Host& host : status.hosts) {
     if (!has_id(host)) continue;
     if (!leaves_a_majority(host.lacks, {})) {
       loss.reset.push_back(host.name);
       continue;
     }
-    needs_unfit |= !leaves_a_majority(host.lacks, unfit);
+    std::set<uint32_t> unfit_there = unfit;
+    unfit_there.insert(host.slow_disks.begin(), host.slow_disks.end());
+    if (!leaves_a_majority(host.lacks, unfit_there)) needed.merge(unfit_there);
     if (is_late(status, host)) loss.silent.push_back(host.name);
   }
   std::ranges::sort(loss.reset);
   std::ranges::sort(loss.silent);
-  if (needs_unfit) loss.unfit.assign(unfit.begin(), unfit.end());
+  needed.erase(disk);
+  loss.unfit.assign(needed.begin(), needed.end());
   return loss;
 }
 

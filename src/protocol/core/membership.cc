@@ -2,6 +2,7 @@
 
 #include "protocol/core/doors.h"
 #include "protocol/io/queue_bound.h"
+#include "protocol/latency_limit.h"
 #include "protocol/trust/laggards.h"
 #include "protocol/trust/summons.h"
 #include "protocol/trust/witnesses.h"
@@ -202,7 +203,10 @@ void Membership::send_pulse() {
        .owes_drains = roster_.hidden().lost_claims().undrained,
        .open_ids = roster_.size(),
        .release = this_release(),
-       .leases = static_cast<uint16_t>(ledger_.size() - ledger_.in_line())},
+       .leases = static_cast<uint16_t>(ledger_.size() - ledger_.in_line()),
+       .slow = disks_.where([this](size_t d) {
+         return disks_[d].latency() > latency_limit(disks_.timers().expiry);
+       })},
       span_.newest.fence);
 }
 

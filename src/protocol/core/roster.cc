@@ -462,9 +462,17 @@ HostStatus Roster::status_of(HostId id, Time now) const {
   using State = HostStatus::State;
   const Record& host = record(id);
   const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
-  return {
-      id,       host.stamp.epoch,  host.host_name,  state, silence(id, now), pulse(id).lacks, false,
-      span(id), pulse(id).release, pulse(id).leases};
+  return {id,
+          host.stamp.epoch,
+          host.host_name,
+          state,
+          silence(id, now),
+          pulse(id).lacks,
+          false,
+          span(id),
+          pulse(id).release,
+          pulse(id).leases,
+          pulse(id).slow};
 }
 
 std::vector<HostStatus> Roster::hosts() const {

@@ -48,7 +48,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint8_t>((pulse.has_its_span ? 1 : 0) | (pulse.votes ? 2 : 0) |
                    pulse.owes_drains.to_ulong() << 2);
   out.put<uint16_t>(pulse.open_ids);
-  out.put_bytes(pulse.release).put(pulse.leases);
+  out.put_bytes(pulse.release).put(pulse.leases).put_disks(pulse.slow);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -85,7 +85,8 @@ Pulse decode_pulse(SectorView sector) {
           .owes_drains = DiskSet(fields.get<uint8_t>() >> 2),
           .open_ids = fields.get<uint16_t>(),
           .release = decode_bytes<ReleaseNumber>(fields),
-          .leases = fields.get<uint16_t>()};
+          .leases = fields.get<uint16_t>(),
+          .slow = fields.get_disks()};
 }
 
 }  // namespace tenure

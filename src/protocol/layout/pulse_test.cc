@@ -16,6 +16,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   pulse.watches.set(1).set(63);
   pulse.lately_used = 0b011;
   pulse.skips = 0b100;
+  pulse.slow = 0b010;
   pulse.deepest_queue = 1024;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
@@ -36,6 +37,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.deepest_queue, pulse.deepest_queue);
   EXPECT_EQ(read.level, pulse.level);
   EXPECT_EQ(read.skips, pulse.skips);
+  EXPECT_EQ(read.slow, pulse.slow);
 }
 
 }  // namespace
