@@ -104,6 +104,17 @@ def test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen(cluster
     assert generation(alpha) > before
 
 
+def test_a_daemon_that_takes_over_with_no_note_makes_one(cluster, old_list):
+    [alpha] = cluster.join("alpha")
+    alpha.daemon.kill()
+    alpha.daemon.wait()
+    alpha.start_daemon("--state-dir", alpha.folder / "state")
+    eventually(lambda: list(alpha.folder.glob("state/*.pulse")))
+    leave(alpha)
+    restore(cluster, 1)
+    assert not start(alpha, old_list)
+
+
 def test_a_maintenance_keeps_what_was_said_of_wwids(cluster):
     disk = cluster.disks[0]
     cluster.format(*QUICK, "--allow-no-wwid", disks=[disk])

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`
 - **Found by:** the work on K212
-- **Known issue:** If every disk is restored to before a maintenance that had a wall clock that was behind, or that left a disk out within 17 days of the format or the maintenance before, a new host can be granted lower generations. Hosts that ran meanwhile refuse to join: run `tenure maintain` on one of those.
+- **Known issue:** If every disk is restored to before a maintenance of release 0.4.0, or one that had a wall clock that was behind, or that left a disk out within 17 days of the format or the maintenance before, a new host can be granted lower generations. Hosts that ran meanwhile refuse to join: run `tenure maintain` on one of those.
 
 ## How it showed
 

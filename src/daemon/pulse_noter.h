@@ -32,6 +32,8 @@ class PulseNoter {
     if (stamp.count() == 0) return rest();
     const LastPulse pulse{vitals.id, stamp};
     threads_.run(IoThreads::Turn::kFirst, [this, pulse, files = files_, cluster = *vitals.cluster] {
+      // A daemon that has taken over from 0.4.0 has had no join at which to do so.
+      std::ignore = files.remember(cluster);
       files.note_pulse(cluster, pulse);
       return [this] { rest(); };
     });
