@@ -17,6 +17,8 @@ The daemon only reads the mark of a process that it holds leases for. Nothing bu
 
 Before it asks for a lease, `Proxy` gives the process and its descendants a mark, unless it has one of its own.
 
+`tenure adopt` then took that mark for a sign of `tenure run`, and called a guest with no lease protected. So such a mark has a width of its own.
+
 ## Cost
 
 One walk of `/proc` for each process that had none.

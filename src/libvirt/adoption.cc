@@ -26,7 +26,7 @@ std::string names_of(const std::vector<LeaseRequest>& leases) {
 
 // With no lock manager, only `tenure run` marks a QEMU, which then keeps that run's leases held.
 bool is_under_tenure_run(const GuestStatus& guest, const Settings& settings) {
-  return !settings.locking && wire::read_mark(guest.pid).value_or(std::nullopt);
+  return !settings.locking && wire::has_a_clients_mark(guest.pid);
 }
 
 // Their leases cannot be named, so they are counted.

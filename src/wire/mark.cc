@@ -21,6 +21,9 @@ namespace {
 // Far from any limit that a person would set.
 constexpr Mark kAllMarks{uint64_t{1} << 32, uint64_t{1} << 62};
 
+// That of a mark which a process that had none is given. No client picks it.
+constexpr uint64_t kGivenWidth = uint64_t{1} << 30;
+
 // A fork waits for it, or the child could inherit it locked.
 std::mutex marking;
 [[maybe_unused]] const int kForkHandlers =
@@ -107,9 +110,15 @@ void give_own_mark(pid_t pid) {
   const bool is_inherited =
       old == read_mark(parent_of(pid)) || (pid != getpid() && old == read_mark(getpid()));
   if (*old && !is_inherited) return;
-  const Mark mark = pick_inside(old->value_or(kAllMarks));
+  Mark mark = pick_inside(old->value_or(kAllMarks));
+  if (!*old) mark.high = mark.low + kGivenWidth;
   if (!set_mark(pid, mark)) return;
   for (int round = 0; round < kMostRounds && pass_to_descendants(pid, old, mark);) ++round;
+}
+
+bool has_a_clients_mark(pid_t pid) {
+  const std::optional<Mark> mark = read_mark(pid).value_or(std::nullopt);
+  return mark && mark->high - mark->low != kGivenWidth;
 }
 
 Result<> mark_this_process() {

@@ -30,6 +30,8 @@ Result<> mark_this_process();
 // The same for another process and its descendants, if it has no mark, or that of its parent or of
 // this process. Without CAP_SYS_RESOURCE, another user's process stays as it is.
 void give_own_mark(pid_t pid);
+// Whether it would have a mark without that call.
+bool has_a_clients_mark(pid_t pid);
 
 // Unset if the process has no mark, or does not exist.
 Result<std::optional<Mark>> read_mark(pid_t pid);

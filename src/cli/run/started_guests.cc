@@ -15,7 +15,7 @@ namespace tenure::cli {
 namespace {
 
 // A QEMU with a mark has leases through the lock manager, or belongs to another `tenure run`.
-bool is_marked(pid_t pid) { return wire::read_mark(pid).value_or(std::nullopt).has_value(); }
+bool is_marked(pid_t pid) { return wire::has_a_clients_mark(pid); }
 
 // The daemon then takes it for our descendant, even if we are killed. Only root can do this.
 bool give_our_mark(pid_t pid) {
