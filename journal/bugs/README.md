@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-591 fixed, 55 open, 15 no fix possible.
+663 fixed, 69 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -34,8 +34,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K2](K2.md) | 1 | fixed | A command is granted a running guest's LUN | `test_a_running_guest_keeps_a_command_out`, `test_a_command_keeps_a_guest_out_until_it_ends`, `test_a_file_on_a_server_has_one_lease_too`, `test_an_offer_keeps_the_image_for_its_taker` in `tests/test_images.py` |
 | [K3](K3.md) | 1 | fixed | A revert deletes an overlay that another host is using | `test_every_call_that_harms_a_file_asks_first`, `test_the_snapshots_of_a_guest_that_runs_elsewhere_stay` in `tests/test_libvirt_writes.py`; `test_a_revert_deletes_no_overlay_that_another_host_uses` in `tests/libvirt/write_stories.py` |
 | [K4](K4.md) | 1 | fixed | An undefine or a refused create deletes a running guest's TPM state | `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py` |
+| [K111](K111.md) | 1 | open | A plain release waits for no child | `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py` |
 | [K201](K201.md) | 1 | fixed | A call that has one name twice frees another holder's lease | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
 | [K202](K202.md) | 1 | fixed | `tenure run --shared F --shared-image F` ends another reader's share | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py` |
+| [K203](K203.md) | 1 | fixed | Two hosts share one ID after two fences of that ID | `EarlyVerdicts.LetNoOldClaimantReopenADoor`, `EarlyVerdicts.DoNotFollowASlowClaimUnderShortTimers` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K205](K205.md) | 1 | fixed | Two spellings of one network disk are both granted | `test_a_network_disk_has_one_writer_however_it_is_spelt`, `test_an_address_that_may_be_only_a_server_is_refused` in `tests/test_image_spellings.py`; `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes` in `src/images/network_disks_test.cc` |
 | [K206](K206.md) | 1 | fixed | A hard link or a rename gives a file a second writer | `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py` |
 | [K207](K207.md) | 1 | fixed | A `forkserver` child writes on after its thread's `with` block has freed the lease | `test_a_process_from_another_threads_fork_server_keeps_the_lease` in `tests/test_scopes.py` |
@@ -53,6 +55,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
+| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R101](R101.md) | 1 | open | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R501](R501.md) | 1 | open | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
@@ -87,7 +91,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T330](T330.md) | 1 | fixed | The audit of pages skips an unpaged host's, and the cache later hides that holder | `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc` |
 | [T333](T333.md) | 1 | fixed | An heir that joins in a crowd drops the drain for a record that every disk has lost | `BootingCrowd.InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf` in `tools/sim/stories/boots_test.cc` |
 | [T620](T620.md) | 1 | fixed | `Proxy` frees a lease while its process's child writes on | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
+| [T626](T626.md) | 1 | fixed | Two hosts hold an image by the same path, and both write | `test_a_waiter_gets_the_image_that_its_path_leads_to_by_then` in `tests/test_image_paths.py` |
+| [T632](T632.md) | 1 | fixed | A whole LUN is granted under a volume if its metadata is ignored, or its group has a long name | `test_luns_are_found_though_lvmlockd_has_cut_the_groups_name`, `test_no_volume_is_locked_until_some_lun_shows_the_groups_metadata` in `tests/test_lvm_changes.py` |
 | [T640](T640.md) | 1 | fixed | Unreleased fixes changed format 3 without changing its number | `test_no_guest_and_no_generation_is_lost` in `tests/test_released_disks.py` |
+| [T662](T662.md) | 1 | fixed | A file that moves to another named folder gets a second lease | `StorageTest.AFileKeepsItsIdentityInAnotherNamedFolder` in `src/images/storage_test.cc` |
+| [T663](T663.md) | 1 | fixed | Some URLs get a lease of their own | `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes`, `NetworkDisks.WhatShowsNoDiskHasNoIdentity` in `src/images/network_disks_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -153,7 +161,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [I1](I1.md) | 2 | fixed | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck`, `WrongWallClocks.LetNoUndoneRestoreBringBackAVerdict` in `tools/sim/stories/undone_restores_test.cc` |
-| [I3](I3.md) | 2 | open | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc` |
+| [I3](I3.md) | 2 | open | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`; `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/open_bugs/hidden_winners_test.cc` |
 | [J1](J1.md) | 2 | fixed | The expiry spares a process that has outlived its scope | `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py` |
 | [J4](J4.md) | 2 | fixed | A host covers up the loss of its last pulse, and grants a lease that the only disk has forgotten | `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
@@ -162,7 +170,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K8](K8.md) | 2 | fixed | Generations fall when a cluster is formatted anew | `test_generations_rise_across_a_new_format`, `test_the_disk_that_is_left_gives_a_floor_that_needs_no_clock` in `tests/test_new_disks.py` |
 | [K9](K9.md) | 2 | fixed | A watchdog that never resets is accepted | `DeviceFactsTest.ADeviceThatNeverResetsIsRefused` in `src/watchdog/devices/device_test.cc`; `Doctor.RefusesWhatTheFeederWould` in `src/cli/doctor/doctor_test.cc` |
 | [K10](K10.md) | 2 | fixed | The checks for a wrong LUN are silently off for some WWIDs | `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc`; `Doctor.SaysWhenAPathsIdentityCannotBeChecked` in `src/cli/doctor/doctor_test.cc` |
+| [K101](K101.md) | 2 | fixed | H51 is marked fixed, but a rival takes a running holder's lease 30 s early | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/stories/slow_witnesses_test.cc` |
+| [K105](K105.md) | 2 | fixed | A lost lease leaves the list for a request whose client has gone | `Starts.AGrantThatNoClientHeardOfLeavesTheGuestLost` in `tools/sim/stories/starts_test.cc` |
 | [K106](K106.md) | 2 | fixed | A volume grows onto another array, which its takeover does not drain | `test_a_volumes_lock_comes_to_guard_a_lun_that_is_added` in `tests/test_lvm_changes.py` |
+| [K109](K109.md) | 2 | fixed | A judge ignores a last pulse that its host counted on snapshots | `LastPulses.CountThoughOnlySnapshotsMadeTheirMajority` in `tools/sim/stories/last_pulses_test.cc` |
 | [K112](K112.md) | 2 | fixed | A file with no identity is guarded only by a key | `test_no_key_stands_in_for_a_files_identity` in `tests/test_image_spellings.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py` |
 | [K113](K113.md) | 2 | fixed | A guest gets the second device of a mounted F2FS | `test_nor_that_of_an_f2fs_which_only_its_superblock_lists` in `tests/test_libvirt_mounted_devices.py` |
 | [K114](K114.md) | 2 | fixed | Writes that are sent twice are not watched on a host whose lock disks are all NBD | `NbdDiskTest.TellsOfABreakInAConnectionThatOnlyImagesUse` in `src/platform/disks/nbd_disk_test.cc` |
@@ -184,6 +195,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K255](K255.md) | 2 | fixed | After a restore, a host that boots or reloads does not drain the dead holder's array | `RestoreSigns.MakeANewcomerDrainAnArrayThatHoldsWrites`, `RestoreSigns.MakeTheNextDaemonDrainIt`, `RestoreSigns.MakeAHostThatTakesAVotersWordDrainIt` in `tools/sim/stories/restore_signs_test.cc` |
 | [K256](K256.md) | 2 | fixed | A daemon that crashes just after finding its writes lost forgets it | `RestoreSigns.IncludeALossThatTheLastDaemonFound` in `tools/sim/stories/restore_signs_test.cc` |
 | [K257](K257.md) | 2 | fixed | Probation waits for no saved record | `RestoreSigns.KeepANewcomerWaitingForTheRecordThatAPulseNames` in `tools/sim/stories/restore_signs_test.cc` |
+| [K351](K351.md) | 2 | fixed | A start of over 10 s is killed, and recorded as running | `test_a_slow_start_that_ends_has_failed` in `tests/test_rescues.py` |
+| [K352](K352.md) | 2 | fixed | A start that fails after 10 s, as libvirtd has crashed, is recorded as running | `Fleet.OnlyLibvirtsHookSettlesAGuestWhoseStartHasFailed` in `src/ha/fleet_test.cc` |
+| [K353](K353.md) | 2 | fixed | A start that fails while the daemon is away is recorded as running | `test_a_guest_that_ends_while_the_daemon_is_away_has_failed_to_start` in `tests/test_rescues.py` |
+| [K354](K354.md) | 2 | fixed | A late start that is refused takes its guest off the list | `Starts.OneByHandThatFailsLeavesTheGuestLost` in `tools/sim/stories/starts_test.cc`; `test_a_start_by_libvirt_counts_only_from_its_hook` in `tests/test_rescues.py` |
+| [K355](K355.md) | 2 | fixed | A `virsh start` that fails takes a lost guest off the list | `test_a_start_by_libvirt_counts_only_from_its_hook` in `tests/test_rescues.py` |
+| [K356](K356.md) | 2 | fixed | A guest whose host dies just after it resumes is never listed | `test_a_guest_whose_host_dies_as_it_resumes_is_listed` in `tests/test_rescues.py`; `TakeBacks.OneThatIsRelistedOutlastsItsHostThoughTheDaemonDiedAtAnyStep` in `tools/sim/stories/starts_test.cc` |
+| [K361](K361.md) | 2 | fixed | A fenced host's guest with a long `--notice` is not listed as lost | `OrderOutcomes.AGuestThatStopsAsItsHostObeysIsListed` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K417](K417.md) | 2 | fixed | A guest with local NVRAM is restarted on another host's copy | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
@@ -199,6 +217,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
+| [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py` |
 | [R502](R502.md) | 2 | open | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once` in `tests/test_lvm_changes.py` |
 | [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
@@ -235,6 +256,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T420](T420.md) | 2 | fixed | A daemon that restarts onto new snapshots misses the first leave to pass over a far disk | `Laggards.AFirstLeaveHidesNoGrantOfADaemonThatRestartsOntoYoungSnapshots`, `Laggards.ALaterLeaveHidesNoGrantOfAHostOnYoungSnapshots` in `tools/sim/stories/laggards_test.cc` |
 | [T421](T421.md) | 2 | fixed | A far disk's note can lack a holder, and a silent loss on another disk then hides it | `FarCell.ShowsAGrantWhosePageCameAfterANeighboursNote` in `tools/sim/stories/far_cells_test.cc` |
 | [T451](T451.md) | 2 | fixed | A write of a failed repair can land on what its host writes later | `Repair.AHostDrainsItsFailedRepairBeforeItUsesAnothers` in `tools/sim/stories/repairs_test.cc` |
+| [T601](T601.md) | 2 | fixed | A silent rollback is never caught if the host is granted a lease just after it | `LastPulses.ShowARollbackThoughAGrantFollowsIt` in `tools/sim/stories/last_pulses_test.cc` |
+| [T605](T605.md) | 2 | fixed | A newcomer whose probation ends by verdicts does not follow the wall clock | `RestoredDisks.LetNoGenerationFallThoughTheirHostsHadShortSpans` in `tools/sim/stories/probation_test.cc` |
+| [T622](T622.md) | 2 | fixed | An image's generations fall, and `who` names a waiter as its holder | `test_a_waiter_for_an_image_does_not_hold_its_name`, `test_nor_does_it_keep_the_image_from_a_holder_of_the_name` in `tests/test_image_paths.py` |
+| [T642](T642.md) | 2 | fixed | A disk that returns after the others were restored stops all grants, and a maintenance then erases the lost guests | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
+| [T647](T647.md) | 2 | open | After a restore of every disk, `tenure-ha` starts a guest that was stopped, from an old definition | `test_a_backups_guests_are_not_taken_for_lost`, `test_but_those_of_a_power_loss_are` in `tests/test_restored_backups.py` |
+| [T660](T660.md) | 2 | fixed | An image's generations fall if only its alias was in the way | `test_its_generation_is_from_after_its_wait` in `tests/test_aliases.py` |
+| [T668](T668.md) | 2 | fixed | In a cluster that was upgraded from 0.4.0, generations still fall after a restore of every disk | `test_a_daemon_that_takes_over_with_no_note_makes_one` in `tests/test_restored_backups.py` |
+| [T669](T669.md) | 2 | fixed | One disk that is restored to a history that was given up stops all grants | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -291,7 +320,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [X91](X91.md) | 2 | fixed | A silent rollback can go unseen for two renewals, and not one | `Pulses.ShowALostGrantWithinASecondInAnyPhase` in `tools/sim/stories/pulses_test.cc` |
 | [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
-| [Z10](Z10.md) | 2 | open | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/open_bugs/slow_witnesses_test.cc` |
+| [Z10](Z10.md) | 2 | fixed | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/stories/slow_witnesses_test.cc` |
 | [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoHeirThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
@@ -346,32 +375,48 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [K104](K104.md) | 3 | fixed | A guest that stops while libvirtd hangs is restarted as lost | `test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again` in `tests/libvirt/comeback_stories.py` |
+| [K117](K117.md) | 3 | open | A host that waited for its ID leaps to its wall clock beside one that joined meanwhile | `LateLeaps.AreNotMadeBesideAHostThatJoinedDuringTheWait` in `tools/sim/open_bugs/late_leaps_test.cc` |
 | [K301](K301.md) | 3 | fixed | `who_holds` with an empty name crashes the daemon | `test_a_status_with_an_empty_name_beside_an_image_is_refused` in `tests/test_user_limits.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
+| [K302](K302.md) | 3 | fixed | A client that keeps crashing the daemon gets the host reset | `SpentRings.OutlastAClientThatCrashesEveryDaemonInMidPulse` in `tools/sim/stories/spent_rings_test.cc`; `test_a_daemon_that_is_short_of_slots_serves_no_client_until_it_has_drained` in `tests/test_crash_loops.py` |
 | [K303](K303.md) | 3 | fixed | A take-back runs as root, so a user takes root's offered image | `test_a_take_back_gives_no_right_to_anothers_offer` in `tests/test_bundles.py` |
 | [K304](K304.md) | 3 | fixed | A user fills the host's will, so root can define no guest | `test_users_leave_root_room_for_definitions` in `tests/test_user_limits.py` |
 | [K305](K305.md) | 3 | fixed | A user with 1,000 leases fills the host, so root is refused free ones | `test_released_handovers_count_against_users_until_their_entries_go` in `tests/test_user_limits.py`; `FullHosts.WaitForTheEntryOfAReleasedHandoverToGo` in `tools/sim/stories/full_hosts_test.cc` |
 | [K306](K306.md) | 3 | fixed | A user's long image locations take 850 MiB of the daemon's memory | `test_long_fields_are_not_kept` in `tests/test_user_limits.py` |
 | [K307](K307.md) | 3 | fixed | A user's 32 statuses take 1.1 GiB | `test_many_statuses_at_once_take_little_more_memory_than_one` in `tests/test_user_limits.py` |
+| [K358](K358.md) | 3 | fixed | A `tenure-ha` that hangs keeps a guest off, and unlisted | `test_the_rescue_of_a_service_that_hangs_is_given_back` in `tests/test_rescues.py` |
 | [K359](K359.md) | 3 | fixed | After `disk gone`, `tenure-ha` waits for that array for good | `View.NoHostLacksAnArrayThatWasDeclaredGone` in `src/ha/fleet_test.cc` |
 | [K360](K360.md) | 3 | fixed | A guest whose destination dies in post-copy has no definition | `test_it_is_published_while_memory_still_arrives` in `tests/test_libvirt_definitions.py` |
+| [K362](K362.md) | 3 | fixed | A reload restarts the 10 minutes that forgive a guest's deaths | `Starts.DeathsAreForgivenAfterTenMinutesThoughTheDaemonRestarts` in `tools/sim/stories/starts_test.cc` |
 | [K364](K364.md) | 3 | fixed | `tenure-ha` sees no room on a host whose memory is in huge pages | `test_free_huge_pages_are_room` in `tests/test_ha_room.py` |
+| [K401](K401.md) | 3 | fixed | One `tenure fence` resets a second, healthy boot, or another host | `test_a_command_that_is_sent_again_is_not_run`, `test_a_command_that_no_daemon_has_heard_is_run` in `tests/test_commands_run_once.py` |
+| [K402](K402.md) | 3 | fixed | With numeric host names, a fence of a dead host resets a healthy one | `OrderOutcomes.ADeadHostsNameIsNotTakenForAnId` in `tools/sim/stories/order_outcomes_test.cc` |
+| [K403](K403.md) | 3 | fixed | `fence` says that a host has been reset, though it runs on | `OrderOutcomes.AHostThatObeysCannotLeave`, `OrderOutcomes.AHostThatLeavesFirstIsNotCalledReset` in `tools/sim/stories/order_outcomes_test.cc`; `Feeder.CannotBeDisarmedOnceItIsHastened` in `src/watchdog/feeder/feeder_test.cc` |
+| [K404](K404.md) | 3 | fixed | `fence` says that a host keeps its leases, though it has reset it | `OrderOutcomes.AreNotGuessedByAHostThatIsCutOff`, `OrderOutcomes.AreTrueHoweverLateTheHostsAnswerLands` in `tools/sim/stories/order_outcomes_test.cc` |
+| [K405](K405.md) | 3 | fixed | An order that has lapsed is obeyed | `OrderOutcomes.AFeederThatHangsDoesNotObeyLater` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K406](K406.md) | 3 | fixed | `can-stop` says yes beside a slow array, and every host is reset | `DiskLoss.IsNotHarmlessBesideADiskThatIsTooSlowForTheTimers` in `src/cli/status/status_view_test.cc` |
 | [K407](K407.md) | 3 | fixed | With five disks, `can-stop` says yes though a host loses its majority | `DiskLoss.AddsWhatAHostLacksToTheDisksThatCannotVote` in `src/cli/status/status_view_test.cc` |
 | [K408](K408.md) | 3 | fixed | Every plain maintenance clears `--allow-no-wwid` | `test_a_maintenance_keeps_what_was_said_of_wwids` in `tests/test_restored_backups.py` |
 | [K409](K409.md) | 3 | fixed | An interrupted maintenance undoes `timers set` and `disk gone` | `InterruptedMaintenance.KeepsTheTimersThatWereSet`, `InterruptedMaintenance.KeepsAnArrayGone`, `InterruptedMaintenance.KeepsTheSizeOfTheWills` in `tools/sim/stories/interrupted_maintenance_test.cc` |
+| [K410](K410.md) | 3 | fixed | An `uncordon` is done twice across a restart, and undoes a later `cordon` | `test_a_command_that_is_sent_again_is_not_run`, `test_a_command_that_no_daemon_has_heard_is_run` in `tests/test_commands_run_once.py` |
+| [K411](K411.md) | 3 | fixed | `timers set` and `lost --forget` are done twice across a restart | `test_a_command_that_is_sent_again_is_not_run`, `test_a_command_that_no_daemon_has_heard_is_run` in `tests/test_commands_run_once.py` |
+| [K412](K412.md) | 3 | fixed | A `timers set` that succeeded is undone by an older one that did not | `KeptMargins.AreNotUndoneByAnOlderCommandThatReachedAMinority` in `tools/sim/stories/kept_margins_test.cc` |
 | [K413](K413.md) | 3 | fixed | A reboot hangs once `tenure-ha` has started a guest that is not libvirt's | `test_only_a_shutdown_ends_the_guests_that_tenure_ha_started_here`, `test_one_that_does_not_end_is_killed` in `tests/test_shutdowns.py` |
 | [K414](K414.md) | 3 | fixed | With over 30 leases in the cluster, a shutdown never unmounts what keeps a lease | `test_a_shutdown_finds_a_mount_among_many_leases` in `tests/test_shutdowns.py` |
 | [K415](K415.md) | 3 | fixed | A holder that reads promptly is cut off as slow, and can never release | `test_long_statuses_do_not_get_a_holder_disconnected` in `tests/test_user_limits.py` |
 | [K416](K416.md) | 3 | fixed | A guest that arrived or started paused is booted after its host dies | `test_a_guest_that_came_paused_has_none_until_it_runs` in `tests/test_libvirt_definitions.py` |
 | [K418](K418.md) | 3 | fixed | `tenure-ha` starts a guest on a host that has filled up meanwhile | `Fleet.AHostThatFillsUpAfterItsClaimsStartsNoMoreThanFit` in `src/ha/fleet_test.cc` |
+| [K419](K419.md) | 3 | fixed | A rescue is released when its own host claims it | `Starts.ARescuePassesToItsTakerWhateverDisksThatNames`, `Starts.ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained` in `tools/sim/stories/starts_test.cc` |
+| [K420](K420.md) | 3 | fixed | A restart of the daemon drops a rescue | `test_a_restart_keeps_a_rescue_while_its_rescuer_lives` in `tests/test_rescues.py` |
 | [K421](K421.md) | 3 | fixed | A cordoned host is granted alone a lease that it was sharing | `Cordons.RefuseAWriterOfWhatTheHostSharesButNoFurtherReader` in `tools/sim/stories/cordons_test.cc` |
 | [K422](K422.md) | 3 | fixed | A waiter makes a handover fail, and takes the image | `test_a_waiter_for_the_whole_does_not_stop_a_parts_handover`, `test_nor_a_take_back_on_another_host`, `test_a_presenter_of_a_share_overtakes_only_for_its_givers_image` in `tests/test_bundles.py` |
 | [K423](K423.md) | 3 | fixed | A call waits for itself, past its deadline | `test_a_call_does_not_wait_for_itself` in `tests/test_bundles.py` |
 | [K424](K424.md) | 3 | fixed | Waiting requests use up a host's room, so free leases are refused | `FullHosts.GiveUpPlacesInLineForFreeLeases` in `tools/sim/stories/full_hosts_test.cc` |
 | [K425](K425.md) | 3 | fixed | Root wins a share that was never offered | `OwnShares.ArePresentedOnlyOnceTheyAreOffered` in `tools/sim/stories/own_shares_test.cc` |
 | [K426](K426.md) | 3 | fixed | A user cannot wait for its own share's offer | `test_a_user_may_wait_for_its_own_share_to_be_offered` in `tests/test_user_limits.py` |
+| [K427](K427.md) | 3 | fixed | On a coarse watchdog, the reset can come 12 s before the expiry, with no notice | `KeptMargins.ACoarseChipResetsNoHostBeforeItsExpiry` in `tools/sim/stories/kept_margins_test.cc` |
 | [K428](K428.md) | 3 | fixed | A refusal names the wrong holder | `DisputedDisks.TheEntryNamesNoHolderWhoseWritesHaveEnded` in `tools/sim/stories/disputed_disks_test.cc` |
 | [K429](K429.md) | 3 | fixed | The guard on services misses commands behind some wrappers | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
+| [K430](K430.md) | 3 | fixed | A death can fall between two scrapes, and raise no alert | `test_a_death_is_still_named_once_its_id_is_used_again` in `tests/test_death_metrics.py` |
 | [K431](K431.md) | 3 | fixed | After most disks are restored to before their repairs, a maintenance's advice goes in a circle | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.AreToldFromRetiredLunsByTheirWwids` in `tools/sim/stories/restored_backups_test.cc` |
 | [K432](K432.md) | 3 | fixed | A list of disks with an invisible character is accepted | `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
 | [K433](K433.md) | 3 | fixed | Numbers are misread, a long question gets no reply, an upgrade can hang, and two WWIDs are missed | `test_a_flag_that_is_false_is_off_and_numbers_are_decimal` in `tests/test_misread_words.py`; `test_a_question_with_many_names_gets_an_answer` in `tests/test_serve.py`; `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py`; `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc` |
@@ -402,8 +447,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P13](P13.md) | 3 | fixed | A refusal names a generation that had been released | `DrainWaiters.ARefusalNamesTheHolderThatEndedAndNoLaterOneThatReleased` in `tools/sim/stories/drain_waiters_test.cc`; `Ledger.KeepsAGenerationWhoseEntryGoesBackToAnEarlierHolders` in `src/protocol/core/ledger_test.cc` |
 | [P20](P20.md) | 3 | fixed | Status calls hosts silent that renew on time | `SilentHosts.AreNotThoseThatRenewInSpareSlots`, `SilentHosts.AreNotThoseOnSlowDisks` in `tools/sim/stories/silent_holders_test.cc` |
 | [P25](P25.md) | 3 | fixed | With the shortest timers, a host notices snapshots only by chance | `Snapshots.AreNoticedAfterFourRenewalsWithTheShortestTimers` in `tools/sim/stories/young_snapshots_test.cc` |
+| [R105](R105.md) | 3 | fixed | The daemon uses freed memory when a grant ends in two ways at once | `test_a_grant_may_end_by_its_scope_and_by_its_holders_exit_at_once` in `tests/test_request_sequences.py` |
+| [R106](R106.md) | 3 | fixed | An image that has aliases cannot be handed over | `test_a_file_is_handed_over_with_its_aliases`, `test_so_is_one_that_was_offered_with_a_name` in `tests/test_image_paths.py` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
-| [R503](R503.md) | 3 | open | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
+| [R401](R401.md) | 3 | open | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
+| [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -457,7 +505,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_past_seeds.py` |
 | [T422](T422.md) | 3 | fixed | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/stories/spare_wills_test.cc` |
 | [T500](T500.md) | 3 | fixed | With an array down, a large fleet takes a minute to join after a power loss | `BootingCrowd.WaitsOutOnlyOneFenceTimeIfADiskStaysDown` in `tools/sim/stories/boots_test.cc` |
+| [T603](T603.md) | 3 | fixed | Other hosts never see the process ID of some holders | `SettledDebts.HideNoProcessIdEvenIfTheyEndDuringAClaim` in `tools/sim/stories/settled_debts_test.cc` |
 | [T621](T621.md) | 3 | fixed | A dead guest's lease stays held while its manager or another guest runs | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
+| [T623](T623.md) | 3 | fixed | A candidate that only waits for its image is published as the leader | `test_a_waiter_for_an_image_does_not_hold_its_name` in `tests/test_image_paths.py` |
+| [T625](T625.md) | 3 | fixed | Python frees none of a block's leases if one was released early | `test_a_block_frees_the_rest_after_one_of_its_leases_was_released` in `tests/test_python_endings.py` |
+| [T635](T635.md) | 3 | fixed | A Python acquire that a signal handler ends can leave its lease held | `test_an_acquire_that_is_interrupted_after_its_grant_holds_nothing` in `tests/test_python_endings.py` |
+| [T641](T641.md) | 3 | fixed | One bad sector at 17 MiB takes a block device out for good | `BadProbeTest.SoIsOneWithABadSectorWhereWideSlotsHaveTheirHeader` in `src/platform/disks/direct_disk_test.cc` |
+| [T643](T643.md) | 3 | fixed | `--sector-size 4096` is lost by a format of a used LUN, and by `--add-disks` | `test_old_data_further_in_does_not_undo_the_sector_size` in `tests/test_used_luns.py`; `test_the_new_disks_get_the_sector_size_of_the_old` in `tests/test_more_disks.py` |
+| [T644](T644.md) | 3 | fixed | `maintain --will-size` takes away host IDs that are in use | `Growth.LargerWillsTakeNoOpenIdAway` in `tools/sim/stories/growth_test.cc` |
+| [T646](T646.md) | 3 | fixed | `can-stop` says yes just after the daemons have reloaded, and grants then fail for 30 s | `test_grants_go_on_after_a_yes_that_follows_every_daemons_reload` in `tests/test_can_stop.py` |
+| [T648](T648.md) | 3 | fixed | After the timers are lengthened past ten minutes, no death shows in `tenure_dead_host` | `DeadHosts.AreNamedForTenMinutesAfterTheirOwnFenceTime` in `src/monitor/deaths_test.cc` |
+| [T649](T649.md) | 3 | fixed | A disk that was away or restored never gets a departed host's events | `test_a_disk_that_was_away_gets_the_log_of_a_host_that_left_meanwhile` in `tests/test_events.py` |
+| [T661](T661.md) | 3 | fixed | A waiter makes a handover fail, if the taker spells the image otherwise than the giver | `test_a_waiter_keeps_no_part_of_an_image` in `tests/test_aliases.py` |
+| [T664](T664.md) | 3 | fixed | A file that was held before the upgrade cannot be handed over | `test_an_offer_of_only_the_alias_can_be_taken` in `tests/test_aliases.py` |
+| [T665](T665.md) | 3 | fixed | Exports whose names end in a colon and one number count as one image | `NetworkDisks.OtherDisksAreOtherImages` in `src/images/network_disks_test.cc` |
+| [T667](T667.md) | 3 | fixed | A death that release 0.4 judged holds up its leases after every reload | `VerdictsThatNameAnotherHost.CountIfAnEarlierReleaseGaveThem`, `VerdictsThatNameAnotherHost.OtherwiseCostOneWait` in `tools/sim/stories/undone_restores_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -490,12 +552,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z22](Z22.md) | 3 | open | A host that dies just before it takes a lost guest's lease leaves it with no definition | `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc` |
 | [Z23](Z23.md) | 3 | fixed | A rescued guest that dies before it hears of its grant stays down | `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
-| [Z96](Z96.md) | 3 | open | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
+| [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [F1](F1.md) | 4 | open | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/open_bugs/restored_joins_test.cc` |
+| [F1](F1.md) | 4 | fixed | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/stories/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
 | [G6h](G6h.md) | 4 | open | One running host that is moved to old snapshots stops every host's acquires | `OldSnapshots.OfOneRunningHostStopNobodyElse` in `tools/sim/open_bugs/unseen_hosts_test.cc` |
@@ -511,19 +573,29 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H22](H22.md) | 4 | fixed | One failed write loses a claim of an ID, and an array that hangs then resets the host | `StuckClaims.AHostWhoseWriteToASecondDiskFailsIsNotReset` in `tools/sim/stories/stuck_claims_test.cc` |
 | [H30](H30.md) | 4 | fixed | Beside a slow array, a reloaded fleet grants nothing for longer than it did | `SlowReloads.GrantAgainSoon` in `tools/sim/stories/slow_reloads_test.cc` |
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
-| [H60](H60.md) | 4 | open | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/open_bugs/spent_rings_test.cc` |
+| [H60](H60.md) | 4 | fixed | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/stories/spent_rings_test.cc` |
 | [K17](K17.md) | 4 | fixed | With one array down, a restart of a second stops every lease with default image disks until the first returns | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `StatusFromTheDisks.CallsNoLeaseFreeThatADiskHasForgotten` in `tools/sim/stories/one_array_down_test.cc` |
 | [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
 | [K19](K19.md) | 4 | fixed | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
 | [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripOnceADeadHostHasItsVerdict` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
+| [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc` |
 | [K107](K107.md) | 4 | open | In the soak a repair is late to catch up, and busy daemons grow | `test_a_soak_recovers_by_each_calm`, `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
+| [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [K121](K121.md) | 4 | open | A full cluster cannot grow while an array is down, and the seeds were eased for that | `MissingArray.KeepsNoHostFromTheFirstIdBehindAGate` in `tools/sim/open_bugs/missing_arrays_test.cc` |
 | [K131](K131.md) | 4 | open | Some promises were weakened to fit the code | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
+| [K501](K501.md) | 4 | fixed | With a long `--drain`, the loss of one array resets a host whose disks were all `ok` | `KeptMargins.AnHeirCallsNoDiskOkThatItCannotRenewOn` in `tools/sim/stories/kept_margins_test.cc` |
+| [K502](K502.md) | 4 | fixed | A host with a coarse watchdog is reset if it starts while the arrays hold writes | `KeptMargins.AJoinerWithACoarseChipOutlastsHeldWrites` in `tools/sim/stories/kept_margins_test.cc` |
+| [K503](K503.md) | 4 | fixed | A reload forgets a slow array's longer span, so a stall of under 30 s resets the host | `KeptMargins.ARestartKeepsTheSpanOfSlowArrays` in `tools/sim/stories/kept_margins_test.cc` |
+| [K504](K504.md) | 4 | fixed | A 3 s pause during a takeover lets a 29.7 s stall reset every survivor | `KeptMargins.APauseDuringATakeoverCostsNoneOfAStall` in `tools/sim/stories/kept_margins_test.cc` |
+| [K506](K506.md) | 4 | fixed | A healthy host cannot be fenced on arrays that take 2 s | `OrderOutcomes.AHostOnSlowArraysObeys` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K507](K507.md) | 4 | fixed | A release of many shares of one lease stalls the daemon until its host is reset | `test_a_release_of_many_shares_of_one_lease_is_no_more_work_than_of_many_leases` in `tests/test_user_limits.py` |
 | [K508](K508.md) | 4 | fixed | 200 `tenure lost` at once take 6 GiB, and reset a `quick` host | `test_roots_lists_of_lost_leases_count_as_open_reports` in `tests/test_user_limits.py` |
-| [K510](K510.md) | 4 | fixed | When many holders end together, their leases move late | `Borrowers.AreSoughtOnceForHoldersThatEndTogether` in `src/daemon/holders/borrowers_test.cc` |
+| [K509](K509.md) | 4 | fixed | On slow arrays, a hang of 9.8 s resets a host | `KeptMargins.SlowArraysCostNoneOfAHang` in `tools/sim/stories/kept_margins_test.cc` |
+| [K510](K510.md) | 4 | fixed | When many holders end together, their leases move late | `SharedWait.ServesAllThatAskedBeforeItBeganAndNoOthers` in `src/daemon/holders/shared_wait_test.cc` |
+| [K511](K511.md) | 4 | fixed | After many holders have ended together, the idle daemon keeps up to 187 MiB | `test_holders_that_end_together_leave_no_heaps_behind` in `tests/test_user_limits.py` |
+| [K512](K512.md) | 4 | fixed | A rescued lease that is named for its image sits out its whole wait | `test_a_rescue_that_is_named_for_its_image_is_taken_at_once` in `tests/test_rescues.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
@@ -571,6 +643,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
+| [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
+| [R201](R201.md) | 4 | open | With a slow array, the failover of a host that lacked another is late | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
+| [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
+| [R203](R203.md) | 4 | fixed | A verdict that needs a very slow disk comes only by luck | `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows` in `tools/sim/stories/slow_joins_test.cc` |
+| [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
+| [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
+| [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
+| [R303](R303.md) | 4 | open | With `--fence` and a long `--drain`, a stall soon after two errors resets a host early | `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/open_bugs/fixed_fences_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -609,7 +689,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
 | [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
+| [T600](T600.md) | 4 | fixed | In a cluster with the cache, a lone host's join waits half a fence time for an array that is down | `ForcedWaits.DoNotIncludeALoneJoinersForAnArrayThatIsDown` in `tools/sim/stories/forced_waits_test.cc` |
 | [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
+| [T606](T606.md) | 4 | fixed | Readers starve a writer whose host holds 1,024 leases and stands in 64 lines | `FullHosts.StandInLineWhileTheyHaveRoom` in `tools/sim/stories/full_hosts_test.cc` |
+| [T633](T633.md) | 4 | fixed | An idle `lvm` shell keeps deactivated volumes locked | `test_an_lvm_shell_keeps_them_only_while_it_runs_a_command` in `tests/test_lvm_changes.py` |
+| [T634](T634.md) | 4 | open | A cordoned host cannot extend, rename or remove an inactive volume | `test_a_cordoned_host_can_change_an_inactive_volume` in `tests/test_lvm_changes.py` |
+| [T666](T666.md) | 4 | open | A dead host's image stays listed as lost after it has been granted by another spelling | `test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling` in `tests/test_aliases.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -658,6 +743,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [K24](K24.md) | 5 | fixed | The simulator fails a run that sends the same sectors again in requests of other sizes | `SimulatedDisk.TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes`, `SimulatedDisk.OneSectorThatDiffersInAnOverlapFailsTheRun`, `SimulatedDisk.SoDoTheSameBytesAtAnotherPlace` in `tools/sim/world/connection_test.cc` |
 | [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
+| [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | One mutation survives, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and two LVM stories have never run to their end | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
