@@ -4,7 +4,7 @@ import json
 import signal
 import subprocess
 
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import Host, eventually
 from stand_in_disk import Control
 from test_cluster_health import NO_VERDICTS
 from test_status import stop
@@ -66,14 +66,17 @@ def test_a_path_that_is_too_slow_for_another_host_is_noticed(cluster):
     assert not any(can_stop(beta, 1).get("can_stop") for _ in range(20))
 
 
-def test_grants_go_on_after_a_yes_that_follows_every_daemons_reload(cluster):
+def test_grants_go_on_after_a_yes_that_follows_an_arrays_restart(cluster):
     cluster.format("--timers", "fast")
-    alpha, gone = cluster.join("alpha", "gone")
-    assert gone.tenure("leave").returncode == 0
-    gone.daemon.wait(PATIENCE)
-    assert alpha.tenure("restart").returncode == 0
+    alpha, dead = cluster.join("alpha", "dead")
+    dead.hold("vm", "--image-disk", "0", "--definition", "/dev/null")
+    stop([dead])
+    eventually(lambda: any(host["late"] for host in alpha.status()["hosts"]))
+    eventually(lambda: "vm" in alpha.tenure("lost").stdout)
+    cluster.stop_disk(1)
+    cluster.serve(cluster.folder / "disk1")
     eventually(lambda: can_stop(alpha, 2).get("can_stop"))
 
     cluster.stop_disk(2)
-    done = alpha.tenure("run", "new", "--image-disk", "0", "--wait", "5", "--", "true")
+    done = alpha.tenure("run", "vm", "--image-disk", "0", "--wait", "5", "--", "true")
     assert done.returncode == 0, done.stderr

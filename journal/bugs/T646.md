@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_grants_go_on_after_a_yes_that_follows_every_daemons_reload` in `tests/test_can_stop.py`
+- **Test:** `test_grants_go_on_after_a_yes_that_follows_an_arrays_restart` in `tests/test_can_stop.py`
 - **Found by:** a second tester of the operator's tools, who wrote none of the code
 
 ## How it showed
