@@ -417,3 +417,8 @@ Those fixes moved some draws. `FrozenClaimants.HideNoLeaseOfTheWinner` now shows
 ## Stopping one of five disks
 
 `DiskLoss.CountsWhatEachHostWouldHaveLeftOfFiveDisks` called a stop harmless that left a host two disks that could vote, which is [K407](bugs/K407.md). It now demands that nobody is reset, and that the stale disk is named.
+
+## Check-ins after a brief break
+
+Q1's fix adds two renewals after any break of most connections. `Audit.IsCompletedPastABadDoorThatNobodyHasTried` and `ShortOfADisk.ARollCallOfBrokenConnectionsIsNotWaitedFor` start their clocks that much later.
+`HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20.

@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`
+- **Test:** `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc`
 - **Found by:** CI
-- **Known issue:** While only a bare majority of the disks answers, a bad sector in the record of a host that has just died, or of an ID whose claim has just failed, holds up every acquire. The refusal names the ID. Bring a disk back.
+- **Known issue:** While only a bare majority of the disks answers, a bad sector in the record of a host that has just died holds up every acquire. The refusal names the ID. Bring a disk back.
 
 ## How it showed
 
@@ -20,5 +20,6 @@ is intact there, since the verdict says how high a generation the record may hid
 
 ## Options
 
-- An ID whose holder never pulsed has granted nothing in that epoch, so its verdict may need no record. That would close only the first story.
-- For a dead host, the generation could be bounded by the clock, as for any hidden record. That needs a model first.
+An ID whose holder never pulsed has granted nothing in that epoch, so its verdict now needs no record. That closes the case that CI met.
+
+For a dead host, the generation could be bounded by the clock. But that host's clock may have leapt since its last pulse, so this would risk a lower generation to end a wait. That needs a model first.

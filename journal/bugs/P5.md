@@ -33,6 +33,8 @@ None was built. Two are left to try:
 - A verdict could rest on an expiry that was proved on settled disks, and on the clock. That is the case in the story.
 - A joiner that lacks a disk could grant nothing until its peers must have read its record. That moves the wait to joins, and does not hold beside daemons of 0.2.0.
 
+Safety forces this wait of one fence time. A request that can wait so long is held, and any other is told how long is left: see `tools/sim/stories/forced_waits_test.cc`.
+
 ## Cost
 
 None.

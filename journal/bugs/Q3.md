@@ -15,6 +15,8 @@ In the simulator, the only disk restarts 30 s after a holder's death, and the le
 Take a second run. The holder is only cut off for those 30 s, as promise R2 allows, and then renews. The disk is at once restored to before that pulse, and the holder is cut off again.
 The rival reads the same in both runs. In the second, the holder may write for a fence time from then.
 
+Safety forces this wait of one fence time. A request that can wait so long is held, and any other is told how long is left: see `tools/sim/stories/forced_waits_test.cc`.
+
 ## Cost
 
 None.

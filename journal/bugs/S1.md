@@ -1,6 +1,6 @@
 # S1. A host starts on disks that were all restored, under a running holder, to when no host ran
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc`
 - **Found by:** the fix of K6
@@ -8,20 +8,24 @@
 
 ## How it showed
 
-In the simulator, the disks are restored to how `tenure format` left them. A rival starts before the holder has reconnected, joins, and is granted its lease.
+In the simulator, the disks are restored to how `tenure format` left them. A rival starts before the holder has reconnected, joins, and is granted its lease. This breaks the Minority assumption.
 
-## Why no fix is possible
+## Cause
 
-Take a second run, in which the cluster has just been formatted and no host has started. The rival reads the same in both until the holder reconnects, which can take until its expiry.
-In the second run, promise A6 has it join within 5 s and A1 has it granted a free lease. So it is in the first. Only a wait of a fence time at every cluster's first join would tell them apart.
+The rival reads what it would in a cluster that has just been formatted, where the manual has it join within 5 s. The brief expects a slow join, so nothing forces that.
 
-Likewise, a host that took an offer and died leaves no trace if every disk loses that. The next presenter reads what it would if nobody had come, and must win. All this breaks the Minority assumption.
+Likewise, a host that took an offer and died leaves no trace if every disk loses that. No wait helps there.
 
-## Checked
+## Fix
 
-A language model that wrote none of this found that the argument holds for copies that show no running host. It rests on A6: a wait of a fence time at a fleet's first join would close the gap, and break that promise.
-Two cases with three or five disks were listed here, and no promise forces them. They are now [Q1](Q1.md).
+Not yet built. It needs three changes to [the probation](../one-probation.md):
+
+1. In `account_for_every_host`, a host that may not see every other is never done, even if none shows. Only a voter's word or a fence time ends its wait. That deletes `have_all_shown_left`.
+2. A newcomer withholds its trust, as after a sign, so that it claims no ID meanwhile. That closes [Q1](Q1.md)'s free ID, and deletes `saw_a_sign_`. `Crowd`, which claims with no trust, must wait too, and a large fleet's first hosts must be chosen without IDs.
+3. `disk repair` needs a host that has joined, so step 2 would bring [K103](K103.md) back. A newcomer must still be able to repair a disk without which its peers cannot renew.
+
+Step 1 alone stops the second holder, unless the rival happens to take its ID. Nearly every test would then wait a fence time as it sets up, so the fixtures need a peer that already votes.
 
 ## Cost
 
-None.
+A cluster's first grant, and a lone host's after each clean start, would take 38 s.

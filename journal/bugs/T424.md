@@ -19,3 +19,5 @@ The sweep of crossed faults met it in run 115, and now excuses it. In run 134 a 
 The disks show a host that seems to run, and is silent. The newcomer reads the same from restored copies while that host is cut off, and may hold any lease. So it can keep those promises or close Q1's first case, but not both.
 
 If every host restarts while an array is down, the last joins after 41 to 42 s, where promise A2 allows 38.
+
+Safety forces this wait of one fence time. A request that can wait so long is held, and any other is told how long is left: see `tools/sim/stories/forced_waits_test.cc`.

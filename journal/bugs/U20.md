@@ -2,33 +2,34 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc`
+- **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc`
 - **Found by:** the sweep of crossed faults
-- **Known issue:** If most of the arrays or all of the daemons are away for over 5 s, and a host dies within a fence time before they return, no lease is granted until a fence time after that. Ask with a wait of over a fence time. If an array stalls meanwhile, or just after a power loss, no lease that has it among its image disks is granted until it drains or is declared gone.
+- **Known issue:** If most of the arrays restart, or all of the daemons are away for over 5 s, and a host dies within a fence time before they return, no lease is granted for up to a fence time after that. A refusal says how long is left. Ask with a wait of over a fence time. If an array stalls meanwhile, or just after a power loss, no lease that has it among its image disks is granted until it drains or is declared gone.
 
-**This is a regression,** and the price of the fixes of [K6](K6.md), [K251](K251.md) and [K255](K255.md).
+**This is a regression,** and the price of the fixes of [K6](K6.md), [Q1](Q1.md), [K251](K251.md) and [K255](K255.md).
 
 ## How it showed
 
-In 18 of the sweep's first 800 runs.
+In 24 of the sweep's first 800 runs.
 
 | Runs | What is worse |
 | --- | --- |
 | 134, 674, 677 | A host dies around a restart of every array. A new lease is granted 26 s after they return (`fast`), where 6 s are allowed. |
 | 2, 81, 106, 307, 319, 431, 506, 591, 616 | The same, but it is every daemon that is away. |
-| 407 | One array then holds writes for good. No lease whose image is there is granted. |
+| 58, 333, 533, 762, 783 | The arrays are back within 5 s. Grants wait until 5 s after the dead host's verdict. |
+| 407, 580 | One array then holds writes for good. No lease whose image is there is granted. |
 | 5, 187, 363, 385, 630 | The same after a power loss. |
 
 ## Cause
 
-An absence of two renewals and 3 s could hide a restore, so every host must check in. A dead one never does. It could be a holder that is cut off, with any lease that the
+Any such absence could hide a restore, so every host must check in. A dead one never does. It could be a holder that is cut off, with any lease that the
 copies lack. So it is outlasted, and each grant then waits for a drain check on its image disks.
 
 ## Fix
 
 A host that had lost its path to one array used to wait for that check for good. It now takes the word of a peer that has made it.
 
-The rest is what safety costs. Believing disks that are back within 23 s would mend two runs, but a restore that quick could then give two holders: [Q1](Q1.md) would grow.
+The rest is what safety costs. A request that can wait is held, and any other is told how long is left.
 
 ## Cost
 

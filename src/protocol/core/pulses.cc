@@ -332,7 +332,7 @@ Task<> Pulses::write(size_t place, Write write) {
   pulse.vouches_fully = link.standing().voucher() == Voucher::kFull;
   pulse.votes = pulse.votes && disks_.is_majority(disks_.trusted());
   pulse.has_settled =
-      disks_.settled(scheduler_.now())[place] || link.standing().settled_for_a_peer() != kNever;
+      disks_.settled(scheduler_.now())[place] || disks_.settled_for_peers(scheduler_.now())[place];
   pulse.word = word_;
   pulse.cache = link.standing().cache_voucher();
   ExtentBuilder out(disks_.cluster().id, sector(slot));

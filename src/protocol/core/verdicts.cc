@@ -12,7 +12,9 @@ namespace {
 
 // The reading itself may have told of a longer span.
 DiskSet settled(const Disks& disks, const Reading& reading) {
-  return reading.settled() & disks.settled(reading.started());
+  const DiskSet own = reading.settled() & disks.settled(reading.started());
+  if (!disks.scheduler().defends("a-peers-connection-settles-verdicts")) return own;
+  return own | disks.settled_for_peers(reading.started());
 }
 
 DiskSet lacking_newest_pulse(const Disks& disks, const Roster& roster, const Reading& reading,
@@ -42,7 +44,11 @@ DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Re
 DiskSet heard_of(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
   const DiskSet rings =
       whole_rings(reading, disks.layout(), id) | silent_but_for_a_slot(disks, roster, reading, id);
-  return rings & reading.intact(disks.layout().record(id));
+  DiskSet has_told = reading.intact(disks.layout().record(id));
+  // A claimant that has sent no pulse has granted nothing.
+  if (roster.pulse(id).stamp.epoch < roster.renewals(id).epoch())
+    has_told |= whole_rings(reading, disks.layout(), id);
+  return rings & has_told;
 }
 
 // Silence counts only if a majority shows it, in a read that started after the deadline.

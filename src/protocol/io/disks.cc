@@ -148,6 +148,13 @@ DiskSet Disks::settled(Time time) const {
   });
 }
 
+DiskSet Disks::settled_for_peers(Time time) const {
+  return where([&](size_t d) {
+    const Standing& standing = links_[d].standing();
+    return standing.settled_for_a_peer(longest_span().fence) <= time && !standing.in_doubt();
+  });
+}
+
 DiskSet Disks::blank() const {
   return where([this](size_t d) { return links_[d].label().kind == Label::Kind::kBlank; });
 }

@@ -71,6 +71,9 @@ class Disks {
   }
   Time probation_ends() const { return probation_ends_; }
   void set_probation_ends(Time time) { probation_ends_ = time; }
+  // Whether the last probation began with only a brief break of the connections.
+  bool was_briefly_away() const { return was_briefly_away_; }
+  void set_was_briefly_away(bool briefly) { was_briefly_away_ = briefly; }
   // A host that boots in a Crowd does. Until then, a read counts if every disk answers it.
   bool puts_off_audit() const { return puts_off_audit_; }
   void put_off_audit(bool puts_off);
@@ -107,6 +110,8 @@ class Disks {
   // Those connected for a fence time before `time`, by when every live host had renewed
   // on a majority: a loss before the connection can no longer hide one.
   DiskSet settled(Time time) const;
+  // The same on the word of a peer, which had been heard by then.
+  DiskSet settled_for_peers(Time time) const;
   // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
   bool is_everything(DiskSet set) const { return set == all(); }
   bool is_majority(DiskSet set) const { return set.count() >= majority(); }
@@ -196,6 +201,7 @@ class Disks {
   std::array<LargeRead, kMaxDisks> large_reads_;
   Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
+  bool was_briefly_away_ = false;
   bool puts_off_audit_ = false;
   Tasks tasks_;
 };

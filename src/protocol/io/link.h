@@ -14,7 +14,7 @@
 
 namespace tenure {
 
-// Several disks that are back sooner than this are believed: see Probation.
+// A shorter absence of several disks is only a *brief break*: see Probation.
 inline Duration time_for_a_restore(const Timers& timers) { return 2 * timers.renew + 3s; }
 
 // This host's use of one disk: whether it is the right disk and may vote, its drain checks, and

@@ -44,9 +44,13 @@ class Standing {
   // a dead holder, whose writes can land until a drain check that begins after this time.
   Time blind_since() const { return blind_since_; }
   bool is_blind() const { return blind_since_ != kLongAgo; }
-  // When this era learnt that some host's connection had lasted a fence time, or kNever.
-  Time settled_for_a_peer() const { return word_.first == era_ ? word_.second : kNever; }
-  void note_a_settled_peer() { word_ = {era_, std::min(settled_for_a_peer(), scheduler_.now())}; }
+  // When this era learnt that some host's connection had lasted that fence time, or kNever.
+  Time settled_for_a_peer(Duration fence) const {
+    return word_.era == era_ && word_.fence >= fence ? word_.heard : kNever;
+  }
+  void note_a_settled_peer(Duration fence) {
+    if (settled_for_a_peer(fence) == kNever) word_ = {era_, fence, scheduler_.now()};
+  }
 
   // The transitions. `fully` is whether one rests on a comparison of every disk.
   void start_again(bool usable);
@@ -86,7 +90,11 @@ class Standing {
   Split split_;
   uint64_t era_ = 0;
   uint64_t vouchers_taken_ = 0;
-  std::pair<uint64_t, Time> word_{0, kNever};
+  struct {
+    uint64_t era = 0;
+    Duration fence{};
+    Time heard = kNever;
+  } word_;
   Time blind_since_ = kLongAgo;  // It outlasts the era, as what was read then does.
 };
 

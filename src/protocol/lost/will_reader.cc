@@ -86,9 +86,7 @@ DiskSet WillReader::sound(const Reading& reading, SectorNo sector) const {
 
 DiskSet WillReader::settled_for_peers(Time by) const {
   if (!disks_.scheduler().defends("a-peers-connection-settles-wills")) return {};
-  return disks_.where([&](size_t d) {
-    return disks_[d].standing().settled_for_a_peer() <= by && !disks_[d].standing().in_doubt();
-  });
+  return disks_.settled_for_peers(by);
 }
 
 // A voucher usually brings that word. A host that made its own audit has had none.

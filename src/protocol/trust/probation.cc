@@ -62,6 +62,7 @@ Task<> Probation::keep_watching() {
   for (;; co_await disks_.changed().wait(kNever)) {
     const auto before = std::tuple(returned_, silent_since_, lost_claims_);
     look_for_an_outage();
+    look_for_a_break();
     look_for_losses();
     lost_claims_ = roster_.hidden().lost_claims();
     if (before != std::tie(returned_, silent_since_, lost_claims_)) note();
@@ -84,9 +85,31 @@ void Probation::look_for_an_outage() {
   if (!scheduler_.defends("absent-disks-count")) away.reset();
   if (has_a_new_return_ && returned_.any() && disks_.is_majority(returned_ | away)) {
     has_a_new_return_ = false;
-    if (scheduler_.defends("hosts-check-in")) begin(last_connected(returned_), false);
+    if (scheduler_.defends("hosts-check-in")) begin(Sign::kOutage, last_connected(returned_));
   }
   returned_ &= ~disks_.audited(false);
+}
+
+// An array can go back to a snapshot in a moment.
+void Probation::look_for_a_break() {
+  bool is_new = false;
+  for (const size_t place : places_in(disks_.usable())) {
+    const uint64_t session = disks_[place].session();
+    if (std::exchange(sessions_seen_[place], session) != session && session > 1)
+      reconnected_[place] = is_new = true;
+  }
+  DiskSet away = disks_.all() & ~disks_.answering();
+  if (!scheduler_.defends("absent-disks-count")) away.reset();
+  const bool is_a_sign = is_new && disks_.is_majority(reconnected_ | away) &&
+                         scheduler_.defends("hosts-check-in") &&
+                         scheduler_.defends("a-brief-break-is-a-sign");
+  if (is_a_sign && (is_served() || was_brief_)) {
+    begin(Sign::kBriefBreak, scheduler_.now());
+  } else if (is_a_sign && !may_hide_hosts_) {
+    // Only the check-ins begin again, or disks that flap would keep a dead host's leases for good.
+    begin(Sign::kOutage, since_);
+  }
+  reconnected_ &= ~disks_.audited(false);
 }
 
 DiskSet Probation::caught() const {
@@ -97,14 +120,16 @@ void Probation::look_for_losses() {
   const DiskSet caught = this->caught();
   if ((caught & ~std::exchange(caught_before_, caught)).any() && disks_.is_majority(caught) &&
       scheduler_.defends("healing-outlasts-unseen-holders"))
-    begin(scheduler_.now(), true);
+    begin(Sign::kLoss, scheduler_.now());
 }
 
 // Copies that have a running host's last pulse are too young to lack another host that votes.
-void Probation::begin(Time since, bool may_hide_hosts) {
+void Probation::begin(Sign sign, Time since) {
   scheduler_.reached("probation: saw a sign of a restore");
-  may_hide_hosts_ = may_hide_hosts || (is_open_ && may_hide_hosts_) || roster_.is_on_probation() ||
-                    !roster_.board().has_joined() || disks_.is_majority(caught());
+  was_brief_ = sign == Sign::kBriefBreak;
+  may_hide_hosts_ = sign == Sign::kLoss || (is_open_ && may_hide_hosts_) ||
+                    roster_.is_on_probation() || !roster_.board().has_joined() ||
+                    disks_.is_majority(caught());
   is_open_ = saw_a_sign_ = true;
   has_every_record_ = false;
   since_ = since_ == kNever ? since : std::max(since_, since);
@@ -117,6 +142,7 @@ void Probation::on_change() {
   note();
   // A newcomer needs trust to join, and abstains from ballots by itself.
   disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
+  disks_.set_was_briefly_away(was_brief_);
   disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo
                                                             : reset_by() + disks_.timers().drain);
 }
@@ -220,6 +246,8 @@ Task<bool> Probation::account_for_every_host() {
     if (roster_.are_many() && !source_.goes_first())
       co_await scheduler_.sleep(kRenewalsForAWord * disks_.timers().renew);
     co_await await_check_ins(disks_, roster_);
+    if (was_brief_ && scheduler_.defends("a-brief-break-may-hide-pulses"))
+      co_await scheduler_.sleep_until(last_death() + time_for_a_restore(disks_.timers()));
     co_return true;
   }
   if (saw_a_sign_) {
@@ -246,7 +274,20 @@ bool Probation::have_all_shown_left() const {
   });
 }
 
+// After a brief break verdicts go on. If the disks lost pulses, one came that much too early.
+Time Probation::last_death() const {
+  Time last = kLongAgo;
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    const Record& record = roster_.record(id);
+    if (record.stamp.epoch != 0 && !record.left && !roster_.in_use(id))
+      last = std::max(last, roster_.board().retired_at(id));
+  }
+  return last;
+}
+
 DiskSet Probation::undrained_for_the_dead() const {
+  if (was_brief_ && last_death() > since_ - time_for_a_restore(disks_.timers()))
+    return disks_.all();
   DiskSet undrained;
   for (HostId id = 1; id <= roster_.size(); ++id) {
     const Record& record = roster_.record(id);

@@ -13,8 +13,8 @@ namespace tenure {
 // at once, then just the hosts still know what they hold. So a host goes on *probation*:
 //
 // - when it starts, as old copies look just as the disks would after a power loss;
-// - on a *sign* of a restore: most disks were away for long enough, or have been caught losing
-//   writes, or the only disk has a new connection.
+// - on a *sign* of a restore: most disks have broken their connections, or have been caught losing
+//   writes. A quick restart of the daemon is a sign only if there is one disk.
 //
 // Meanwhile it casts no ballot. After a sign it also trusts no disk, whatever audits and vouchers
 // say. The first of these ends it:
@@ -51,18 +51,21 @@ class Probation {
   bool is_over() const { return !is_open_ && !roster_.is_on_probation(); }
 
  private:
+  enum class Sign { kBriefBreak, kOutage, kLoss };
+
   // All that a successor needs. Only append to it.
   auto noted() {
     return std::tie(is_open_, saw_a_sign_, may_hide_hosts_, since_, returned_, unmarked_,
-                    silent_since_, lost_claims_.ended_by, lost_claims_.undrained);
+                    silent_since_, lost_claims_.ended_by, lost_claims_.undrained, was_brief_);
   }
   void note();
 
   Task<> keep_watching();
   void look_for_an_outage();
+  void look_for_a_break();
   void look_for_losses();
   DiskSet caught() const;
-  void begin(Time since, bool may_hide_hosts);
+  void begin(Sign sign, Time since);
   void on_change();
 
   Task<> serve();
@@ -74,6 +77,7 @@ class Probation {
   Task<bool> account_for_every_host();
   void list_the_shown();
   bool have_all_shown_left() const;
+  Time last_death() const;
   DiskSet undrained_for_the_dead() const;
   Task<> outlast_every_host(Traces& saved);
   Task<> admit_newcomer();
@@ -89,6 +93,7 @@ class Probation {
 
   bool is_open_ = true;
   bool saw_a_sign_ = false;
+  bool was_brief_ = false;  // It was only a brief break.
   // The copies may be so old that they lack whole hosts, so check-ins prove nothing.
   bool may_hide_hosts_ = true;
   Time since_ = kNever;  // Any restore had been done by then. A newcomer's first audit sets it.
@@ -102,6 +107,8 @@ class Probation {
   std::array<Time, kMaxDisks> returns_seen_;
   bool has_a_new_return_ = false;
   DiskSet caught_before_;
+  DiskSet reconnected_;  // And not audited since.
+  std::array<uint64_t, kMaxDisks> sessions_seen_{};
   std::map<HostId, Epoch> shown_;  // The hosts that seemed to run as it began.
   Tasks serving_;
   Tasks tasks_;

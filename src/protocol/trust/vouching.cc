@@ -38,8 +38,10 @@ struct LivePulses {
       rises.note(pulse.stamp);
       if (rises.count >= needed && pulse.stamp == rises.seen) live.push_back(pulse);
     }
-    if (link.session() == session && std::ranges::any_of(live, &Pulse::has_settled))
-      link.standing().note_a_settled_peer();
+    for (const Pulse& pulse : live) {
+      if (link.session() == session && pulse.has_settled)
+        link.standing().note_a_settled_peer(disks.at_least_a_claims(pulse.setting.awaited).fence);
+    }
     co_return live;
   }
 };

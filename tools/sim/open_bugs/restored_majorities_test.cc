@@ -1,4 +1,4 @@
-// Q1. All three disks are restored under running hosts, and the rival waits for none of them.
+// Q1. All three disks are restored under running hosts.
 
 #include "sim/stories/restored_together.h"
 
@@ -8,14 +8,18 @@ namespace {
 class RestoredMajority : public RestoredTogether {};
 INSTANTIATE_TEST_SUITE_P(Disks, RestoredMajority, testing::Values(3));
 
-// With one disk these are in stories/restored_together_test.cc, and pass.
-TEST_P(RestoredMajority, ARivalWaitsThoughTheDisksAreBackAtOnce) {
-  cluster.wait_for_renewal(kRival);
+TEST_P(RestoredMajority, ABriefBreakHidesNoRenewalThatEndsALongCut) {
+  ASSERT_THAT(ask(kHolder, {}), granted());
+  cluster.cut({kHolder}, cluster.world.all_disks(), Cut::kHoldRequests, 20s);
+  cluster.wait(19s);
+  cluster.freeze(kRival, Part::kDaemon, 3s);
   cluster.wait(50ms);
   take_copies();
-  ASSERT_THAT(ask(kHolder, {}), granted());
-  restore(8s, 10ms);
-  EXPECT_THAT(ask(kRival, {.wait = 3min}), testing::Not(granted()));
+  cluster.wait(2500ms);
+  restore(kForGood, 10ms);
+  cluster.wait(1s);
+  ask(kRival, {.wait = 3min});
+  EXPECT_TRUE(cluster.reset_at(kHolder));
 }
 
 // The copies show only the holder's last life, and its new ID as free.

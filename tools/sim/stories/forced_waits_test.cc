@@ -68,6 +68,23 @@ TEST(ForcedWaits, HoldUpNoRepairByANewcomer) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
+// K505.
+TEST(ForcedWaits, DoNotBeginAgainAsTheSurvivorsRestartByTurns) {
+  Stage cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+  cluster.kill_disk(kA);
+  cluster.wait(2min);
+  cluster.kill_host(kHolder);
+  const Instant died = cluster.now();
+  for (const HostNumber host : {kRival, kWitness}) {
+    cluster.wait(12s);
+    cluster.kill_daemon(host, 10ms);
+  }
+  cluster.wait(1s);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 2min), granted());
+  EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
+}
+
 // T600. No peer has one of the first IDs, whose vouchers a crowd listens for.
 TEST(ForcedWaits, DoNotIncludeALoneJoinersForAnArrayThatIsDown) {
   Stage cluster({.hosts = 2, .grouping = kTinyGroups, .ids = 64});

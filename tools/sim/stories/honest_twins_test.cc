@@ -42,20 +42,7 @@ TEST(HonestTwins, OfAHostOnSnapshotsGoOnAlone) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
-// For open_bugs/restored_majorities_test.cc and journal/bugs/Q1.md: A1 and C7. The holder dies as
-// the connections break.
-TEST(HonestTwins, OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired) {
-  Stage cluster({.hosts = 2});
-  cluster.wait(1min);
-  cluster.kill_host(kHolder);
-  for (const DiskNumber disk : {kA, kB, kC}) cluster.crash_disk(disk, 1ms, 10ms);
-  cluster.wait(10ms + kReconnect);
-  const Instant asked = cluster.now();
-  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
-  EXPECT_LT(cluster.now() - asked, 30s);
-}
-
-// The same: A6. Every host has lost power.
+// For open_bugs/restored_majorities_test.cc and journal/bugs/Q1.md: A6. Every host has lost power.
 TEST(HonestTwins, OfAFreeIdOnCopiesJoinAtOnce) {
   Stage cluster({.hosts = 2});
   cluster.wait(1min);

@@ -21,6 +21,16 @@ TEST_P(RestoredMajority, ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesSh
   EXPECT_THAT(ask(kRival, {.wait = 3min}), testing::Not(granted()));
 }
 
+// Q1.
+TEST_P(RestoredMajority, ARivalWaitsThoughTheDisksAreBackAtOnce) {
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(50ms);
+  take_copies();
+  ASSERT_THAT(ask(kHolder, {}), granted());
+  restore(8s, 10ms);
+  EXPECT_THAT(ask(kRival, {.wait = 3min}), testing::Not(granted()));
+}
+
 // Each sees the other renew.
 TEST(RestoredDisks, LetNoNewcomerTakeAnothersWord) {
   Stage cluster;

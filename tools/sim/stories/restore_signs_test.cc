@@ -34,6 +34,9 @@ class RestoreSigns : public testing::Test {
     for (const DiskNumber disk : all) restore(disk, offline);
     cluster.wait(offline + kReconnect);
   }
+  void roll_back_all() {
+    for (const DiskNumber disk : all) cluster.roll_back_unseen(disk, copies_[disk]);
+  }
   void lose_the_grant() {
     copy_the_disks();
     grant();
@@ -123,7 +126,7 @@ TEST_F(RestoreSigns, AreNotUndoneByANewcomer) {
   expect_a_grant_after_the_reset(kRival);
 }
 
-// The witness finds its own pulses lost, and cannot yet tell the rival.
+// No connection breaks. The witness finds its own pulses lost, and cannot yet tell the rival.
 TEST_F(RestoreSigns, AreNotUndoneByAPeerThatHasSeenNone) {
   cluster.world.start(kWitness);
   cluster.wait(1min);
@@ -133,7 +136,8 @@ TEST_F(RestoreSigns, AreNotUndoneByAPeerThatHasSeenNone) {
   grant();
   cluster.hide(kHolder, all);
   cluster.fail_sectors({kWitness}, all, {cluster.layout().marks()}, 20s);
-  restore_all(10ms);
+  roll_back_all();
+  cluster.wait(2s);
   cluster.stall({kC}, 3min, Traffic::kWrites);
   EXPECT_THAT(cluster.acquire(kWitness, vm, 2min), Not(granted()));
   EXPECT_THAT(cluster.acquire(kWitness, vm, 5min), granted());
@@ -156,6 +160,22 @@ TEST_F(RestoreSigns, MakeANewcomerDrainAnArrayThatHoldsWrites) {
   expect_a_grant_after_the_drain(kWitness);
 }
 
+// Every host that the copies show checks in.
+TEST_F(RestoreSigns, MakeARivalDrainItForAHolderThatNoCopyShows) {
+  copy_the_disks();
+  cluster.wait(10s);
+  cluster.world.start(kWitness);
+  cluster.wait(2500ms);
+  ASSERT_THAT(cluster.acquire(kWitness, vm), granted());
+  cluster.wait(5ms);
+  cluster.hide(kWitness, all);
+  for (const HostNumber host : {kHolder, kRival}) cluster.kill_daemon(host, 100ms);
+  restore_all(10ms);
+  cluster.wait(10s);
+  cluster.stall({kC}, 3min, Traffic::kWrites);
+  expect_a_grant_after_the_drain(kRival);
+}
+
 TEST_F(RestoreSigns, MakeTheNextDaemonDrainIt) {
   lose_the_grant_and_hold_writes();
   cluster.wait(50s);
@@ -170,6 +190,34 @@ TEST_F(RestoreSigns, MakeAHostThatTakesAVotersWordDrainIt) {
   cluster.world.start(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, image_on(kB), 20s), granted());
   expect_a_grant_after_the_drain(kWitness);
+}
+
+// Q1. The copies lack the holder's last three pulses, which the rival has not seen either.
+TEST_F(RestoreSigns, IncludeABriefBreakThatHidesPulses) {
+  grant();
+  cluster.wait(10s);
+  copy_the_disks();
+  cluster.freeze(kRival, Part::kDaemon, 3500ms);
+  cluster.wait(3400ms);
+  cluster.hide(kHolder, all);
+  restore_all(10ms);
+  expect_a_grant_after_the_reset(kRival);
+}
+
+TEST(BriefBreaks, OfEveryDiskDelayNoFailoverPastAMinute) {
+  for (const Duration period : {3s, 4s, 5s, 10s, 17s, 30s, 35s}) {
+    Stage cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.wait(1min);
+    cluster.kill_host(kHolder);
+    const Instant died = cluster.now();
+    const Story::Call& call = cluster.ask(kRival, "vm", 5min);
+    while (!cluster.world.run_until([&] { return call.result.has_value(); }, period)) {
+      for (const DiskNumber disk : {kA, kB, kC}) cluster.crash_disk(disk, 1ms, 100ms);
+    }
+    EXPECT_TRUE(call.granted());
+    EXPECT_LT(to_seconds(call.returned - died), 60) << to_seconds(period);
+  }
 }
 
 // U20.

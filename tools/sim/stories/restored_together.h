@@ -12,7 +12,6 @@ class RestoredTogether : public testing::TestWithParam<uint32_t> {
     for (const DiskNumber disk : cluster.world.all_disks())
       copies_.push_back(cluster.contents(disk));
   }
-  // Several disks that are back at once are believed, unless a host finds its own writes lost.
   void restore(Duration holder_is_away = 8s, Duration offline = GetParam() == 1 ? 10ms : 6s) {
     const Disks disks = cluster.world.all_disks();
     for (const DiskNumber disk : disks) {

@@ -111,7 +111,8 @@ TEST(ShortOfADisk, ARollCallOfBrokenConnectionsIsNotWaitedFor) {
   cluster.upon(kRival, {Moment::kReadSent, 1}, [&] {
     for (const DiskNumber disk : cluster.world.all_disks()) cluster.crash_disk(disk, 0ms, 3s);
   });
-  const Instant back = cluster.now() + 3s;
+  // The hosts must then check in.
+  const Instant back = cluster.now() + 3s + 2 * kDefaultTimers.renew;
   EXPECT_THAT(cluster.await(call), granted());
   EXPECT_LT(to_seconds(call.returned - back), 1.5);
 }
