@@ -26,5 +26,6 @@ def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_d
     test_the_seed_passes(bin_dir, 2135)
 
 
-def test_every_request_is_answered_soon_after_its_wait(bin_dir):
-    test_the_seed_passes(bin_dir, 714324)
+@pytest.mark.parametrize("seed", [12825, 714324])
+def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
+    test_the_seed_passes(bin_dir, seed)

@@ -223,6 +223,10 @@ std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
   if (now < request.deadline || is_being_granted(id)) return std::nullopt;
   const Lease& lease = leases_.at(request.asked.lease);
   std::optional<Refusal> refusal = refusal_for(lease, id);
+  // Each of the requests ahead of it may take seconds to end.
+  if (!refusal && lease.turn != 0 && lease.turn != id && taker_of(lease) != id &&
+      now > request.deadline + kPatienceWithAudits && !roster_->is_on_probation())
+    return Refusal{{Kind::kQueued, member_->as_holder(0)}};
   if (!refusal || taker_of(lease) == id) return std::nullopt;
   Outcome& outcome = refusal->outcome;
   const bool waited = request.asked.wait > 0s;
@@ -267,12 +271,9 @@ std::optional<Leases::Refusal> Leases::refusal_for(const Lease& lease, RequestId
     return std::nullopt;
   if (last.awaits_drain()) {
     // Another's drain is not this one's. It gets a turn of its own, unless presenters keep it.
-    // An earlier request that keeps looking again can do that too.
-    const bool is_overdue = scheduler_.now() > requests_.at(id).deadline + kPatienceWithAudits;
     if (lease.turn == 0 || need_of(id) != lease.turn_need)
-      return is_overdue || (asked.presents == 0 && has_waiting_presenter(lease))
-                 ? std::optional(queued)
-                 : std::nullopt;
+      return asked.presents == 0 && has_waiting_presenter(lease) ? std::optional(queued)
+                                                                 : std::nullopt;
   } else if (asked.shared && asked.presents == 0 && last.host.shared) {
     if (asked.overtakes) return std::nullopt;
     // Other readers keep a reader out only by way of an earlier request that waits for them.

@@ -173,7 +173,8 @@ TEST_F(RestoreSigns, MakeARivalDrainItForAHolderThatNoCopyShows) {
   restore_all(10ms);
   cluster.wait(10s);
   cluster.stall({kC}, 3min, Traffic::kWrites);
-  expect_a_grant_after_the_drain(kRival);
+  EXPECT_THAT(cluster.acquire(kRival, vm, 2min), Not(granted()));
+  EXPECT_THAT(cluster.acquire(kRival, vm, 5min), granted());
 }
 
 TEST_F(RestoreSigns, MakeTheNextDaemonDrainIt) {
