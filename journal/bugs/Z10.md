@@ -18,6 +18,8 @@ The witness's word ended a fence time after the last pulse that it had seen. On 
 
 While a witness has a disk that takes over 250 ms, its word on a host with no disk to spare stays open until it has read that host's whole ring after its expiry. That read is not paced: in its turn it never ended on a disk that takes 8 s, and a failover took 107 s in place of 42.
 
+It is left out while the other arrays are down for all, since every judge then hears what the witness does. With one array down and two overloaded, those reads made a failover take 94 s.
+
 An earlier fix of this kind was taken out for making two failovers late.
 
 ## Cost

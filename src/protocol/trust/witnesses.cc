@@ -181,6 +181,10 @@ Time hearing_out_due(const Disks& disks, const Roster& roster, HostId id) {
       !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
       !disks.scheduler().defends("a-slow-witness-hears-a-host-out"))
     return kNever;
+  // While the other disks are down for all, every judge must hear the same ones as this host.
+  const auto is_bare = [&](DiskSet some) { return some.count() <= disks.majority(); };
+  const DiskSet own = disks.answering() | lagging_disks(disks);
+  if (is_bare(own) && is_bare(own | roster.use_of_disks().by_some)) return kNever;
   const Span span = roster.span(id);
   const Time renewed = now - roster.silence(id, now);
   const Time expired = renewed + span.expiry_with_drift();
