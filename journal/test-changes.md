@@ -422,3 +422,5 @@ Those fixes moved some draws. `FrozenClaimants.HideNoLeaseOfTheWinner` now shows
 
 Q1's fix adds two renewals after any break of most connections. `Audit.IsCompletedPastABadDoorThatNobodyHasTried` and `ShortOfADisk.ARollCallOfBrokenConnectionsIsNotWaitedFor` start their clocks that much later.
 `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20.
+
+Seed 1246 then met a fault of the simulator's check: it demanded a drain after a dead holder that had named no image disk, and so cannot have written. That was a `lost --forget`. The next grant must still follow its fence deadline.

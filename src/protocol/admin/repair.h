@@ -5,9 +5,6 @@
 
 namespace tenure {
 
-// Held for the length of a repair, so that two never overlap.
-inline constexpr std::string_view kRepairLease = "tenure: disk repair";
-
 // Formats a disk as the cluster's for that place, marked stale. From then on it catches up like any
 // disk that returned with old contents. It must be blank, or have been left behind in that place
 // by maintenance or by a replacement.

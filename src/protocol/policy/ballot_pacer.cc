@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/admin/repair.h"
 #include "protocol/trust/laggards.h"
+#include "protocol/trust/probation.h"
 
 namespace tenure {
 namespace {

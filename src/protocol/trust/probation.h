@@ -114,6 +114,9 @@ class Probation {
   Tasks tasks_;
 };
 
+// Held for the length of a repair, so that two never overlap. A newcomer may bid for it at once.
+inline constexpr std::string_view kRepairLease = "tenure: disk repair";
+
 // If no host runs, the disks may have forgotten the last generations: see wall_floor.h.
 void follow_wall_clock(const Disks& disks, Roster& roster);
 

@@ -71,9 +71,12 @@ void Conduct::grants(const AcquireRequest& request, Generation generation, Insta
   runtime_->process().emit([this, request, generation] {
     Ledger::Lease& lease = context_.ledger.leases[request.lease];
     check_offer(request, lease);
-    const Conduct* holder = std::exchange(lease, {this, lease.aborted, generation}).holder;
+    const Ledger::Lease last = std::exchange(lease, {this, lease.aborted, generation});
+    lease.has_an_image = request.image_disks != DiskSet();
     const Duration drain = least_drain(request);
-    check_takeover(request.lease, (holder != nullptr ? holder->deadline() : lease.aborted) + drain);
+    check_takeover(request.lease, last.holder != nullptr
+                                      ? last.holder->deadline() + (last.has_an_image ? drain : 0s)
+                                      : last.aborted + drain);
     check_readers_gone(request, drain);
     check_value(context_, request.lease, generation, request.value);
   });

@@ -25,6 +25,7 @@ struct Ledger {
     const Conduct* giver = nullptr;  // Null once its client has closed the offer.
     std::vector<const Conduct*> presenters;
     bool presenter_died = false;  // Its daemon did, and has been restarted since.
+    bool has_an_image = true;     // By its last holder's request.
   };
   struct Readers {
     std::vector<const Conduct*> hosts;  // Since the last writer.
