@@ -424,3 +424,7 @@ Q1's fix adds two renewals after any break of most connections. `Audit.IsComplet
 `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20.
 
 Seed 1246 then met a fault of the simulator's check: it demanded a drain after a dead holder that had named no image disk, and so cannot have written. That was a `lost --forget`. The next grant must still follow its fence deadline.
+## A guest that kills every host
+
+`Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` demanded that the death of the last host count against the guest. The disks look the same after a power cut of that host, which must not count ([K357](bugs/K357.md)).
+`Fleet.AGuestThatKillsEveryHostInTurnIsForgivenOnlyTheLast` demands exactly one more start, and also that every other guest runs.

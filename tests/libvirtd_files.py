@@ -17,7 +17,7 @@ QEMUS_USER = 64055
 QUOTES = {"'": "&apos;", '"': "&quot;"}
 # It is libvirtd's child until it has registered. Then it opens, locks and closes images, by line.
 CHILD = """
-import ctypes, fcntl, os, struct, sys
+import ctypes, fcntl, os, struct, sys, threading
 input()
 if sys.argv[1]:
     library = ctypes.CDLL(sys.argv[1])
@@ -26,7 +26,16 @@ if sys.argv[1]:
 print("started", flush=True)
 images = {}
 for line in map(str.strip, sys.stdin):
-    if line.startswith("F_"):
+    if line == "park":  # Until the next line, it looks like a QEMU whose processor is stopped.
+        resumed = threading.Event()
+        (cpu := threading.Thread(target=resumed.wait, daemon=True)).start()
+        with open(f"/proc/self/task/{cpu.native_id}/comm", "w") as name:
+            name.write("CPU 0/KVM")
+        print("done", flush=True)
+        ctypes.CDLL(None).ppoll(ctypes.create_string_buffer(struct.pack("ihh", 0, 1, 0)), 1, 0, 0)
+        resumed.set()
+        input()
+    elif line.startswith("F_"):
         call, kind, image = line.split(" ", 2)
         fcntl.fcntl(images[image], getattr(fcntl, call),
                     struct.pack("hhqqq", getattr(fcntl, kind), 0, 101, 1, 0))

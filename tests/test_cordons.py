@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from small_cluster import eventually
 from test_disk_health import from_disks, states, with_spoiling
 
@@ -105,3 +106,12 @@ def test_a_name_that_no_host_has_is_refused(cluster):
         assert done.returncode == 2
         assert json.loads(done.stderr)["message"] == 'no host has the name "Alpha"'
     assert not is_refused(alpha)
+
+
+@pytest.mark.parametrize("name_bytes", [8, pytest.param(94, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="R404"))])
+def test_a_full_host_can_set_one(cluster, name_bytes):
+    cluster.format()
+    (alpha,) = cluster.join("alpha")
+    alpha.hold(*(f"vm{number}".ljust(name_bytes, "x") for number in range(4096)), "--wait", "30")
+    succeeds(alpha.tenure("cordon", "alpha"))

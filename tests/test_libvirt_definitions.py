@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from libvirtd_files import Guard, LostClient, definitions_at, guest_lease
@@ -161,3 +163,23 @@ def test_a_guest_with_local_state_has_none(vm, device):
     vm.becomes("second", devices=device.format(state))
     vm.change("settings ").end()
     eventually(lambda: vm.state() is None)
+
+
+def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
+    vm.qemu.toggle("park")
+    vm.qemu.save("paused")
+    eventually(lambda: vm.state() is None)
+    vm.libvirtd.install_hook()
+    vm.qemu.tell("")
+    vm.qemu.save()
+    vm.await_published("first")
+
+
+def test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark(vm):
+    (vm.libvirtd.root / "run/libvirtd.pid").write_text(str(os.getpid()))
+    vm.host.daemon.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        hook = pool.submit(vm.libvirtd.hook, "vm", "reconnect")
+        early = wait([hook], WRONG_RELEASE_SHOWS).done
+        vm.host.daemon.send_signal(signal.SIGCONT)
+    assert not early and vm.state() == "changing"

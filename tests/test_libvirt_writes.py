@@ -268,6 +268,14 @@ def test_a_live_revert_is_refused_if_the_guest_could_not_start_again(hosts, file
     assert refusal(memory) != ""
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K115")
+def test_so_is_one_to_a_base_that_another_guest_reads(hosts, filer, path):
+    for name in "vm", "other":
+        filer.start(name, disk(path, "<readonly/>"), key(name))
+    writes_it = snapshot(disk(path), key("vm"), state="running")
+    assert Guard(hosts[0], "revert", "vm", xml=writes_it).refusal
+
+
 def test_an_untested_release_of_libvirt_is_refused_and_its_guests_stay(hosts, filer, volume):
     untested = "not been tested with libvirt 12.1.0"
     filer.install_hook()

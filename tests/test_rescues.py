@@ -27,11 +27,11 @@ until [ -e up ] || ! [ -e "$0" ]; do sleep 0.05; done
 
 
 class Start:
-    """tenure-ha has rescued "vm", and begun its start command."""
+    """tenure-ha has rescued a guest, and begun its start command."""
 
-    def __init__(self, cluster, folder):
+    def __init__(self, cluster, folder, lease="vm"):
         self.folder = folder
-        self.host = lose(cluster, folder, "vm")
+        self.host = lose(cluster, folder, lease)
         (folder / "start").write_text(START)
         (folder / "start").chmod(0o755)
         (folder / "ha.toml").write_text(
@@ -133,6 +133,42 @@ def test_a_start_by_libvirt_counts_only_from_its_hook(cluster, tmp_path, library
     running.process.kill()
     eventually(lambda: host.status(guest_lease("vm"))["leases"][0]["state"] == "free")
     assert not lost(host)
+
+
+def test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu(cluster, tmp_path, library_path):
+    host = Start(cluster, tmp_path, guest_lease("vm")).host
+    libvirtd = Libvirtd(host, library_path)
+    generations = set()
+    for _ in "helper", "QEMU":
+        process = libvirtd.start("vm").process
+        generations.add(host.status(guest_lease("vm"))["leases"][0]["holder"]["generation"])
+        process.kill()
+        process.wait()
+    assert len(generations) == 1
+
+
+def test_a_handover_on_one_host_passes_no_definition(cluster, python):
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta = cluster.join("alpha", "beta")
+    giver = python(alpha, """
+        lease = client.acquire("vm", wait=30)
+        client.define("vm", tenure.Definition(tenure.Guest(), b"xml"))
+        lease.offer()
+        print(lease.generation)
+        input()
+        # This waits for a version of the will that has the taker's grant too.
+        time.sleep(2)
+        witness = client.acquire("witness")
+        client.define("witness", tenure.Definition(tenure.Guest(), b"xml"))
+        print()
+        input()
+        """)
+    alpha.hold("vm", "--take", giver.stdout.readline().strip(), "--wait", "30")
+    print(file=giver.stdin, flush=True)
+    assert giver.stdout.readline()
+    alpha.daemon.kill()
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    assert lost(beta)["vm"]["definition"] == "none"
 
 
 def test_a_guest_whose_host_dies_as_it_resumes_is_listed(cluster, python):

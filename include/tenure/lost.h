@@ -48,6 +48,8 @@ struct LostLease {
   uint32_t tries = 0;  // The rescues that have failed since it last ran.
   // The hosts that have died with it, rescuers included, since it last ran for 10 minutes.
   uint32_t hosts_lost = 0;
+  // Those among them that went with the whole cluster. A rescuer may raise it for the last.
+  uint32_t power_cuts = 0;
 
   bool operator==(const LostLease&) const = default;
 };

@@ -160,6 +160,9 @@ struct Status {
     std::string release;  // Of its daemon, as in "0.4.0". Empty if that is not known.
     uint32_t leases = 0;  // How many it held, claimed or was giving up at that renewal.
     std::vector<uint32_t> slow_disks;  // Those that then took it longer than the timers allow.
+    // Estimates by the clock that generations come from, or 0 if they are not known.
+    uint64_t joined_at = 0;
+    uint64_t renewed_at = 0;
   };
   struct Lease {
     std::string name;

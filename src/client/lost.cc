@@ -30,7 +30,8 @@ Expected<wire::Id> start_rescue(Conversation& conversation, const LostLease& lea
                                 .lease = lease.name,
                                 .generation = lease.generation,
                                 .image_disks = lease.image_disks,
-                                .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count())};
+                                .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
+                                .power_cuts = lease.power_cuts};
   return ask(conversation, request, &LostReply::generation, std::move(done));
 }
 

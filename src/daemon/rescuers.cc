@@ -45,6 +45,15 @@ bool Rescuers::is_attended(const OpenRescue& rescue) const {
   return rescuer != nullptr && rescuer->generation == rescue.generation && rescuer->attends;
 }
 
+bool Rescuers::hand_back(const std::string& lease) {
+  const auto is_it = [&](const OpenRescue& open) {
+    return open.name == lease && open.taken && is_attended(open);
+  };
+  if (of(lease) == nullptr || std::ranges::none_of(lost_.rescues(), is_it)) return false;
+  lost_.reserve_again(lease);
+  return true;
+}
+
 void Rescuers::attend(uint64_t client) {
   for (auto& [lease, rescuer] : by_lease_) {
     if (rescuer.client != client) continue;

@@ -32,6 +32,9 @@ class Rescuers {
   const Rescuer* of(const std::string& lease) const;
   bool is_attended(const OpenRescue& rescue) const;
 
+  // In the place of a release, by a taker that wrote nothing. False unless a rescuer attends it.
+  bool hand_back(const std::string& lease);
+
   void attend(uint64_t client);
   // The client has withdrawn that request, or with none has gone.
   void leave(uint64_t client, std::optional<wire::Id> request = std::nullopt);

@@ -233,7 +233,39 @@ TEST(Fleet, PowerCutsDoNotCountAgainstGuestsEvenAtTheNextDeath) {
   EXPECT_LT(to_seconds(fleet.run_until_none_is_lost()), 15);
 }
 
-TEST(Fleet, AGuestThatKillsEveryHostInTurnIsNoPowerCut) {
+// K357.
+TEST(Fleet, TenPowerCutsAreForgivenThoughAHostHasNoGuest) {
+  for (const size_t size : {2, 3}) {
+    TestFleet fleet(size);
+    for (HostId id = 1; id < size; ++id) fleet.add_guest(id);
+    for (uint32_t cut = 1; cut <= 10 + fleet.config.give_up_after; ++cut) {
+      ASSERT_EQ(fleet.count(Guest::kRunning), size - 1) << cut;
+      for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);
+      for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
+      fleet.env.run_for(1min);
+    }
+    EXPECT_GT(fleet.lines_with("giving up on"), 0);
+  }
+}
+
+// K363.
+TEST(Fleet, OfThreeHostsThatBootAgainAGuestKillsThreeAndItsNeighboursRun) {
+  for (const Duration boot : {2s, 4s, 6s}) {
+    TestFleet fleet(3);
+    fleet.add_guests(1, 12);
+    fleet.guests[4].kills_its_host = true;
+    fleet.kill(1);
+    for (int round = 0; round < 100; ++round) {
+      fleet.env.run_for(boot);
+      for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
+    }
+    EXPECT_EQ(fleet.guests[4].starts, 2) << boot.count();
+    EXPECT_EQ(fleet.count(Guest::kRunning), 11) << boot.count();
+  }
+}
+
+// Nothing tells the last host's death from a power cut.
+TEST(Fleet, AGuestThatKillsEveryHostInTurnIsForgivenOnlyTheLast) {
   TestFleet fleet(3);
   for (const TestFleet::Host& host : fleet.hosts) fleet.add_guests(host.id, 3);
   fleet.guests[0].kills_its_host = true;
@@ -242,7 +274,8 @@ TEST(Fleet, AGuestThatKillsEveryHostInTurnIsNoPowerCut) {
     fleet.env.run_for(5min);
     for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
   }
-  EXPECT_EQ(fleet.guests[0].starts, 2);
+  EXPECT_EQ(fleet.guests[0].starts, 3);
+  EXPECT_EQ(fleet.count(Guest::kRunning), 8);
 }
 
 TEST(Fleet, ADefinitionThatWasChangingIsNotStarted) {

@@ -22,13 +22,8 @@ constexpr Duration kPauseAfterClaim = 1s;
 constexpr Duration kLongestPausePerPlace = 2s;
 constexpr size_t kMostSetbacks = 4;
 constexpr Duration kTimeToJoin = 10s;
-// After a power cut, a host has seen the estates and the guests' counts have begun again by then.
+// After a power cut, a host has seen the estates by then.
 constexpr Duration kOutageSeenWithin = 2min;
-constexpr Duration kOutageCountsFor = 20min;
-constexpr Duration kVerdictsWithin = 3s;
-constexpr size_t kSmallCluster = 12;
-// A guest that kills every host in turn looks like power cuts, and must be given up some time.
-constexpr uint32_t kMostPowerCuts = 10;
 
 // The first failures may be those hosts' own. More of them suggest that the guest is at fault.
 Duration pause_after(uint32_t tries) {
@@ -185,36 +180,9 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
     guests_.back().place = place_for(guests_.back());
   }
   if (!news.empty()) sort_guests();
-  count_power_cuts(now);
   for (const HostId id : query.estates) {
     if (query.unchecked) estates_.at(id).listed = now;
   }
-}
-
-// Most hosts of a small cluster may have left guests for which there is no room, each in its day.
-// But some host usually joins in time to see whether the verdicts come together.
-bool Placer::died_together() const {
-  if (estates_.size() > kSmallCluster) return true;
-  return std::ranges::any_of(estates_, [this](const auto& first) {
-    const Time from = first.second.found;
-    const size_t count = std::ranges::count_if(estates_, [&](const auto& other) {
-      return other.second.found >= from && other.second.found < from + kVerdictsWithin;
-    });
-    return from > booted_ && 2 * count > view_.renewing + 1;
-  });
-}
-
-// If this host has booted into an outage, the deaths that most guests share were power cuts.
-void Placer::count_power_cuts(Time now) {
-  if (now > booted_ + kOutageCountsFor) power_cuts_ = 0;
-  if (now > booted_ + kOutageSeenWithin || !died_together()) return;
-  std::vector<uint32_t> deaths;
-  for (const Guest& guest : guests_) {
-    if (estates_.at(guest.lost.estate).is_of_an_outage) deaths.push_back(guest.lost.hosts_lost);
-  }
-  if (deaths.empty()) return;
-  std::ranges::sort(deaths);
-  power_cuts_ = std::clamp(deaths[(deaths.size() - 1) / 2], power_cuts_, kMostPowerCuts);
 }
 
 // Guests that were started together are neighbours on the disks.

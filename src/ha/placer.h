@@ -77,6 +77,8 @@ class Placer {
   void note_end(const LostLease& claim, End end, Time now);
 
   bool is_on_its_last_chance(const LostLease& guest) const;
+  // How many of its hosts' deaths are not held against it, the last one included.
+  uint32_t power_cuts_of(const LostLease& guest) const;
 
  private:
   // Counts turns, while it runs.
@@ -113,11 +115,11 @@ class Placer {
   size_t place_for(const Guest& guest) const;
   void sort_guests();
   bool is_an_outage() const;
-  bool died_together() const;
   void draw_lines();
   Time opens_at(const Watched& watched) const;
-  void count_power_cuts(Time now);
-  uint32_t deaths_allowed() const { return rules_.give_up_after + power_cuts_; }
+  uint32_t deaths_of(const LostLease& guest) const {
+    return guest.hosts_lost - power_cuts_of(guest);
+  }
   bool is_given_up(const LostLease& guest) const;
   Obstacle obstacle_to(const Guest& guest, const Means& means) const;
   std::string describe(Obstacle obstacle, const Guest& guest, const Means& means) const;
@@ -135,7 +137,6 @@ class Placer {
   std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
   Time last_failed_ = kLongAgo;
   Time booted_ = kLongAgo;
-  uint32_t power_cuts_ = 0;  // In a row, before that.
 };
 
 }  // namespace tenure::ha

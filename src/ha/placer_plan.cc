@@ -24,6 +24,10 @@ constexpr Duration kViewLastsPerPlace = 2s;
 constexpr Duration kClearlyLater = Placer::kProbation / 2;
 // Once a guest is given up, those that died with it are no longer suspects.
 constexpr Duration kCulpritClearsFor = 10min;
+// A guest that kills a lone host as it boots looks like power cuts, and must be given up some time.
+constexpr uint32_t kMostPowerCuts = 10;
+// So few hosts can leave most of a cluster's estates one after another.
+constexpr size_t kSmallCluster = 12;
 
 void ask_about(const LostLease& guest, LostQuery& check) {
   check.names.push_back(guest.name);
@@ -51,15 +55,20 @@ Time Placer::Patience::run(Time from, size_t place, Duration turn) {
   return from + from_seconds((static_cast<double>(place) - turns) * to_seconds(turn)) + 1ms;
 }
 
+uint32_t Placer::power_cuts_of(const LostLease& guest) const {
+  return std::min({guest.power_cuts + (view_.shows_a_power_cut(guest) ? 1 : 0), guest.hosts_lost,
+                   kMostPowerCuts});
+}
+
 bool Placer::is_on_its_last_chance(const LostLease& guest) const {
-  return guest.hosts_lost > 1 && guest.hosts_lost + 1 == deaths_allowed();
+  return deaths_of(guest) > 1 && deaths_of(guest) + 1 == rules_.give_up_after;
 }
 
 Plan Placer::plan(Means means, Time now) {
   Plan plan;
   const auto wake_by = [&](Time time) { plan.next = std::min(plan.next, time); };
   const bool knows_the_culprit = std::ranges::any_of(guests_, [&](const Guest& guest) {
-    return guest.lost.hosts_lost >= deaths_allowed() && now < guest.found + kCulpritClearsFor;
+    return deaths_of(guest.lost) >= rules_.give_up_after && now < guest.found + kCulpritClearsFor;
   });
 
   std::vector<const Guest*> awaited;  // Those that may soon need room here.
@@ -76,8 +85,8 @@ Plan Placer::plan(Means means, Time now) {
     }
     const auto is_of_an_outage = [&] { return estates_.at(guest.lost.estate).is_of_an_outage; };
     // A host starts one suspect at a time, so that no guest is given up for its neighbour's fault.
-    const bool is_suspect =
-        !knows_the_culprit && is_on_its_last_chance(guest.lost) && !is_of_an_outage();
+    const bool is_suspect = !knows_the_culprit && is_on_its_last_chance(guest.lost) &&
+                            !(is_of_an_outage() && estates_.size() > kSmallCluster);
     if (now < guest.paused_until || (is_suspect && means.has_a_suspect)) {
       wake_by(now < guest.paused_until ? guest.paused_until : now + kLookForRoomEvery);
       continue;
@@ -128,9 +137,10 @@ Plan Placer::plan(Means means, Time now) {
 // Of the suspects that died on one host, the last to start is blamed. The others get one more
 // chance.
 bool Placer::is_given_up(const LostLease& guest) const {
-  if (guest.hosts_lost != deaths_allowed()) return guest.hosts_lost > deaths_allowed();
+  const uint32_t deaths = deaths_of(guest);
+  if (deaths != rules_.give_up_after) return deaths > rules_.give_up_after;
   const auto started_later = [&](const Guest& other) {
-    return other.lost.hosts_lost == guest.hosts_lost && other.lost.host_id == guest.host_id &&
+    return other.lost.host_id == guest.host_id && deaths_of(other.lost) == deaths &&
            other.lost.generation > guest.generation + kClearlyLater.count();
   };
   return std::ranges::none_of(guests_, started_later);

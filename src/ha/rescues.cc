@@ -110,7 +110,8 @@ Task<> Rescues::rescue(LostLease guest) {
 }
 
 Task<Expected<uint64_t>> Rescues::win(Rescue& rescue) {
-  const LostLease& guest = rescue.guest;
+  LostLease guest = rescue.guest;
+  guest.power_cuts = placer_.power_cuts_of(guest);
   const Duration drain = placer_.view().drain;
   const auto make_way = [&]() -> Task<> {
     co_await scheduler_.sleep(drain + kLateAfterDrain);

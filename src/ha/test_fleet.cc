@@ -27,7 +27,7 @@ Guest& TestFleet::add_guest(HostId host, int32_t priority, uint64_t memory) {
   const std::string name = fmt::format("{}{}", prefix, guests.size());
   Guest& guest = guests.emplace_back();
   guest.lease = {.name = name,
-                 .generation = ++clock_,
+                 .generation = next_generation(),
                  .image_disks = {static_cast<uint32_t>(guests.size() % 3)},
                  .defined = Defined::kReady,
                  .guest = {name, "command", priority, memory}};
@@ -61,13 +61,17 @@ void TestFleet::lose(Guest& guest) {
   changed_.notify();
 }
 
+Generation TestFleet::next_generation() {
+  return clock_ = std::max<uint64_t>(clock_ + 1, env.elapsed().count());
+}
+
 void TestFleet::kill(HostId id) {
   host(id).service.reset();
   const auto most_are_down = [this] {
     return 2 * std::ranges::count(hosts, true, &Host::is_up) < std::ssize(hosts);
   };
   const bool were_down = most_are_down();
-  host(id).is_up = false;
+  if (std::exchange(host(id).is_up, false)) host(id).died_at = next_generation();
   if (most_are_down() && !were_down) ++outages_;
   for (Guest& guest : guests) {
     if (guest.host != id) continue;
@@ -79,7 +83,7 @@ void TestFleet::kill(HostId id) {
 
 void TestFleet::boot(HostId id) {
   Host& booted = host(id);
-  booted.is_up = true;
+  if (!std::exchange(booted.is_up, true)) booted.joined_at = next_generation();
   if (!booted.service)
     booted.service = std::make_unique<Service>(env.scheduler(), booted, booted, config);
 }
@@ -169,12 +173,15 @@ Task<Expected<Status>> TestFleet::Host::status() {
   Status status = (co_await own_status()).value();
   ++fleet_.statuses;
   for (const Host& host : fleet_.hosts) {
-    status.hosts.push_back({.id = host.id,
-                            .name = host.name,
-                            .state = host.is_up ? "live" : "dead",
-                            .lacks = places_in(host.lacks),
-                            .cordoned = host.cordoned,
-                            .leases = 1});
+    status.hosts.push_back(
+        {.id = host.id,
+         .name = host.name,
+         .state = host.is_up ? "live" : "dead",
+         .lacks = places_in(host.lacks),
+         .cordoned = host.cordoned,
+         .leases = 1,
+         .joined_at = host.joined_at,
+         .renewed_at = host.is_up ? Generation(fleet_.env.elapsed().count()) : host.died_at});
   }
   co_return status;
 }
@@ -189,7 +196,9 @@ Task<Expected<std::vector<LostLease>>> TestFleet::Host::guests_here() {
 
 Task<Expected<uint64_t>> TestFleet::Host::rescue(LostLease lease, Duration wait) {
   Guest& guest = *fleet_.by_name_[lease.name];
-  const auto is_lost = [&] { return guest.state == Guest::kLost && guest.lease == lease; };
+  const auto is_lost = [&] {
+    return guest.state == Guest::kLost && guest.lease.generation == lease.generation;
+  };
   const Time deadline = fleet_.env.now() + wait;
   co_await fleet_.round_trip();
   fleet_.ballots += is_lost() ? 1 : 0;
@@ -201,8 +210,8 @@ Task<Expected<uint64_t>> TestFleet::Host::rescue(LostLease lease, Duration wait)
            (arrays_of(lease) & fleet_.stalled).any());
   fleet_.move(guest, Guest::kRescued, id);
   EXPECT_LE(used(), memory) << name << " has no room for " << lease.name;
-  co_return guest.lease.generation = fleet_.clock_ =
-      std::max<uint64_t>(fleet_.clock_ + 1, fleet_.env.elapsed().count());
+  guest.lease.power_cuts = lease.power_cuts;
+  co_return guest.lease.generation = fleet_.next_generation();
 }
 
 Task<Expected<Definition>> TestFleet::Host::definition(std::string lease, uint64_t /*generation*/) {

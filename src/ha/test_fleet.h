@@ -53,6 +53,8 @@ class TestFleet {
     const std::string name = fmt::format("host-{}", id);
     uint64_t memory = 1000 * kGiB;
     bool is_up = true;
+    Generation joined_at = 0;
+    Generation died_at = 0;
     bool cordoned = false;
     bool fails_starts = false;
     DiskSet lacks;
@@ -102,6 +104,7 @@ class TestFleet {
   Wait round_trip() { return env.scheduler().sleep(5ms + env.scheduler().random_up_to(20ms)); }
   void move(Guest& guest, Guest::State state, HostId host);
   void lose(Guest& guest);
+  Generation next_generation();
   Task<> sweep();
 
   std::map<std::string, Guest*> by_name_;

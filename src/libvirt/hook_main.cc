@@ -6,6 +6,7 @@
 // takes the leases that a hot-plug leaves out, and stops a restore that was not checked. It puts
 // each guest's definition on the disks, and takes it off when the guest is stopped.
 
+#include <sys/wait.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -181,8 +182,18 @@ Result<> protect(const Libvirtd& libvirtd, const std::string& name,
   return now->is_sound() ? Result<>() : failure("{}", now->detail);
 }
 
-// libvirtd would kill the guest if this failed, so it forks before it does anything.
+// An unguarded libvirtd marks no change, so the mark must come before it takes any command.
+void mark_if_unguarded(const std::string& name) {
+  const pid_t child = fork();
+  if (child > 0) waitpid(child, nullptr, 0);
+  if (child != 0) return;
+  if (const Libvirtd libvirtd; libvirtd.lacks_preload()) publish(libvirtd, name);
+  _exit(0);
+}
+
+// libvirtd would kill the guest if this failed, so it does all its work in other processes.
 void on_reconnect(const std::string& name) {
+  mark_if_unguarded(name);
   in_the_background(name, "lacks its leases", [&] {
     const Libvirtd libvirtd;
     return libvirtd.settings().locking ? protect(libvirtd, name) : Result<>();

@@ -61,6 +61,7 @@ struct AcquireRequest {
   bool is_admitted = false;
   // Its holder has yet to start a guest. If that is lost, the grant is a rescue of it.
   bool starts_guest = false;
+  uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
 };
 
 struct Holder {
@@ -159,6 +160,8 @@ struct HostStatus {
   ReleaseNumber release{};
   uint32_t leases = 0;
   DiskSet slow;
+  Generation joined_at = 0;  // Both by the generation clock.
+  Generation renewed_at = 0;
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.

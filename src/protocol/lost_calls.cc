@@ -173,6 +173,8 @@ bool LostCalls::is_relisting(const std::string& lease) const {
   return leases_.lost() != nullptr && leases_.lost()->is_relisting(lease);
 }
 
+void LostCalls::reserve_again(const std::string& lease) { leases_.reserve_again(lease); }
+
 bool LostCalls::is_open(const std::string& lease, Generation generation) const {
   const std::optional<bool> reserved = leases_.is_reserved(lease, generation);
   return reserved && (*reserved || leases_.lost()->is_rescuing(lease));

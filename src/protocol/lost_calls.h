@@ -50,6 +50,8 @@ class LostCalls {
   bool note_taker(const std::string& lease, Taker taker);
   // A guest that is taken back must not hear of that while this holds, or it could die unlisted.
   bool is_relisting(const std::string& lease) const;
+  // For a rescue whose taker has ended and wrote nothing. It waits for the next.
+  void reserve_again(const std::string& lease);
   // Whether that rescue has yet to be taken or settled.
   bool is_open(const std::string& lease, Generation generation) const;
 

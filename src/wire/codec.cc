@@ -31,7 +31,7 @@ auto fields(OneOf<Status::Disk> auto& v) {
 }
 auto fields(OneOf<Status::Host> auto& v) {
   return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned, v.expiry_s,
-                  v.fence_s, v.release, v.leases, v.slow_disks);
+                  v.fence_s, v.release, v.leases, v.slow_disks, v.joined_at, v.renewed_at);
 }
 auto fields(OneOf<Status::Lease> auto& v) {
   return std::tie(v.name, v.holder, v.offered, v.readers, v.claimants, v.state, v.waits_for,
@@ -105,7 +105,7 @@ auto fields(OneOf<GuestFacts> auto& v) {
 auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
 auto fields(OneOf<LostLease> auto& v) {
   return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
-                  v.guest, v.tries, v.hosts_lost);
+                  v.guest, v.tries, v.hosts_lost, v.power_cuts);
 }
 auto fields(OneOf<LostQuery> auto& v) {
   return std::tie(v.estates, v.names, v.only_defined, v.unchecked);
@@ -120,7 +120,7 @@ auto fields(OneOf<OpenRescue> auto& v) {
 }
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
-                  v.wait_us);
+                  v.wait_us, v.power_cuts);
 }
 auto fields(OneOf<LostReply> auto& v) {
   return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
@@ -152,7 +152,7 @@ constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
 constexpr size_t kOptionalFields<Status> = 1;
 template <>
-constexpr size_t kOptionalFields<Status::Host> = 5;
+constexpr size_t kOptionalFields<Status::Host> = 8;
 template <>
 constexpr size_t kOptionalFields<Status::Timing> = 2;
 template <>
@@ -169,6 +169,10 @@ template <>
 constexpr size_t kOptionalFields<ForProcess> = 3;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
+template <>
+constexpr size_t kOptionalFields<LostLease> = 1;
+template <>
+constexpr size_t kOptionalFields<AboutLost> = 1;
 
 }  // namespace
 }  // namespace tenure::wire

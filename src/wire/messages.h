@@ -233,8 +233,9 @@ struct AboutLost {
   uint64_t generation = 0;  // For kWatch, the token that was seen.
   LostQuery query;
   Definition definition;
-  std::vector<uint32_t> image_disks;  // These two are for kRescue.
+  std::vector<uint32_t> image_disks;  // The rest are for kRescue.
   uint64_t wait_us = 0;
+  uint32_t power_cuts = 0;
 };
 
 struct Decision {

@@ -174,7 +174,8 @@ Status to_client(ClusterStatus cluster) {
     status.hosts.push_back({host.id, host.epoch, std::move(host.name), name_of(host.state),
                             to_seconds(host.silence), places_in(host.lacks), host.cordoned,
                             to_seconds(host.span.expiry), to_seconds(host.span.fence),
-                            release_as_text(host.release), host.leases, places_in(host.slow)});
+                            release_as_text(host.release), host.leases, places_in(host.slow),
+                            host.joined_at, host.renewed_at});
   }
   for (LeaseStatus& lease : cluster.leases)
     note_silences(status.leases.emplace_back(to_client(std::move(lease))), silent);

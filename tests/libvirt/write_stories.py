@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from comeback_stories import await_comeback, await_definition, kill
 from hypervisors import file_disk, guest, lease
 from lab import wait_until
 from steps import REFUSED, migration, start, with_automatic_leases, with_leases
@@ -177,6 +178,17 @@ def test_a_start_that_would_set_up_that_tpm_again_is_refused(site):
     assert "Could not run '/usr/bin/swtpm_setup" in alpha.log()
     beta.virsh("destroy", "vm")
     start(site, alpha, xml)
+
+
+def test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back(defined_site):
+    site = defined_site
+    mount_everywhere(site, "/var/lib/libvirt/swtpm")
+    banks = "'2.0'><active_pcr_banks><sha256/></active_pcr_banks></backend>"
+    start(site, site.hosts[0],
+          site.vm.replace("<devices>", "<devices>" + TPM.replace("'2.0'/>", banks)))
+    await_definition(site.hosts[0], "ready")
+    kill(site, site.hosts[0])
+    await_comeback(site)
 
 
 @pytest.mark.parametrize("defines", [False], ids=["transient"])

@@ -38,7 +38,8 @@ LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field,
 }
 
 Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
-  const auto& [id, action, lease, generation, query, definition, image_disks, wait_us] = request;
+  const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts] =
+      request;
   LostCalls& calls = host_.lost();
   std::erase_if(watches_, [](const auto& watch) { return watch.second.done(); });
   if (watches_.contains(id) || rescues_.contains(id)) return failure("that request ID is in use");
@@ -143,6 +144,7 @@ Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {
       .map([&](AcquireRequest asked) {
         asked.if_lost = request.generation;
         asked.reserves = true;
+        asked.power_cuts = request.power_cuts;
         rescues_[request.id] = host_.acquire(std::move(asked), decided);
       });
 }

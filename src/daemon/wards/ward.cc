@@ -187,6 +187,11 @@ void Ward::release_held(const std::string& name, ImageWrites writes,
   if (!leases_.at(name).offered)
     host_.monitor().leases().ended(name, peer_->pid(),
                                    has_crashed() ? Ending::kAbandoned : Ending::kReleased);
+  // A start may take the guest's lease for a moment before QEMU does, as to set up a TPM.
+  if (!has_image(leases_.at(name).image_disks) && host_.rescuers().hand_back(name)) {
+    forget(name);
+    return host_.await_written(name, done);
+  }
   const Result<> released = host_.release(name, writes, done);
   forget(name);
   if (released) return;

@@ -237,7 +237,9 @@ Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
 
 Result<> note_power_off(const Libvirtd& libvirtd, const std::string& name) {
   const std::optional<GuestStatus> guest = libvirtd.status(name);
-  return guest && guest->state == "running" ? undefine(guest_lease(*guest)) : Result<>();
+  return guest && (guest->state == "running" || guest->stays_paused())
+             ? undefine(guest_lease(*guest))
+             : Result<>();
 }
 
 }  // namespace tenure::libvirt

@@ -30,7 +30,7 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
 Result<> note_start(const Libvirtd& libvirtd, const std::string& guest);
 Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition);
-// The same, for a guest that has stopped running without libvirtd knowing.
+// The same, for a guest that has stopped running without libvirtd or the daemon knowing.
 Result<> note_power_off(const Libvirtd& libvirtd, const std::string& guest);
 
 // A libvirtd that hung may carry out tenure-ha's start after the guest has run elsewhere, and been

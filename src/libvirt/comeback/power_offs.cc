@@ -9,8 +9,10 @@
 
 #include "base/time.h"
 #include "libvirt/comeback/definitions.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/programs.h"
 #include "platform/small_files.h"
+#include "tenure/proxy.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -21,7 +23,7 @@ constexpr Duration kLookEvery = 500ms;
 constexpr int kStillLooks = 4;
 constexpr int kLooksPerQuestion = 20;
 constexpr Duration kPatienceWithLibvirtd = 3s;
-constexpr std::string_view kMayComeBack = "may be restarted although it has powered off";
+constexpr std::string_view kMayComeBack = "may be restarted although it has stopped";
 
 bool is_in(const std::filesystem::path& thread, size_t call) {
   return count_in(thread / "syscall") == call;
@@ -58,7 +60,18 @@ bool answers_for(const Libvirtd& libvirtd, const GuestStatus& guest) {
                                       kPatienceWithLibvirtd);
 }
 
-// Follows the processors of the guests that libvirtd believes to run.
+// A pause takes a guest off the list by its offer. libvirt goes on if that fails, as with no
+// daemon.
+bool has_made_no_offer(const GuestStatus& guest) {
+  if (!guest.stays_paused()) return false;
+  const auto is_kept = [&](const Holding& held) {
+    return held.name == guest_lease(guest) && !held.offered;
+  };
+  const Expected<std::vector<Holding>> holdings = Proxy(guest.pid).list();
+  return !holdings || std::ranges::any_of(*holdings, is_kept);
+}
+
+// Follows the guests' processors.
 class StandIn {
  public:
   explicit StandIn(const Libvirtd& libvirtd) : libvirtd_(libvirtd) {}
@@ -83,16 +96,23 @@ class StandIn {
     const bool is_due =
         seen.is_withdrawn ? !is_still : seen.still_looks % kLooksPerQuestion == kStillLooks;
     const std::optional<GuestStatus> guest = is_due ? libvirtd_.status(qemu.guest) : std::nullopt;
+    if (guest && !seen.is_withdrawn && has_made_no_offer(*guest)) return withdraw(qemu, seen);
     if (!guest || guest->state != "running") return;
     if (!answers_) answers_ = answers_for(libvirtd_, *guest);
     if (*answers_) {
       if (std::exchange(seen.is_withdrawn, false))
         std::ignore = output_of({libvirtd_.hook(), qemu.guest, "adopted", "begin", "-"});
     } else if (!seen.is_withdrawn) {
-      const Result<> noted = note_power_off(libvirtd_, qemu.guest);
-      if (!noted) report(qemu.guest, kMayComeBack, noted.error());
-      seen = {.parked = now, .is_withdrawn = noted.has_value()};
+      withdraw(qemu, seen);
     }
+  }
+
+  // After a failure, the guest is soon due again.
+  void withdraw(const Qemu& qemu, Seen& seen) const {
+    const Result<> noted = note_power_off(libvirtd_, qemu.guest);
+    if (!noted) report(qemu.guest, kMayComeBack, noted.error());
+    seen.still_looks = 0;
+    seen.is_withdrawn = noted.has_value();
   }
 
   const Libvirtd& libvirtd_;

@@ -1,5 +1,7 @@
 #include "protocol/core/ledger.h"
 
+#include "protocol/api.h"
+
 #include <algorithm>
 
 #include "protocol/layout/layout.h"
@@ -35,7 +37,9 @@ bool Ledger::put(const Entry& entry, size_t sector) {
     }
   } else {
     const std::optional<size_t> room = make_room(entry.bytes(), sector);
-    if (!room || items_.size() == kMaxLeasesPerHost) return false;
+    // So that a full host can still run an operator's commands.
+    const size_t spare = entry.lease.starts_with(kOwnLeasePrefix) ? 4 : 0;
+    if (!room || items_.size() >= kMaxLeasesPerHost + spare) return false;
     add_item(items_, entry, *room);
   }
   if (entry.is_in_line()) ++in_line_;

@@ -27,7 +27,8 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
                   .image_disks = places_in(item.image_disks),
                   .defined = item.defined,
                   .guest = item.defined == Defined::kNone ? GuestFacts() : item.guest,
-                  .hosts_lost = item.hosts_lost + 1U};
+                  .hosts_lost = item.hosts_lost + 1U,
+                  .power_cuts = item.power_cuts};
   const std::optional<Trial> trial =
       slots != nullptr ? last_trial(*slots, disks_.layout().will(id), item) : std::nullopt;
   if (!trial || trial->id == 0 || trial->id > roster_.size()) return lease;
@@ -37,6 +38,7 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
   lease.host_id = trial->id;
   lease.host_name = trial->host_name;
   lease.tries = trial->tries;
+  lease.power_cuts = trial->power_cuts;
   lease.hosts_lost = trial->hosts_lost + (trial->given_back ? 0 : 1);
   if (trial->ends_definition && scheduler_.defends("a-grants-trial-ends-the-definition")) {
     lease.defined = Defined::kNone;
@@ -88,12 +90,12 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
     };
     if (!view || std::ranges::none_of(view->items_of(item.lease), is_it)) continue;
     if (slots && with_receipt(*slots, space, item).any()) continue;
+    checked.open.add(item);
     // So many bad copies could hide a receipt.
     if (slots && !disks_.is_majority(reader_.sound(*slots, space.first + item.receipt))) {
       ++checked.unlisted;
       continue;
     }
-    checked.open.add(item);
     if (std::optional<LostLease> lease = judge(id, item, slots.get())) {
       item.defined = lease->defined;
       checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});

@@ -18,7 +18,7 @@ auto noted(Rescue& rescue, auto& packed) {
   auto& trial = rescue.trial;
   return std::tie(packed, rescue.found.estate, rescue.stage, rescue.is_redefined, trial.generation,
                   trial.id, trial.revision, trial.epoch, trial.host_name, trial.tries,
-                  trial.hosts_lost);
+                  trial.hosts_lost, trial.power_cuts);
 }
 
 using enum AcquireResult::Outcome;
@@ -164,6 +164,7 @@ Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generatio
     if (!lost && scheduler_.defends("rescue-looks-again-after-its-ballot"))
       co_return tl::make_unexpected(std::move(lost.error()));
     if (lost && asked.if_lost != kAnyGeneration) {
+      lost->lease.power_cuts = std::max(lost->lease.power_cuts, asked.power_cuts);
       co_await begin_rescue(std::move(*lost), generation, Rescue::Stage::kOpen);
       co_return {};
     }
@@ -297,7 +298,9 @@ Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation, Rescu
       .host_name = self.host_name,
       .tries = lost.lease.tries + 1,
       .hosts_lost = static_cast<uint8_t>(std::min(lost.lease.hosts_lost, 255U)),
-      .ends_definition = stage == Rescue::Stage::kUngranted || lost.item.defined == Defined::kNone};
+      .ends_definition = stage == Rescue::Stage::kUngranted || lost.item.defined == Defined::kNone,
+      .power_cuts =
+          static_cast<uint8_t>(std::min({lost.lease.power_cuts, lost.lease.hosts_lost, 127U}))};
   const Rescue& rescue = rescues_[lease] = {lost, trial, stage};
   note(rescue);
   co_await write_trial(rescue);
@@ -391,6 +394,7 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
     change.emplace();
   }
   change->hosts_lost = rescue.trial.hosts_lost;
+  change->power_cuts = rescue.trial.power_cuts;
   if (!scheduler_.defends("rescue-is-listed-before-its-receipt"))
     co_await write_receipts({rescue.found});
   const Result<bool> changed = co_await will_.change(lease, generation, std::move(*change));
@@ -409,7 +413,6 @@ void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding)
   const bool signs = is_at(asked.lease, Rescue::Stage::kUngranted);
   if (signs) finish_signing(asked.lease);
   noted.is_deferred = asked.tentative || (is_rescuing(asked.lease) && !signs);
-  noted.presented = asked.presents;
   will_.add(asked.lease, noted);
 }
 

@@ -66,7 +66,7 @@ void Will::start(const Holdings& kept) {
   }
   for (const auto& [lease, slot] : std::unordered_map(held_)) {
     const auto holding = kept.find(lease);
-    if (holding != kept.end() && holding->second.presented == items_.at(slot).generation &&
+    if (holding != kept.end() && holding->second.took_back == items_.at(slot).generation &&
         scheduler_.defends("take-back-outlasts-a-restart")) {
       add(lease, holding->second);
     } else if (holding == kept.end() || holding->second.generation != items_.at(slot).generation) {
@@ -294,7 +294,7 @@ Task<> Will::keep_tidying() {
     for (auto& [slot, item] : items_) {
       if (item.inherited || item.hosts_lost == 0 || scheduler_.now() < item.since + kForgiveAfter)
         continue;
-      item.hosts_lost = 0;
+      item.hosts_lost = item.power_cuts = 0;
       needs_index_ = true;
       list_soon();
     }
@@ -327,7 +327,7 @@ void Will::drop_inherited(Slot slot) {
 
 void Will::add(const std::string& lease, const Holding& holding) {
   Own* const item = find(lease);
-  if (item == nullptr || item->generation != holding.presented || item->defined == Defined::kNone) {
+  if (item == nullptr || item->generation != holding.took_back || item->defined == Defined::kNone) {
     drop(lease);
     waiting_[lease] = {holding, scheduler_.now()};
     if (!holding.is_deferred) list_soon();
@@ -540,6 +540,7 @@ Task<Result<bool>> Will::change(std::string lease, Generation generation, Change
 Result<> Will::redefine(Own& item, const Change& change) {
   needs_index_ = true;
   item.hosts_lost = change.hosts_lost.value_or(item.hosts_lost);
+  item.power_cuts = change.power_cuts.value_or(item.power_cuts);
   if (!change.defined) return {};
   if (std::exchange(item.part, nullptr)) spent_.emplace_back(hurry(), std::exchange(item.body, {}));
   item.defined = std::min(*change.defined, Defined::kChanging);

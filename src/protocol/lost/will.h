@@ -18,7 +18,7 @@ struct Holding {
   bool rests = false;  // It is on offer, or its holder has ended.
   // A rescue, or a tentative grant. It has no item until it is changed, or added again.
   bool is_deferred = false;
-  Generation presented = 0;  // The offer that it took.
+  Generation took_back = 0;  // The offer of its holder's own that it took.
   uint32_t user = 0;         // As in AcquireRequest.
 };
 using Holdings = std::map<std::string, Holding>;
@@ -37,6 +37,7 @@ class Will {
     std::optional<Defined> defined;  // Unset: as it is.
     Definition definition;
     std::optional<uint8_t> hosts_lost;
+    std::optional<uint8_t> power_cuts;
   };
 
   Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen);
@@ -48,7 +49,7 @@ class Will {
     if (!ready_) hurry();
   }
 
-  // A lease is listed a moment later, so a brief grant costs nothing. One that took this host's own
+  // A lease is listed a moment later, so a brief grant costs nothing. One that took back its own
   // offer keeps the definition.
   void add(const std::string& lease, const Holding& holding);
   // Whether such a one would not be listed yet.

@@ -122,6 +122,9 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
   for (From from = From::kWhole;; from = From::kEvery) {
     Reading reading = co_await read(disks_, ranges, {from, lane});
     if (is_all_sure(reading)) co_return reading;
+    if (!pairs && from == From::kEvery && is_sure(reading, reading.answered()) &&
+        disks_.scheduler().defends("a-damaged-slot-holds-up-no-lease"))
+      co_return reading;
     if (!disks_.is_everything(disks_.answering()) || from == From::kEvery) ask_peers();
     if (swept() != disks_.all()) co_await read_sweep_note();
     if (from == From::kEvery) co_await disks_.scheduler().sleep(backoff.next());

@@ -52,6 +52,7 @@ class WillReader {
   // Whether copies from those disks show every write that was durable when the reading began.
   bool is_sure(const Reading& reading, DiskSet good) const;
   // Reads until that holds of each sector. With `pairs`, either of two neighbours will do.
+  // Without, it waits for no disk to make up for a damaged copy, so the caller must ask `sound`.
   Task<Reading> read_surely(Ranges ranges, Lane lane, bool pairs = false);
   // The disks whose copies count, in telling whether that sector has been written.
   DiskSet sound(const Reading& reading, SectorNo sector) const;

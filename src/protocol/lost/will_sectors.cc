@@ -20,20 +20,21 @@ enum class Kind : uint8_t { kReceipt = 1, kTrial = 2 };
 // An index is MessagePack. These are the order of its fields. An item's last is its trial's slot if
 // no definition has that, and release 0.4 leaves it out.
 using PackedDefinition = std::tuple<Slot, std::string, std::string, int32_t, uint64_t,
-                                    std::vector<uint32_t>, uint32_t, uint32_t, uint64_t>;
+                                    std::vector<uint32_t>, uint32_t, uint32_t, uint64_t, uint8_t>;
 using PackedItem =
     std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool, uint8_t, uint8_t,
                Slot, std::optional<PackedDefinition>, std::optional<Slot>>;
 using PackedIndex = std::tuple<Slot, std::vector<PackedItem>>;
 constexpr size_t kItemOverhead = 28;
-constexpr size_t kDefinitionOverhead = 46;
+constexpr size_t kDefinitionOverhead = 47;
 
 PackedItem pack(const Item& item) {
   const GuestFacts& guest = item.guest;
   std::optional<PackedDefinition> definition;
   if (item.was_defined) {
     definition.emplace(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
-                       guest.image_disks, item.body.first, item.body.bytes, item.body.tag);
+                       guest.image_disks, item.body.first, item.body.bytes, item.body.tag,
+                       item.power_cuts);
   }
   return {item.lease,
           item.generation,
@@ -65,7 +66,7 @@ Item unpack(PackedItem packed) {
   item.was_defined = definition.has_value();
   if (definition) {
     std::tie(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
-             guest.image_disks, item.body.first, item.body.bytes, item.body.tag) =
+             guest.image_disks, item.body.first, item.body.bytes, item.body.tag, item.power_cuts) =
         std::move(*definition);
   }
   return item;
@@ -237,7 +238,11 @@ Extent encode_trial(const Cluster& cluster, HostId id, const Item& item, const T
       begin_about(item, Kind::kTrial, cluster, cluster.layout.will(id).first + item.trial);
   out.put(trial.generation).put<uint8_t>(trial.given_back);
   out.put(trial.id).put(trial.revision).put(trial.epoch).put_text(trial.host_name);
-  return out.put(trial.tries).put(trial.hosts_lost).put<uint8_t>(trial.ends_definition).finish();
+  return out.put(trial.tries)
+      .put(trial.hosts_lost)
+      .put<uint8_t>(trial.ends_definition)
+      .put(trial.power_cuts)
+      .finish();
 }
 
 std::optional<Trial> decode_trial(SectorView sector, const Item& item) {
@@ -251,7 +256,8 @@ std::optional<Trial> decode_trial(SectorView sector, const Item& item) {
                .host_name = std::string(fields->get_text()),
                .tries = fields->get<uint32_t>(),
                .hosts_lost = fields->get<uint8_t>(),
-               .ends_definition = fields->get<uint8_t>() != 0};
+               .ends_definition = fields->get<uint8_t>() != 0,
+               .power_cuts = fields->get<uint8_t>()};
 }
 
 }  // namespace tenure::wills

@@ -49,6 +49,7 @@ struct Item {
   bool was_defined = false;  // It has had a definition. Only then is the rest there.
   GuestFacts guest;
   Blob body;
+  uint8_t power_cuts = 0;  // Among `hosts_lost`.
 
   // At least what it adds to an index.
   size_t bytes() const;
@@ -113,6 +114,7 @@ struct Trial {
   uint8_t hosts_lost = 0;  // Without this one.
   // An ordinary grant may have been made, by this trial or an earlier one.
   bool ends_definition = false;
+  uint8_t power_cuts = 0;  // Among `hosts_lost`.
 
   auto order() const { return std::pair(generation, given_back); }
 };

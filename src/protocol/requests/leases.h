@@ -67,6 +67,9 @@ class Leases {
   // Whether that grant is one that nobody has taken yet. Unset if it has ended. 0 stands for any.
   std::optional<bool> is_reserved(const std::string& name, Generation generation);
 
+  // Keeps a grant for the next taker again. Its last one must have written nothing.
+  void reserve_again(const std::string& name);
+
   // How many have open offers, or holders whose writes this host may still deliver.
   size_t held() const;
   LeaseCensus census() const;
@@ -115,6 +118,7 @@ class Leases {
     uint32_t user = 0;         // The same, as in AcquireRequest.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
+    Generation took_back = 0;  // The offer that its holder took, if it had made that itself.
     Time awaits_wills_since = kNever;
     // While there are any, its entry is behind its state.
     std::vector<std::function<void()>> when_written;

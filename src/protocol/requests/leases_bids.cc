@@ -169,6 +169,8 @@ void Leases::conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end) 
     return withdraw(id)(unavailable("tenured has a bug, which its log describes"));
   if (const Result<> within = check_queues_for(asked); !within)
     return withdraw(id)(refused(within.error()));
+  const bool is_its_giver = asked.takes_back || asked.pid == handovers_->offer(asked.lease).pid;
+  lease.took_back = is_its_giver ? asked.presents : 0;
   handovers_->grant(bid);
   asked.shared ? grant_share(lease, id, bid) : hold(lease, id, bid);
 }

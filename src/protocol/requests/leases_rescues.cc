@@ -21,7 +21,7 @@ void Leases::start_wills() {
     if (lease.is_held())
       kept[name] = {.generation = lease.holder.generation,
                     .image_disks = lease.image_disks,
-                    .presented = handovers_->taken(name),
+                    .took_back = lease.took_back,
                     .user = lease.user};
     if (lease.state == State::kOffered)
       kept[name] = {offered(name), handovers_->offer(name).drained, true};
@@ -76,6 +76,13 @@ std::optional<bool> Leases::is_reserved(const std::string& name, Generation gene
       (generation != 0 && generation != lease->holder.generation))
     return std::nullopt;
   return lease->is_reserved;
+}
+
+void Leases::reserve_again(const std::string& name) {
+  Lease& lease = leases_.at(name);
+  lease.is_reserved = true;
+  note(name, lease);
+  lease.changed.notify();
 }
 
 // Returns 0 if no request may have the reserved grant.

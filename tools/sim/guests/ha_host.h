@@ -59,7 +59,8 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
                     .wait = wait,
                     .image_disks = ha::arrays_of(lease),
                     .if_lost = lease.generation,
-                    .reserves = true});
+                    .reserves = true,
+                    .power_cuts = lease.power_cuts});
   }
   Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override {
     return call<Definition>(&LostCalls::definition, std::move(lease), generation);
