@@ -428,3 +428,8 @@ Seed 1246 then met a fault of the simulator's check: it demanded a drain after a
 
 `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` demanded that the death of the last host count against the guest. The disks look the same after a power cut of that host, which must not count ([K357](bugs/K357.md)).
 `Fleet.AGuestThatKillsEveryHostInTurnIsForgivenOnlyTheLast` demands exactly one more start, and also that every other guest runs.
+
+## A stopped guest whose rescue fails, in the seeds
+
+In seed 329 a host died as it released a guest, which only a stalled disk then showed. The guest was listed, two rescues failed, and the disk returned. The seeds demanded that it still be listed, though it had been stopped on purpose.
+They already excused such a guest, but forgot that at its next rescue. They now remember it until the guest is defined again. A third of the guests are also started as libvirt's are, and must stay listed if that fails.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -170,6 +171,11 @@ def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
     vm.qemu.save("paused")
     eventually(lambda: vm.state() is None)
     vm.libvirtd.install_hook()
+    preload = vm.host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-preload.so"
+    daemon = vm.host.cluster.start("sh", "-c", "echo; read _", env={"LD_PRELOAD": str(preload)},
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert daemon.stdout.readline()
+    (vm.libvirtd.root / "run/libvirtd.pid").write_text(str(daemon.pid))
     vm.qemu.tell("")
     vm.qemu.save()
     vm.await_published("first")

@@ -47,8 +47,11 @@ Boot* Guests::holder_of(const std::string& name) {
   return nullptr;
 }
 
+// Some are started as libvirt's are.
 void Guests::take(Boot& boot, const std::string& name) {
-  acquire(boot, {.lease = name, .wait = random_.pick({0, 1}) * random_.up_to(2 * fence_)});
+  acquire(boot, {.lease = name,
+                 .wait = random_.pick({0, 1}) * random_.up_to(2 * fence_),
+                 .starts_guest = name.back() % 3 == 0});
 }
 
 // A request that is refused may have written its receipt first.
@@ -61,8 +64,10 @@ void Guests::acquire(Boot& boot, Ask ask) {
   ask.done = [this, &boot, &guest, ask, intrudes, place](const AcquireResult& result) {
     if (ask.presents != 0) --guest.changes[place].takers;
     if (intrudes && result.outcome == AcquireResult::Outcome::kUnavailable) note_trial(boot, guest);
-    if (intrudes)
-      std::tie(guest.intruders, guest.should_run) = std::pair(guest.intruders - 1, false);
+    const bool is_rescue = result.outcome == AcquireResult::Outcome::kGranted &&
+                           context_.ledger.grants[ask.lease][result.generation].is_rescue;
+    if (intrudes) --guest.intruders;
+    if (intrudes && !is_rescue) guest.should_run = false;
     if (result.outcome == AcquireResult::Outcome::kGranted)
       note_grant(boot, ask, result.generation);
   };
@@ -74,11 +79,13 @@ void Guests::acquire(Boot& boot, Ask ask) {
 
 void Guests::note_grant(Boot& boot, const Ask& ask, Generation generation) {
   Guest& guest = guests_[ask.lease];
+  // A release that its host died writing may come to light after a rescue has failed.
+  if (guest.should_run && was_stopped(ask.lease)) guest.should_run = false;
   guest.last = generation;
-  guest.is_on_trial = ask.if_lost != 0;
+  guest.is_on_trial = ask.if_lost != 0 || context_.ledger.grants[ask.lease][generation].is_rescue;
   guest.is_changing = guest.is_ending = false;
   // A take-back keeps the definition, unless the daemon dies at once.
-  if (ask.if_lost == 0)
+  if (!guest.is_on_trial)
     guest.changes.push_back({Defined::kNone, ask.presents == 0 ? context_.now() : kForever});
   context_.timeline.after(random_.any_scale(10us, fence_ / 10), [=, this, &boot, &guest] {
     if (stopped_ || holder_of(ask.lease) != &boot || guest.last != generation) return;
@@ -219,6 +226,11 @@ void Guests::pause(Boot& boot, const std::string& name) {
   });
 }
 
+bool Guests::was_stopped(const std::string& name) {
+  const Guest& guest = guests_[name];
+  return context_.ledger.grants[name][guest.last].is_ending && !guest.is_on_trial;
+}
+
 std::string Guests::forgotten() {
   const Hosts members = world_.members();
   if (members.empty()) return "no host has joined";
@@ -227,9 +239,8 @@ std::string Guests::forgotten() {
   if (!world_.run_until([&] { return answer->has_value(); }, 1min)) return "a list has not come";
   if (!**answer) return "the list fails: " + (*answer)->error().reason;
   for (const auto& [name, guest] : guests_) {
-    const Ledger::Grant& last = context_.ledger.grants[name][guest.last];
-    const bool was_stopped = last.is_ending && !guest.is_on_trial;
-    if (guest.should_run && guest.intruders == 0 && !was_stopped && holder_of(name) == nullptr &&
+    if (guest.should_run && guest.intruders == 0 && !was_stopped(name) &&
+        holder_of(name) == nullptr &&
         std::ranges::count((**answer)->leases, name, &LostLease::name) == 0)
       return name + " is neither held nor listed as lost";
   }

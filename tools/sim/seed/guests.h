@@ -39,6 +39,7 @@ class Guests {
   void acquire(Boot& boot, Ask ask);
   void note_grant(Boot& boot, const Ask& ask, Generation generation);
   static void note_trial(const Boot& boot, Guest& guest);
+  bool was_stopped(const std::string& name);
   bool may_have_ended(const Change& change);
   void check(const std::string& name, Instant asked, Defined defined, int32_t number);
   void read_definition(Boot& boot, const std::string& name, Generation generation);

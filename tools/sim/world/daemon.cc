@@ -130,7 +130,9 @@ Node::RequestId Daemon::acquire(AcquireRequest request, std::function<void(Acqui
       std::tie(grant.host, grant.boot) = std::pair(name_.host, name_.boot);
       const bool rescues =
           (request.if_lost != 0 && request.if_lost != kAnyGeneration) ||
-          (request.starts_guest && node_->lost().is_open(request.lease, result.generation));
+          (request.starts_guest &&
+           std::ranges::count(node_->lost().rescues(), request.lease, &OpenRescue::name) > 0);
+      grant.is_rescue = rescues;
       // A daemon that a trap has killed still runs to the end of its step, to no effect.
       if (!rescues && !request.shared && !request.tentative)
         process().emit([this, &grant] { grant.settle(process().now()); });

@@ -38,6 +38,7 @@ struct Ledger {
     uint32_t boot = 0;
     Instant settled = kForever;  // When it was made, unless it is a rescue.
     bool is_ending = false;      // Its release or its offer has begun.
+    bool is_rescue = false;
     Instant ended = kForever;
 
     void settle(Instant now) { settled = std::min(settled, now); }
