@@ -6,7 +6,7 @@ import time
 
 import pytest
 from libvirtd_files import Libvirtd, definitions_at, guest_lease
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, eventually, running
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import PAST_A_START, finish, lose, lost
 from test_restart import crash_and_resume
@@ -18,6 +18,7 @@ from test_restart import crash_and_resume
 START = """#!/bin/sh
 cd "$(dirname "$0")"
 mkdir tried || exit 1
+echo $$ >starter
 until [ -e go ] || ! [ -e "$0" ]; do sleep 0.05; done
 "$1" run "$TENURE_LEASE" -- sh -c 'touch runs; while [ -e runs ]; do sleep 0.05; done
                                    touch ended; exit 1' &
@@ -80,6 +81,36 @@ def test_a_guest_that_ends_while_the_daemon_is_away_has_failed_to_start(start):
     assert "started " not in log.read_text()
     start.service.terminate()
     eventually(start.is_lost)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T683")
+def test_one_that_is_stopped_then_after_its_start_succeeded_stays_so(start):
+    start.launch()
+    start.host.daemon.kill()
+    start.host.daemon.wait()
+    (start.folder / "up").touch()
+    eventually(lambda: not running(int((start.folder / "starter").read_text())))
+    start.crash()
+    start.host.start_daemon()
+    log = start.folder / "log"
+    eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
+    assert "failed to start" not in log.read_text()
+
+
+def test_a_command_takes_its_rescue_only_once_it_has_its_other_leases(cluster, python, tmp_path):
+    host = lose(cluster, tmp_path, "vm")
+    host.hold("image", "--wait", "30")
+    rescuer = python(host, """
+        print(client.rescue(client.lost()[0], wait=30))
+        input()
+        client.give_back("vm")
+        """)
+    rescue = {"TENURE_LEASE": "vm", "TENURE_RESCUE": rescuer.stdout.readline().strip()}
+    done = cluster.tenure("run", "vm", "image", "--", "true", env={**host.environment, **rescue})
+    assert done.returncode == 75 and not lost(host)
+    print(file=rescuer.stdin, flush=True)
+    finish(rescuer)
+    assert lost(host)["vm"]["definition"] == "ready"
 
 
 def test_the_rescue_of_a_service_that_hangs_is_given_back(start):

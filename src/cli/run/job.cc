@@ -91,26 +91,32 @@ Expected<Generations> acquire_all(Client& client, const std::vector<LeaseRequest
   return client.acquire_all(leases, std::max(deadline.left(), microseconds(1)));
 }
 
-// The shares come first, since they can be given back and an offer that is taken cannot.
+// Those that present nothing come first, since they can be given back. An offer that is taken
+// cannot, and a rescue that is taken counts as a guest that starts.
 Expected<Generations> take_over(Client& client, const Job& job, const Deadline& deadline) {
-  const std::span<const LeaseRequest> offered = held_alone(job);
-  const std::vector<LeaseRequest> shares(job.leases.begin() + offered.size(), job.leases.end());
-  auto shared = shares.empty() ? Generations() : acquire_all(client, shares, deadline);
-  if (!shared) return shared;
+  std::vector<LeaseRequest> fresh;
+  std::vector<LeaseRequest> offered;
+  for (const LeaseRequest& lease : job.leases)
+    (lease.presents == 0 ? fresh : offered).push_back(lease);
+  auto first = fresh.empty() ? Generations() : acquire_all(client, fresh, deadline);
+  if (!first) return first;
 
-  std::vector<std::string> held = names_of(shares);
-  auto [generations, errors] =
-      client.acquire_each({offered.begin(), offered.end()}, deadline.left());
+  std::vector<std::string> held = names_of(fresh);
+  auto [last, errors] = client.acquire_each(offered, deadline.left());
   if (!errors.empty()) {
     for (size_t i = 0; i < offered.size(); ++i) {
-      if (generations[i] != 0) held.push_back(known_as(offered[i]));
+      if (last[i] != 0) held.push_back(known_as(offered[i]));
     }
     release(client, held);
     Error& error = errors.begin()->second;
     error.message = fmt::format("{}: {}", in_quotes(error.lease), error.message);
     return tl::make_unexpected(error);
   }
-  generations.insert(generations.end(), shared->begin(), shared->end());
+  Generations generations;
+  auto next_fresh = first->begin();
+  auto next_offered = last.begin();
+  for (const LeaseRequest& lease : job.leases)
+    generations.push_back(lease.presents == 0 ? *next_fresh++ : *next_offered++);
   return generations;
 }
 
