@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/rings.h"
+#include "protocol/trust/hearing.h"
 
 namespace tenure {
 namespace {
@@ -16,6 +17,11 @@ constexpr int kLooksInATurn = 3;
 }  // namespace
 
 Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
+  // Hosts that died just before this one started look no older than the rest until then. A fleet
+  // with a cache could not afford this read.
+  if (turns_ == 1 && scheduler_.now() >= turn_ends_ && !std::exchange(has_looked_round_, true) &&
+      !disks_.layout().has_cache() && !roster_.live_ids().empty() && disks_.slow().none())
+    co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kOne, Lane::kHint});
   choose_hosts(at_the_first);
   if (watched_.empty()) co_return std::nullopt;
   const Layout& layout = disks_.layout();
@@ -55,10 +61,23 @@ void Voters::choose_hosts(bool the_first) {
     // In a crowd, the lowest IDs are the first to vote.
     const size_t among =
         turns_++ % 2 == 0 ? std::min<size_t>(live.size(), 2 * kIdsInALook) : live.size();
-    const HostId part = live[scheduler_.random() % among] / kIdsInALook;
+    const HostId part = likeliest_voter().value_or(live[scheduler_.random() % among]) / kIdsInALook;
     watched_ = live;
     std::erase_if(watched_, [part](HostId id) { return id / kIdsInALook != part; });
   }
+}
+
+// Of the hosts whose pulses have said that they vote, the last to renew, if that is news.
+std::optional<HostId> Voters::likeliest_voter() {
+  std::vector<HostId> ids = roster_.live_ids();
+  std::erase_if(ids, [this](HostId id) {
+    return !roster_.pulse(id).votes || roster_.pulse(id).clock <= newest_tried_;
+  });
+  if (ids.empty() || !scheduler_.defends("the-last-to-vote-is-asked-first")) return std::nullopt;
+  const HostId id =
+      std::ranges::max(ids, {}, [this](HostId one) { return roster_.pulse(one).clock; });
+  newest_tried_ = roster_.pulse(id).clock;
+  return id;
 }
 
 // Disks may have been restored to different moments, so rises count on each by itself.

@@ -24,6 +24,7 @@ class Voters {
 
  private:
   void choose_hosts(bool the_first);
+  std::optional<HostId> likeliest_voter();
   std::optional<Pulse> new_pulse(const Reading& reading, HostId id, size_t place);
 
   Disks& disks_;
@@ -33,6 +34,8 @@ class Voters {
   Time turn_ends_ = kLongAgo;
   size_t turns_ = 0;
   int looks_left_ = 0;
+  bool has_looked_round_ = false;
+  Generation newest_tried_ = 0;
   std::map<std::pair<HostId, size_t>, Rises> rises_;  // By ID and disk.
 };
 

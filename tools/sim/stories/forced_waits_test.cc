@@ -85,6 +85,26 @@ TEST(ForcedWaits, DoNotBeginAgainAsTheSurvivorsRestartByTurns) {
   EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
 }
 
+// T701.
+TEST(ForcedWaits, EndSoonBesideTheOnlyHostThatDidNotReboot) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    constexpr HostNumber kHosts = 20;
+    World world({.seed = seed, .hosts = 300});
+    Story cluster(world);
+    for (HostNumber host = 0; host < kHosts; ++host) world.start(host);
+    cluster.wait(45s);
+    std::vector<const Story::Call*> calls;
+    for (HostNumber host = 1; host < kHosts; ++host) {
+      cluster.kill_host(host);
+      world.start(host);
+      calls.push_back(&cluster.ask(host, std::to_string(host), 1min));
+    }
+    cluster.wait(8s);
+    EXPECT_TRUE(std::ranges::all_of(calls, &Story::Call::granted)) << seed;
+    EXPECT_THAT(cluster.failures(), testing::IsEmpty());
+  }
+}
+
 // T600. No peer has one of the first IDs, whose vouchers a crowd listens for.
 TEST(ForcedWaits, DoNotIncludeALoneJoinersForAnArrayThatIsDown) {
   Stage cluster({.hosts = 2, .grouping = kTinyGroups, .ids = 64});

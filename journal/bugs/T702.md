@@ -1,0 +1,23 @@
+# T702. With an array down, the first grant after a power loss takes 41 to 42 s
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`
+- **Found by:** a tester of the fixes to probation and fencing, who wrote none of the code
+- **Known issue:** If every host loses power while an array is down, the first lease is granted after about 42 s, and not 38. Ask with a wait of a minute.
+
+## How it showed
+
+In 4 of 4 runs, where the manual allows 38 s.
+
+## Cause
+
+A host that lacks an array trusts the others only after a fence time and a drain. Its verdicts, their drain checks and its claim of an ID all come after that. With every array they overlap the wait.
+
+## Fix
+
+None was tried. A joiner could judge and drain while it waits for trust.
+
+## Cost
+
+None.
