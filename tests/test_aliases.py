@@ -71,3 +71,23 @@ def test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling(cluster
     assert "guest" in listed.stdout
     if listed.stdout.count("lost by") > 1:
         raise StillListed
+
+
+def test_a_client_shares_one_image_under_one_name(hosts, python):
+    """A release could not say which image it meant."""
+    program = python(hosts[0], """
+        client.acquire("backups", image="rbd://pool/a", shared=True)
+        client.acquire("backups", image="rbd://pool/a", shared=True)
+        try:
+            client.acquire("backups", image="rbd://pool/b", shared=True).release()
+        except tenure.Refused as error:
+            assert "another image" in str(error)
+        tenure.Client(sys.argv[1]).acquire(image="rbd://pool/b", wait=20)
+        """, hosts[1].socket)
+    assert program.wait(2 * PATIENCE) == 0
+
+
+@pytest.mark.parametrize("image", ["rbd:pool/vm", "nbd:filer.example:10809:exportname=vm"])
+def test_a_name_does_not_guard_an_image_in_qemus_old_spelling(hosts, image):
+    done = hosts[0].tenure("elect", "job", "--image", image, "--", "true")
+    assert done.returncode == 2, done.stderr

@@ -145,3 +145,17 @@ def test_a_presenter_of_a_share_overtakes_only_for_its_givers_image(hosts, pytho
 def test_a_call_does_not_wait_for_itself(lun_hosts):
     alpha, _ = lun_hosts
     assert alpha.attempt(alpha.parts[1], "--shared", alpha.lun, "--wait", "2") == REFUSED
+
+
+@needs_root
+def test_a_taken_offer_keeps_no_share_of_its_lun(lun_hosts, python):
+    alpha, beta = lun_hosts
+    program = python(alpha, """
+        lease = client.acquire(image=sys.argv[1], wait=30)
+        lease.offer()
+        print(lease.generation); input()
+        """, alpha.parts[1])
+    generation = program.stdout.readline().strip()
+    crash_and_resume(alpha)
+    assert beta.attempt("--image", beta.parts[1], "--take", generation, "-w", "30") == 0
+    assert beta.attempt("--image", beta.lun, "--wait", "40") == 0

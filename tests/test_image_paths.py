@@ -93,3 +93,25 @@ def test_so_is_one_that_was_offered_with_a_name(hosts, pool):
     holder = json.loads(beta.tenure("who", "--json", "--image", pool / "old").stdout)["holder"]
     assert attempt(beta, "--image", pool / "current", "--take", str(holder["generation"]),
                    "--wait", "20") == 0
+
+
+def test_status_and_watches_show_the_holder_of_a_paths_image(hosts, pool, python):
+    alpha, beta = hosts
+    holder = alpha.hold("--image", pool / "old")
+    assert beta.status(pool / "old")["leases"][0]["state"] in ("claimed", "held")
+    program = python(beta, """
+        leader = client.leader(sys.argv[1])
+        assert client.next_leader(sys.argv[1], None, wait=30).generation == leader.generation
+        try:
+            sys.exit(f"news: {client.next_leader(sys.argv[1], leader, wait=0)}")
+        except tenure.Timeout:
+            print("no news")
+        assert client.next_leader(sys.argv[1], leader, wait=30) is None
+        """, pool / "old")
+    assert program.stdout.readline() == "no news\n"
+    holder.stdin.close()
+    assert program.wait(PATIENCE) == 0
+
+
+def test_a_name_is_granted_if_its_image_stays_missing(hosts):
+    assert hosts[0].tenure("elect", "job", "--image", "missing.img", "--", "true").returncode == 0

@@ -128,17 +128,13 @@ def test_a_user_may_wait_for_its_own_share_to_be_offered(host):
     assert taker("client.receive()[3][0][2]") == "None\n"
 
 
-def test_roots_lists_of_lost_leases_count_as_open_reports(cluster):
-    """They stay open, as this host has no disks to join by."""
-    cluster.format()
-    for number in range(3):
-        cluster.stop_disk(number)
-    host = Host(cluster, "alpha")
-    host.start_daemon()
-    eventually(lambda: host.tenure("metrics").returncode == 0)
+def test_roots_lists_of_lost_leases_count_as_open_reports(cluster, host):
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, server.pid, os.WSTOPPED)
     client = RawClient(host.socket)
-    for request_id in range(1, 66):
-        client.socket.sendall(frame(LOST, list_of_lost(request_id, [])))
+    statuses = b"".join(client.frame("status", request_id, []) for request_id in range(1, 65))
+    client.socket.sendall(statuses + frame(LOST, list_of_lost(65, [])))
     _, request_id, error = client.receive()
     assert request_id == 65 and "which is the limit" in error[1]
 
@@ -179,3 +175,11 @@ def test_holders_that_end_together_leave_no_heaps_behind(host):
     for holder in holders:
         holder.wait(2 * PATIENCE)
     assert heaps() == before
+
+
+def test_each_alias_of_a_shared_image_takes_a_place(host):
+    alice = User(host, ALICE)
+    assert alice.takes("map(str, range(2048 - 100))")
+    share = ("call('acquire', 2, [['base', None, 0, True, '', url := f'nbd://filer{n}/vm']], 10**7,"
+             " True, [], [[0, 3, url, 0, 0, '', 0, '', '', '', '']])[0]")
+    assert 10 < int(alice(f"[{share} for n in range(60)].count('decisions')")) < 40

@@ -19,4 +19,4 @@ The two offers are [tied](../tied-offers.md). If the name's offer is tied to the
 
 ## Cost
 
-A presenter that is cancelled, or whose daemon restarts, between winning the image and the name has used the offer up. A host of 0.4.0 ties nothing, so its offers are protected only once it is upgraded.
+It caused [T680](T680.md). A host of 0.4.0 ties nothing, so its offers are protected only once it is upgraded.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "client/acquires.h"
+#include "client/locations.h"
 
 namespace tenure {
 
@@ -42,6 +43,7 @@ class AsyncClient::Impl {
     };
     wire::Watch request{0, std::move(election), seen ? seen->generation : 0,
                         seen ? seen->value : "", once};
+    request.images = locate_names({request.lease});
     return conversation.ask<wire::LeaderReply>(std::move(request), on_answer);
   }
 

@@ -49,7 +49,9 @@ bool has_moved(const wire::Packed& leases, uint32_t index, const Found& earlier)
   const auto image = [](const Location& at) {
     return std::tie(at.kind, at.device, at.file, at.inode, at.mount.source, at.handle);
   };
-  return image(locate(old->location.path, system_root())) != image(old->location);
+  const Location now = locate(old->location.path, system_root());
+  if (now.kind == Location::Kind::kOther) return old->location.kind != now.kind;
+  return image(now) != image(old->location);
 }
 
 Found locate_names(const std::vector<std::string>& names) {

@@ -43,6 +43,7 @@ NodeEvents Host::node_events() {
 
 // No client was ever told of these grants, so nothing has been written under them.
 void Host::release_unclaimed() {
+  for (const Kept& relayed : relays_.resume()) claim(relayed);
   rescuers_.restore();
   for (const OpenRescue& rescue : lost().rescues()) {
     if (!rescue.taken && rescuers_.of(rescue.name) != nullptr)

@@ -79,6 +79,9 @@ class Host {
     if (!node_.holds(lease, generation)) return failure("this host does not hold that lease");
     return release(lease, writes, std::move(done));
   }
+  bool offers(const std::string& lease, Generation generation) const {
+    return node_.offers(lease, generation);
+  }
   size_t spent_room() const { return node_.spent_room(); }
   // As in Node: says in status why a lease whose holder has ended is still held.
   void keep_until(const std::string& lease, Generation generation, std::string what) {
@@ -104,6 +107,7 @@ class Host {
   // The cluster's least time for a drain check. Unset until the host has joined.
   std::optional<Duration> drain();
 
+  Scheduler& scheduler() { return loop_.scheduler(); }
   Notebook& notebook() { return notebook_; }
   // A holder that was restored has this grant or offer of the last daemon's.
   void claim(const Kept& kept) { unclaimed_.extract(kept); }
@@ -188,7 +192,8 @@ class Host {
   Surveys<Status> statuses_{loop_.scheduler()};
   Surveys<Answered<LostList>> lost_lists_{loop_.scheduler()};
   ImageFinder image_finder_;
-  BundleTaker bundle_taker_{loop_.scheduler(), node_, together_, image_finder_};
+  Relays relays_{loop_.scheduler(), node_, notebook_};
+  BundleTaker bundle_taker_{loop_.scheduler(), node_, together_, image_finder_, relays_};
 };
 
 }  // namespace tenure

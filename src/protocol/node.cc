@@ -575,6 +575,10 @@ bool Node::holds(const std::string& lease, Generation generation) {
   return impl_->leases().holds(lease, generation);
 }
 
+bool Node::offers(const std::string& lease, Generation generation) const {
+  return impl_->leases().offers(lease, generation);
+}
+
 size_t Node::spent_room() const { return impl_->leases().spent_room(); }
 
 DiskSet Node::drain_for_clean_offer(Time watched, DiskSet image_disks) {

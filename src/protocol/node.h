@@ -90,6 +90,8 @@ class Node {
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done);
   // Whether that is the generation that a release would end.
   bool holds(const std::string& lease, Generation generation);
+  // Whether that offer of a writer's is open.
+  bool offers(const std::string& lease, Generation generation) const;
   // A lease that came by a handover takes up room for some seconds after its release. This is how
   // much all those take, in leases with short names.
   size_t spent_room() const;

@@ -85,7 +85,9 @@ auto fields(OneOf<SetTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
-auto fields(OneOf<Watch> auto& v) { return std::tie(v.id, v.lease, v.generation, v.value, v.once); }
+auto fields(OneOf<Watch> auto& v) {
+  return std::tie(v.id, v.lease, v.generation, v.value, v.once, v.images);
+}
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account,
@@ -140,7 +142,7 @@ constexpr size_t kOptionalFields<Located> = 1;
 template <>
 constexpr size_t kOptionalFields<Offer> = 2;
 template <>
-constexpr size_t kOptionalFields<Watch> = 1;
+constexpr size_t kOptionalFields<Watch> = 2;
 template <>
 constexpr size_t kOptionalFields<Goodbye> = 1;
 template <>

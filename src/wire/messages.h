@@ -179,7 +179,8 @@ struct Watch {
   std::string lease;
   uint64_t generation = 0;  // 0 for no leader.
   std::string value;
-  bool once = false;  // If the host's first look finds no news, it ends as kTimeout.
+  bool once = false;            // If the host's first look finds no news, it ends as kTimeout.
+  std::vector<Located> images;  // One, if the name is an image's path.
 };
 
 // Acts on another process's leases: see tenure/proxy.h. ProcessHoldings answers kList, and Done the

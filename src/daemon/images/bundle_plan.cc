@@ -20,8 +20,7 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
   if (image.disks && request.image_disks != DiskSet())
     request.image_disks = request.image_disks.value_or(DiskSet()) | *image.disks;
   const Storage& storage = image.storage;
-  const bool is_misspelt =
-      lease.location.kind == Location::Kind::kAddress && storage.identity.empty();
+  const bool is_misspelt = lease.looks_like_an_address() && storage.identity.empty();
   if (lease.naming == Naming::kBoth && !is_misspelt) return request;
 
   if (storage.identity.empty()) return failure("{}", explain_no_identity(lease.location, storage));

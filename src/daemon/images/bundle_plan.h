@@ -26,7 +26,14 @@ struct WantedLease {
   Location location;
 
   bool has_image() const {
-    return naming == Naming::kImage || location.kind != Location::Kind::kOther;
+    return naming == Naming::kImage || location.kind != Location::Kind::kOther ||
+           looks_like_an_address();
+  }
+  // QEMU also takes words such as "rbd:pool/vm" for network disks: a colon comes before any slash.
+  bool looks_like_an_address() const {
+    return location.kind == Location::Kind::kAddress ||
+           (location.kind == Location::Kind::kOther &&
+            location.file.find(':') < location.file.find('/'));
   }
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "daemon/images/ties.h"
@@ -39,21 +40,23 @@ Answered<Generation> offered_with(const AcquireRequest& first, const LeaseStatus
   if (!named.tie) return refuse(named.offered ? kOffered : kHeld, named.holder);
   if (named.tie == kTiedToNothing) return 0;
 
+  // On another host, it has been relayed. A presenter of an image may also take it from a giver
+  // that had a name too.
+  if (image.tie == tie_to_offer(first.lease, first.presents) ||
+      (is_identity(first.lease) && named.tie != 0 && image.tie == named.tie))
+    return image.holder->generation;
   const bool must_be_offered = named.tie == tie_to_image(image.lease);
   if (image.holder && image.holder->id == named.holder->id) {
     if (!image.tie) return refuse(kHeld, image.holder);
     // A guest's offers have no ties, and are all made at once. A process ID is hidden for a while.
-    if (named.tie == 0) {
-      if (image.tie != 0) return 0;
+    if (named.tie == 0 && image.tie == 0) {
       if (image.holder->pid == 0 || named.holder->pid == 0) return refuse(kOffered, image.holder);
       return image.holder->pid == named.holder->pid ? image.holder->generation : 0;
     }
-    // A presenter of an image may also take it from a giver that had a name too.
-    if (image.tie == tie_to_offer(first.lease, first.presents) ||
-        (is_identity(first.lease) && image.tie == named.tie))
-      return image.holder->generation;
   }
   if (!must_be_offered) return 0;
+  // That may be a presenter, which may yet relay it.
+  if (image.holder && !image.tie) return refuse(kHeld, image.holder);
   if (!image.holder && !image.claimants.empty()) return refuse(kContended, image.claimants.front());
   return refuse(kOutdated, image.holder);
 }
@@ -81,9 +84,19 @@ struct BundleTaker::Call {
     changed.notify();
   }
 
+  Relays::Origin origin_of(size_t place) const {
+    const AcquireRequest& first = plan.parts.front().request;
+    const auto seen = ties.find(place);
+    const bool is_known = seen != ties.end() && seen->second != 0;
+    return {first.lease, first.presents,
+            is_known ? seen->second : tie_to_offer(first.lease, first.presents), first.user};
+  }
+
   Order order;
   Time deadline;
   BundlePlan plan;
+  std::map<size_t, Tie> ties;  // Of the companions' offers.
+  std::set<size_t> to_relay;   // Those that it has won, until it has won the first lease too.
   std::function<void()> withdraw;
   size_t releasing = 0;
   bool cancelled = false;
@@ -134,10 +147,14 @@ Task<BundleTaker::Refused> BundleTaker::take_all(Shared call) {
   const std::vector<Part>& parts = call->plan.parts;
   Refused refusal = co_await follow_offer(call);
   if (!refusal && !call->cancelled) refusal = co_await take_afresh(call);
+  // Nothing may come between the last win and the grant, or a restart there would lose the offer.
+  const bool is_presenter = parts.front().request.presents != 0;
+  if (!refusal && !call->cancelled && is_presenter) refusal = co_await confirm(call);
   for (size_t place = parts.size(); place-- > 0 && !refusal && !call->cancelled;) {
-    if (parts[place].request.presents != 0) refusal = co_await present(call, place);
+    if (parts[place].request.presents == 0) continue;
+    refusal = co_await (place == 0 ? present(call, place) : present_companion(call, place));
   }
-  if (!refusal && !call->cancelled) refusal = co_await confirm(call);
+  if (!refusal && !call->cancelled && !is_presenter) refusal = co_await confirm(call);
   co_return refusal;
 }
 
@@ -324,30 +341,48 @@ Task<bool> BundleTaker::giver_shares_image(Shared call) {
 // A writer's identity leases are on offer under generations that only the disks tell. One that the
 // giver did not have, as when it could not see the image, is taken afresh.
 Task<BundleTaker::Refused> BundleTaker::find_companions_offers(Shared call) {
-  std::vector<Part>& parts = call->plan.parts;
-  AcquireRequest first = parts[0].request;
+  const std::vector<Part>& parts = call->plan.parts;
+  for (size_t place = 1; place < parts.size() - call->plan.gates.size(); ++place) {
+    if (parts[place].request.shared) break;
+    if (Refused refusal = co_await find_offer(call, place)) co_return refusal;
+  }
+  co_return std::nullopt;
+}
+
+Task<BundleTaker::Refused> BundleTaker::find_offer(Shared call, size_t place) {
+  AcquireRequest first = call->plan.parts[0].request;
   first.wait = call->order.wait;
-  Duration pause = 10ms;
-  for (size_t place = 1; place < parts.size() - call->plan.gates.size();) {
-    AcquireRequest& companion = parts[place].request;
-    if (companion.shared) break;
-    const std::vector<std::string> both{first.lease, companion.lease};
+  AcquireRequest& companion = call->plan.parts[place].request;
+  const std::vector<std::string> both{first.lease, companion.lease};
+  for (Duration pause = 10ms;; pause = std::min(2 * pause, kLongestPause)) {
     const std::vector<LeaseStatus> seen = co_await look_at(call, both);
     Answered<Generation> offered =
         tl::make_unexpected(unavailable("too few disks could be read to find the offer"));
     if (!seen.empty()) offered = offered_with(first, seen[0], seen[1]);
     if (offered) {
       companion.presents = *offered;
-      ++place;
-      continue;
+      call->ties[place] = seen[1].tie.value_or(0);
+      co_return std::nullopt;
     }
     if (offered.error().outcome == Ending::kOutdated || call->cancelled ||
         scheduler_.now() >= call->deadline)
       co_return Together::Refusal{0, std::move(offered.error())};
     co_await scheduler_.sleep_until(std::min(scheduler_.now() + pause, call->deadline));
-    pause = std::min(2 * pause, kLongestPause);
   }
-  co_return std::nullopt;
+}
+
+// Another presenter may have won it, been cut short, and relayed it.
+Task<BundleTaker::Refused> BundleTaker::present_companion(Shared call, size_t place) {
+  AcquireRequest& companion = call->plan.parts[place].request;
+  for (;;) {
+    Refused refusal = co_await present(call, place);
+    if (!refusal || call->cancelled || refusal->result.outcome != Ending::kOutdated)
+      co_return refusal;
+    const Generation outdated = companion.presents;
+    companion.takes_back = false;
+    if (Refused missing = co_await find_offer(call, place)) co_return missing;
+    if (companion.presents <= outdated || call->cancelled) co_return refusal;
+  }
 }
 
 Task<BundleTaker::Refused> BundleTaker::present(Shared call, size_t place) {
@@ -356,6 +391,7 @@ Task<BundleTaker::Refused> BundleTaker::present(Shared call, size_t place) {
   const auto decided = [&](AcquireResult result) {
     if (result.outcome == Ending::kGranted) {
       part.generation = result.generation;
+      note_win(*call, place);
     } else {
       refusal = {place, std::move(result)};
     }
@@ -365,6 +401,16 @@ Task<BundleTaker::Refused> BundleTaker::present(Shared call, size_t place) {
   const auto id = node_.acquire(part.request, decided);
   co_await call->await_step([this, id] { node_.cancel(id); });
   co_return refusal;
+}
+
+void BundleTaker::note_win(Call& call, size_t place) {
+  const std::vector<Part>& parts = call.plan.parts;
+  if (place != 0) {
+    call.to_relay.insert(place);
+    return relays_.note(parts[place].request.lease, parts[place].generation, call.origin_of(place));
+  }
+  for (const size_t won : std::exchange(call.to_relay, {}))
+    relays_.forget(parts[won].request.lease, parts[won].generation);
 }
 
 // In the order of `leases`. Empty if the disks cannot be read.
@@ -397,7 +443,10 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
 
 void BundleTaker::give_back(const Shared& call, size_t place) {
   Part& part = call->plan.parts[place];
-  if (std::exchange(part.generation, 0) == 0) return;
+  const Generation held = std::exchange(part.generation, 0);
+  if (held == 0) return;
+  if (call->to_relay.erase(place) != 0)
+    return relays_.relay(part.request.lease, held, call->origin_of(place));
   const auto released = [call] {
     if (--call->releasing == 0) call->changed.notify();
   };

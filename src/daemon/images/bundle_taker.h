@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/images/bundle_plan.h"
+#include "daemon/images/relays.h"
 
 namespace tenure {
 
@@ -22,8 +23,9 @@ class BundleTaker {
   };
   using Outcome = tl::expected<BundlePlan, Together::Refusal>;
 
-  BundleTaker(Scheduler& scheduler, Node& node, Together& together, ImageFinder& finder)
-      : scheduler_(scheduler), node_(node), together_(together), finder_(finder) {}
+  BundleTaker(Scheduler& scheduler, Node& node, Together& together, ImageFinder& finder,
+              Relays& relays)
+      : scheduler_(scheduler), node_(node), together_(together), finder_(finder), relays_(relays) {}
 
   // `done` runs from Scheduler::run. Returns a call that cancels it, and leaves nothing held.
   std::function<void()> take(Order order, std::function<void(Outcome)> done);
@@ -43,10 +45,13 @@ class BundleTaker {
   Task<Refused> follow_offer(Shared call);
   Task<bool> giver_shares_image(Shared call);
   Task<Refused> find_companions_offers(Shared call);
+  Task<Refused> find_offer(Shared call, size_t place);
+  Task<Refused> present_companion(Shared call, size_t place);
   Task<Refused> present(Shared call, size_t place);
   Task<Refused> pass_through(Shared call, Together::Refusal mark, std::string rival, Duration wait);
   Task<std::vector<LeaseStatus>> look_at(Shared call, std::vector<std::string> leases);
   Task<> name_the_image(Shared call, Together::Refusal& refusal);
+  void note_win(Call& call, size_t place);
   void give_back(const Shared& call, size_t place);
   void give_back_all(const Shared& call);
 
@@ -54,6 +59,7 @@ class BundleTaker {
   Node& node_;
   Together& together_;
   ImageFinder& finder_;
+  Relays& relays_;
   Tasks tasks_;
 };
 

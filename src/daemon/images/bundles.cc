@@ -29,6 +29,16 @@ std::map<std::string, Generation> Bundles::offers_beside(const std::string& name
   return offers;
 }
 
+bool Bundles::shares_another_image(const std::string& name, const BundlePlan& plan,
+                                   size_t index) const {
+  const auto found = bundles_.find(name);
+  if (found == bundles_.end() || !found->second.shared || found->second.first != name) return false;
+  // The identity lease is a name's first companion.
+  const std::vector<size_t>& places = plan.bundles[index];
+  return places.size() > 1 &&
+         plan.parts[places[1]].request.lease != found->second.companions.front()->lease;
+}
+
 void Bundles::add(const std::vector<std::string>& names, const BundlePlan& plan, const User& user) {
   std::map<size_t, std::shared_ptr<Companion>> made;  // By place in the plan.
   for (size_t index = 0; index < names.size(); ++index) {
@@ -51,6 +61,8 @@ void Bundles::add(const std::vector<std::string>& names, const BundlePlan& plan,
       const auto has_it = [&](const auto& other) { return other->lease == companion->lease; };
       if (std::ranges::none_of(bundle.companions, has_it)) bundle.companions.push_back(companion);
     }
+    // Each further share can bring another alias.
+    bundle.places->set(std::max(kPlaces, bundle.companions.size()));
     note(name);
   }
   for (auto& [place, companion] : made) give_up(std::move(companion), [] {});
@@ -93,8 +105,35 @@ Result<Generation> Bundles::offer(const std::string& name, std::function<void()>
                                                    tie_to_offer(found->second.first, *offered));
     if (!companion->offered) step_done();
   }
+  if (offered && !found->second.shared) {
+    found->second.offered = *offered;
+    follow_offers();
+  }
   offered ? note(name) : end_if_unused(name, [] {});
   return offered;
+}
+
+void Bundles::follow_offers() {
+  if (!std::exchange(follows_offers_, true)) tasks_.spawn(drop_taken_offers());
+}
+
+// The node closes a taken offer by itself. Its client may never do so, and needs the rest no more.
+Task<> Bundles::drop_taken_offers() {
+  while (follows_offers_) {
+    co_await host_.scheduler().sleep(1s);
+    follows_offers_ = false;
+    for (auto& [name, bundle] : bundles_) {
+      if (bundle.offered == 0) continue;
+      if (host_.offers(bundle.first, bundle.offered)) {
+        follows_offers_ = true;
+        continue;
+      }
+      bundle.offered = 0;
+      for (auto& companion : std::exchange(bundle.companions, {}))
+        give_up(std::move(companion), [] {});
+      note(name);
+    }
+  }
 }
 
 bool Bundles::close_offer(const std::string& name, Generation generation,
@@ -161,14 +200,16 @@ void Bundles::note(const std::string& name) {
     companions += fmt::format("{} {} {} {:d} {:d} {:d}\n", each->lease, each->generation,
                               each->number, each->shared, each->offered, each->aborted);
   }
-  host_.notebook().put(Kind::kBundle, key_ + name, name, bundle.first, bundle.shared, companions);
+  host_.notebook().put(Kind::kBundle, key_ + name, name, bundle.first, bundle.shared, companions,
+                       bundle.offered);
 }
 
 void Bundles::restore(Notebook::Note note, const User& user) {
   std::string name;
   std::string companions;
   Bundle bundle{.places = std::make_shared<Charge>(user, Users::kLeases, kPlaces)};
-  note.get(name, bundle.first, bundle.shared, companions);
+  note.get(name, bundle.first, bundle.shared, companions, bundle.offered);
+  follow_offers();
   std::istringstream words(companions);
   for (Companion next; words >> next.lease >> next.generation >> next.number >> next.shared >>
                        next.offered >> next.aborted;) {
@@ -181,12 +222,14 @@ void Bundles::restore(Notebook::Note note, const User& user) {
     last_number_ = std::max(last_number_, next.number);
     bundle.companions.push_back(std::move(companion));
   }
+  bundle.places->set(std::max(kPlaces, bundle.companions.size()));
   bundles_[name] = std::move(bundle);
 }
 
 void Bundles::swap(Bundles& other) noexcept {
   bundles_.swap(other.bundles_);
   std::swap(last_number_, other.last_number_);
+  follow_offers();
 }
 
 }  // namespace tenure

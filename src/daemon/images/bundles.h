@@ -31,6 +31,9 @@ class Bundles {
   // The generations of its companions that are on offer.
   std::map<std::string, Generation> offers_beside(const std::string& name) const;
 
+  // Whether the client shares another image under that name than the plan's bundle has.
+  bool shares_another_image(const std::string& name, const BundlePlan& plan, size_t index) const;
+
   // Call these before the session hears of the grants. `names` are those of the call.
   void add(const std::vector<std::string>& names, const BundlePlan& plan, const User& user);
   void add_plain(const std::string& name);
@@ -62,11 +65,14 @@ class Bundles {
     bool shared = false;
     std::vector<std::shared_ptr<Companion>> companions;
     std::shared_ptr<Charge> places;
+    Generation offered = 0;  // Of a writer's offer, until that is seen to have closed.
   };
 
   void end_if_unused(const std::string& name, std::function<void()> done);
   void end(const std::string& name, std::function<void()> done);
   void give_up(std::shared_ptr<Companion> companion, const std::function<void()>& done);
+  void follow_offers();
+  Task<> drop_taken_offers();
   void note(const std::string& name);
 
   Host& host_;
@@ -75,6 +81,8 @@ class Bundles {
   std::map<std::string, Bundle> bundles_;
   std::map<uint64_t, std::weak_ptr<Companion>> restored_;  // By number.
   uint64_t last_number_ = 0;
+  bool follows_offers_ = false;
+  Tasks tasks_;
 };
 
 }  // namespace tenure

@@ -25,6 +25,13 @@ Result<> check_location(const Location& location) {
   return failure("an image's path and mount may take at most {} bytes", kMaxLocationBytes);
 }
 
+Result<> check_locations(const std::vector<wire::Located>& images) {
+  for (const wire::Located& image : images) {
+    if (Result<> located = check_location(image.location); !located) return located;
+  }
+  return {};
+}
+
 Result<> check_names(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (Result<> named = check_lease_name(name); !named) return named;
@@ -45,14 +52,13 @@ Result<> check(const wire::AskStatus& request) {
     // Each repeat would copy all of the lease's readers.
     if (!seen.insert(name).second) return failure("{} is listed twice", in_quotes(name));
   }
-  for (const wire::Located& image : request.images) {
-    if (Result<> located = check_location(image.location); !located) return located;
-  }
-  return {};
+  return check_locations(request.images);
 }
 
 Result<> check(const wire::Release& request) { return check_names(request.offers); }
-Result<> check(const wire::Watch& request) { return check_lease_name(request.lease); }
+Result<> check(const wire::Watch& request) {
+  return check_lease_name(request.lease).and_then([&] { return check_locations(request.images); });
+}
 Result<> check(const wire::AboutLost& request) { return check_names(request.query.names); }
 // The rest name only what the client holds, or are for privileged users.
 Result<> check(const auto& /*request*/) { return {}; }

@@ -41,7 +41,10 @@ Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& 
   for (size_t index = 0; index < leases.size(); ++index) {
     const BundlePlan::Part& first = plan.parts[index];
     const std::string& name = names.emplace_back(leases[index].request.lease);
-    if (const Result<> clear = check_one_meaning(name, first.request.lease); !clear) {
+    Result<> clear = check_one_meaning(name, first.request.lease);
+    if (bundles_.shares_another_image(name, plan, index))
+      clear = failure("this client shares another image by that name");
+    if (!clear) {
       for (const BundlePlan::Part& part : plan.parts) {
         if (part.generation != 0)
           (void)host_.release(part.request.lease, ImageWrites::kEnded, [] {});

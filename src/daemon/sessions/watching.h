@@ -3,9 +3,12 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "daemon/holders/users.h"
 #include "daemon/host.h"
+#include "daemon/images/image_question.h"
 #include "wire/messages.h"
 
 namespace tenure {
@@ -28,14 +31,22 @@ class Watching {
 
  private:
   struct Open {
-    Node::WatchId watch = 0;
-    std::shared_ptr<Charge> places;
-    std::shared_ptr<void> name;
+    std::vector<std::shared_ptr<void>> charges;
+    std::function<void()> stop_finding;  // Set while its image is being looked up.
+    ImageQuestion question;
+    std::vector<Node::WatchId> watches;    // On each of the question's leases.
+    std::map<size_t, Status::Lease> news;  // The latest from each of those.
+    // Generations that stood beside the one that the client has seen. They may outlast it briefly.
+    std::set<uint64_t> companions;
     bool caught_up = false;  // With what the client has seen.
     bool next_is_fresh = false;
   };
 
+  Result<> charge(Open& open, const std::string& lease, const User& user);
+  void begin(const wire::Watch& seen, const Storage& image, const User& user);
   void follow(const wire::Watch& seen, FirstNews first);
+  void on_news(wire::Watch seen, size_t place, const LeaseStatus& status);
+  void refuse(wire::Id id, std::string why);
   void time_out(wire::Id id, std::string why);
 
   Host& host_;

@@ -44,6 +44,9 @@ class Leases {
   Result<> release(const std::string& name, ImageWrites writes, std::function<void()> done);
 
   bool holds(const std::string& name, Generation generation);
+  bool offers(const std::string& name, Generation generation) const {
+    return offered(name) == generation;
+  }
   size_t spent_room() const { return member_ != nullptr ? member_->ledger().spent_room() : 0; }
   void keep_until(const std::string& name, Generation generation, std::string what);
 

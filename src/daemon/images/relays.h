@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/node.h"
+
+namespace tenure {
+
+// A presenter wins the offers of a bundle one by one. If it is cut short, the companions that it
+// has won are *relayed*: this host offers them again, for as long as the bundle's first lease is on
+// offer. To release one would tell the next presenter that somebody had written to the image.
+class Relays {
+ public:
+  struct Origin {
+    std::string first;
+    Generation generation = 0;
+    Tie tie = 0;
+    uint32_t user = 0;
+  };
+
+  Relays(Scheduler& scheduler, Node& node, Notebook& notebook)
+      : scheduler_(scheduler), node_(node), notebook_(notebook) {}
+
+  // Call it as the companion is won, and then one of the next two.
+  void note(const std::string& lease, Generation won, const Origin& origin);
+  void forget(const std::string& lease, Generation won);
+  void relay(const std::string& lease, Generation won, const Origin& origin);
+
+  // Relays what the last daemon had noted, and returns the grants and offers that it has taken up.
+  std::vector<Kept> resume();
+
+ private:
+  Task<> keep_open(std::string lease, Generation won, Origin origin);
+
+  Scheduler& scheduler_;
+  Node& node_;
+  Notebook& notebook_;
+  Tasks tasks_;
+};
+
+}  // namespace tenure
