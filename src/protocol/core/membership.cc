@@ -329,8 +329,10 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
       chores.spawn(vouch_for_renewal());
     }
     if (publisher_.owes_pages() && !pulses_.needs_a_slow_disk()) mirror_.touch();
-    // An answer that comes after the expiry revives nothing.
-    if (!co_await pulses_.await_majority() || !live()) break;
+    // An order can bring the expiry forward meanwhile. An answer that comes later revives nothing.
+    while (!pulses_.is_saved() && scheduler_.now() < expiry())
+      co_await disks_.changed().wait(expiry());
+    if (!live()) break;
     date_ = sent;
     renewing_ = false;
     span_.counted = span_.newest;

@@ -33,6 +33,7 @@ Task<> Membership::hasten_reset() {
   commit_progress();
   mirror_.touch();
   roster_.changed().notify();
+  disks_.changed().notify();
 }
 
 bool Membership::begin_to_leave() {

@@ -66,7 +66,9 @@ class Pulses {
   void tell(Pulse::Word word);
   // The disks on which the newest pulse counts.
   DiskSet holders() const;
-  // Returns whether those became a majority before the expiry.
+  // Whether those are enough for the renewal to count.
+  bool is_saved() const;
+  // Returns whether they became so before the expiry.
   Task<bool> await_majority();
 
   // Checks that each disk still has the pulse that the next will overwrite, to catch a loss that
@@ -115,7 +117,6 @@ class Pulses {
   Slots covering(size_t place) const;
   Slots lost(size_t place) const;
   Slots ended(size_t place) const;
-  bool is_saved() const;
   bool may_write(size_t place) const;
   std::optional<size_t> slot_to_verify(size_t place) const;
   std::optional<size_t> next_slot(size_t place, Slots excluded) const;

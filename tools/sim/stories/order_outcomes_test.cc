@@ -136,6 +136,17 @@ TEST(OrderOutcomes, AreTrueHoweverLateTheHostsAnswerLands) {
   EXPECT_EQ(seen.size(), 2);
 }
 
+TEST(OrderOutcomes, AHostThatObeysDuringAStuckRenewalExpiresOnTime) {
+  Fleet fleet;
+  fleet.hold_up(kHolder, fleet.layout().pulses());
+  fleet.wait(1s);
+  const auto answer = fleet.order(kHolder);
+  ASSERT_TRUE(fleet.obeys(kHolder));
+  fleet.wait(1600ms);
+  EXPECT_THAT(fleet.acquire(kHolder, "vm").reason, HasSubstr("has expired"));
+  EXPECT_EQ(fleet.outcome(answer), "reset");
+}
+
 TEST(OrderOutcomes, AGuestThatStopsAsItsHostObeysIsListed) {
   Fleet fleet;
   fleet.run_guest(kHolder, "vm", "how to start it");

@@ -1,0 +1,23 @@
+# T700. With an array down, a fence takes a whole fence time just after the daemons reload
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc`
+- **Found by:** a tester of the fixes to fencing, who wrote none of the code
+- **Known issue:** While an array is down, and within a fence time of every daemon's start or reload, `tenure fence` resets the host at once but moves its leases only when that time has passed.
+
+## How it showed
+
+Both daemons reloaded, and an array died 3 s later. The fenced host was reset after 3 s, and its lease moved after 33 s.
+
+## Cause
+
+A disk may have lost pulses before a new connection. So without every disk, a verdict needs connections that are a fence time old.
+
+## Fix
+
+None yet. A pulse that states a span which was cut short is followed by no longer one, so a judge could go by it on any connection. That needs the model of renewals first, and a check that no lost record is missed.
+
+## Cost
+
+None.
