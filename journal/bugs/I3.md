@@ -1,10 +1,9 @@
 # I3. A frozen blind claimant writes over a host that has won a later epoch
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`; `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/open_bugs/hidden_winners_test.cc`
+- **Test:** `FrozenClaimants.WriteNothingOverTheWinner`, `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/stories/hidden_winners_test.cc`
 - **Found by:** the work on incarnations
-- **Known issue:** If one array was restored while another was down, and two hosts claim one ID as that one returns, the loser's first write can land on the winner's record. Until the winner rewrites that, a host that starts can be granted its leases. Bring the array back before you start hosts.
 
 ## How it showed
 
@@ -19,8 +18,9 @@ A door did not say when it was closed, so W took the verdict on the lost host fo
 
 Dates on doors and verdicts closed it. They were taken out before any release, since a verdict's [did not fit the released format](T640.md), and a door's [wasted claims](T602.md).
 
-Left to try: a blind claimant puts its salt in the door, and the next claimant waits until it has seen that door stand for a fence time, unless the verdict names that salt. [S1](S1.md)'s wait before a claim may serve for both.
+A blind claimant now puts its salt in the door. Unless the ID's notice names that salt, a joiner waits a claim's span from when it first saw it on a disk, and drains that disk. It waits before it claims, so no claim is wasted.
+Two winners share a disk, where one's steps all precede the other's. So W reads the salt after its nonce, or Y reads the later door, and that one loses the disk. No clock is compared.
 
 ## Cost
 
-None so far.
+If a blind host lost a race and wrote the door last, a host that asks for just that ID waits up to 38 s from its start, once. A host of 0.4.0 neither writes nor heeds the salt.

@@ -83,18 +83,19 @@ class Claim {
       scheduler_.reached("claim: closed a half-closed door");
       co_await close_door(disks_[place]);
     }
-    const bool won = drained && !half_closed_ && co_await split(disks_[place]);
+    const bool won = drained && !half_closed_ && co_await split(place);
     (won && disks_[place].admitted() ? won_ : lost_).set(place);
 
     progress_.notify();
   }
 
-  Task<bool> split(Link& link) {
+  Task<bool> split(size_t place) {
+    Link& link = disks_[place];
     const SectorNo nonce = disks_.layout().nonce(id_);
     const uint64_t session = link.session();
     const Extent own = ExtentBuilder(disks_.cluster().id, nonce).begin_sector(nonce_).finish();
     if (!co_await write(link, own)) co_return false;
-    const Doors doors = co_await read_doors(link);
+    const Doors doors = co_await read_doors(place);
     if (doors == Doors::kClosed || link.session() != session) co_return false;
     if (!co_await close_door(link) || doors != Doors::kOpen) co_return false;
     co_return co_await read(link, nonce) == nonce_&& link.session() == session;
@@ -104,12 +105,14 @@ class Claim {
   enum class Doors : uint8_t { kOpen, kDoubtful, kClosed };
 
   // After a restore, the other door can show a later epoch than this host knows of.
-  Task<Doors> read_doors(Link& link) {
+  Task<Doors> read_doors(size_t place) {
+    Link& link = disks_[place];
     const Range doors = disks_.layout().doors(id_);
     const SectorNo own = disks_.layout().door(id_, door_.epoch);
     Range range = doors;
     Buffer data = co_await link.read(range, Lane::kUrgent);
     if (!data) data = co_await link.read(range = {own}, Lane::kUrgent);
+    std::optional<SectorView> newest;
     Doors found = data ? Doors::kOpen : Doors::kDoubtful;
     for (SectorNo door = range.first; data && door < range.end(); ++door) {
       const SectorView sector = sector_at(*data, door - range.first);
@@ -117,14 +120,20 @@ class Claim {
         if (door == own) found = Doors::kDoubtful;
       } else if (stamp_of(sector).epoch >= door_.epoch) {
         co_return Doors::kClosed;
+      } else if (!newest || stamp_of(sector) > stamp_of(*newest)) {
+        newest = sector;
       }
     }
-    co_return found;
+    // A blind claimant may have come since the look at the doors.
+    if (newest) roster_.blind_doors().note(id_, place, *newest);
+    co_return roster_.blind_doors().drained(id_)[place] ? found : Doors::kDoubtful;
   }
 
   Task<bool> close_door(Link& link) {
     ExtentBuilder door(disks_.cluster().id, disks_.layout().door(id_, door_.epoch));
-    door.begin_sector(door_);
+    const bool blind = disks_.blind_since() != kLongAgo;
+    door.begin_sector(door_).put<uint32_t>(
+        blind ? Incarnation::draw(nonce_.epoch, nonce_.version, true).salt : 0);
     return write(link, door.finish());
   }
 

@@ -283,6 +283,9 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
   const auto door = [&](size_t d) { return newest_door(reading, doors, d); };
   for (size_t place = 0; place < disks_.size(); ++place) {
     host.door = std::max(host.door, door(place));
+    if (const SectorNo newest = disks_.layout().door(id, door(place));
+        reading.intact(newest)[place])
+      blind_doors_.note(id, place, reading.copy(place, newest));
   }
   note_epoch(id, host.door);
   const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
@@ -403,7 +406,7 @@ DiskSet Roster::vacated(HostId id) const {
   if (scheduler_.defends("a-stray-keeps-its-id")) disks &= strays_.drained(id);
   if (scheduler_.defends("an-id-is-drained-of-unseen-holders"))
     disks &= hidden_.drained_of_the_unseen();
-  return disks & disks_.drained_since(hosts_[id].claimants_end);
+  return disks & disks_.drained_since(hosts_[id].claimants_end) & blind_doors_.drained(id);
 }
 
 void Roster::note_claimants(HostId id, Duration left) {
@@ -415,6 +418,7 @@ void Roster::note_claimants(HostId id, Duration left) {
 void Roster::vacate(HostId id) {
   drain_for(id, disks_.all());
   strays_.drain(id);
+  blind_doors_.drain(id);
   if (const Time end = hosts_[id].claimants_end; end <= scheduler_.now())
     disks_.drain_since(end, disks_.all());
   hidden_.drain_for_the_unseen();

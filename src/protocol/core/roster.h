@@ -5,6 +5,7 @@
 
 #include "base/sparse_array.h"
 #include "protocol/api.h"
+#include "protocol/core/blind_doors.h"
 #include "protocol/core/board.h"
 #include "protocol/core/drains.h"
 #include "protocol/core/filter_index.h"
@@ -61,6 +62,7 @@ class Roster {
   const HiddenRecords& hidden() const { return hidden_; }
   StrayRecords& strays() { return strays_; }
   const StrayRecords& strays() const { return strays_; }
+  BlindDoors& blind_doors() { return blind_doors_; }
   // For a stray that renews. It is the ID's holder again, until the next verdict.
   void revive(HostId id, Record record);
   // For the winner of an ID. Returns false if a stray may be running. Otherwise the ID's drains
@@ -195,6 +197,7 @@ class Roster {
   GenerationClock clock_{scheduler_};
   Board board_;
   Drains drains_;
+  BlindDoors blind_doors_{disks_, board_};
   std::vector<Host> hosts_;
   std::vector<Time> watched_ = std::vector(hosts_.size(), kLongAgo);  // Each pulse scans these.
   SparseArray<Record> records_{hosts_.size()};

@@ -12,17 +12,5 @@ TEST_P(RepeatedEpochs, LetStatusFromTheDisksShowTheLiveHostsLease) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Values(1));
 
-// I3. The rival wakes, and writes its first record and pulse.
-TEST(FrozenClaimants, WriteNothingOverTheWinner) {
-  struct Story : RepeatedEpochs {
-    explicit Story(Point point) : RepeatedEpochs(1) { overtake_the_rival_at(point); }
-    void TestBody() override {
-      cluster.wait(15s);
-      EXPECT_NE(cluster.state_of(kB, kWitness), DiskState::kStale);
-    }
-  };
-  for (const Point point : every_step(12)) Story(point).TestBody();
-}
-
 }  // namespace
 }  // namespace tenure::sim

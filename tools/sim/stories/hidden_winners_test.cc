@@ -1,4 +1,4 @@
-// journal/bugs/I3.md
+// A blind claimant freezes, and a host that reads a lost verdict claims the next epoch.
 
 #include "sim/stories/repeated_epochs.h"
 
@@ -30,6 +30,18 @@ TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
       if (!HasFailure()) Story(seed, point).TestBody();
     }
   }
+}
+
+// I3. The rival wakes, and writes its first record and pulse.
+TEST(FrozenClaimants, WriteNothingOverTheWinner) {
+  struct Story : RepeatedEpochs {
+    explicit Story(Point point) : RepeatedEpochs(1) { overtake_the_rival_at(point); }
+    void TestBody() override {
+      cluster.wait(15s);
+      EXPECT_NE(cluster.state_of(kB, kWitness), DiskState::kStale);
+    }
+  };
+  for (const Point point : every_step(12)) Story(point).TestBody();
 }
 
 }  // namespace
