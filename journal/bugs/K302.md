@@ -15,9 +15,9 @@ A crash with a pulse in flight costs that slot until the disk has drained, and e
 
 ## Fix
 
-A daemon that finds three slots spent on too many disks drains for them urgently. Until then, or for a fence time and a drain at most, it serves no client, and renews only once in a quarter of its expiry. So whatever a client can do to a daemon, it cannot use up the ring.
+A daemon that finds three slots spent on too many disks drains for them urgently. Until then, or for half the expiry at most ([T703](T703.md)), it serves no client, and renews only once in a quarter of its expiry. So whatever a client can do to a daemon, it cannot use up the ring.
 
-Kills from outside still can: [R300](R300.md).
+Kills from outside still can, and so can a client if a drain takes longer: [R300](R300.md).
 
 ## Cost
 

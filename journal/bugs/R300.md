@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc`
 - **Found by:** the fix of [K302](K302.md)
-- **Known issue:** If daemon after daemon is killed within 2 s of its start, and five of them in mid-pulse, the host is reset. No client can cause that. Stop whatever kills them.
+- **Known issue:** If daemon after daemon is killed within a drain check of its start, and five of them in mid-pulse, the host is reset. A client that can crash it can cause that only if a check takes over half the expiry. Stop whatever kills them.
 
 ## How it showed
 

@@ -78,7 +78,7 @@ void Membership::note_progress() {
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
-                 note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell());
+                 note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -96,11 +96,12 @@ void Membership::resume(Notebook& notebook) {
   publisher_.hold_back_pages(holds_back_pages);
   Duration shortest_reset{};
   bool enrolled = false;
+  bool was_reloaded = false;
   bool on_probation = false;
   HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
                                            enrolled, on_probation, open_ids, filling_, won_, obeys_,
-                                           last_ordered_, span_choice_.slow_spell());
+                                           last_ordered_, span_choice_.slow_spell(), was_reloaded);
   // The time with no daemon shows nothing of the disks' pace.
   if (span_choice_.slow_spell().since != kNever) span_choice_.slow_spell().last += now - noted;
   if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));
@@ -141,7 +142,7 @@ void Membership::resume(Notebook& notebook) {
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);
   roster_.divergence().resume_desertion(deserted, split_by);
-  pulses_.resume(pulses);
+  pulses_.resume(pulses, !was_reloaded);
   mirror_.resume(progress, [this](Mirror::Version version) {
     // Until it has had a version, the disk rightly shows the ID's last holder.
     if (version == 0) return Extent();

@@ -58,7 +58,7 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
   }
 }
 
-void Pulses::resume(const Progress& progress) {
+void Pulses::resume(const Progress& progress, bool after_a_crash) {
   progress_ = progress;
   resumed_ = scheduler_.now();
   for (size_t place = 0; place < disks_.size(); ++place) {
@@ -67,7 +67,7 @@ void Pulses::resume(const Progress& progress) {
     for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
       if (progress.disks[place].unended[slot]) disks_[place].assume_unended({sector(slot)});
     }
-    if (lost(place).count() >= kSpentBeforeRegaining &&
+    if (after_a_crash && lost(place).count() >= kSpentBeforeRegaining &&
         scheduler_.defends("a-new-daemon-regains-its-slots"))
       tasks_.spawn(regain_slots(place));
   }
@@ -88,8 +88,9 @@ Task<> Pulses::regain_slots(size_t place) {
 bool Pulses::is_regaining_slots() const {
   const DiskSet spent = disks_.where([this](size_t d) { return rings_[d].spent.any(); });
   if (spent.none() || disks_.is_majority(disks_.taking_writes() & ~spent)) return false;
-  // A disk that never drains must not shut the clients out for good.
-  if (scheduler_.now() > resumed_ + disks_.time_to_settle()) return false;
+  // Clients wait meanwhile, and a holder that hears nothing for an expiry gives its lease up.
+  const Duration longest = disks_.timers().expiry / 2;
+  if (disks_.timers().drain >= longest || scheduler_.now() > resumed_ + longest) return false;
   return disks_.is_majority(disks_.taking_writes()) || scheduler_.now() < resumed_ + kTimeToConnect;
 }
 

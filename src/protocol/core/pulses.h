@@ -58,7 +58,7 @@ class Pulses {
   Pulses(Disks& disks, HostId id, Source source);
 
   const Progress& progress() const { return progress_; }
-  void resume(const Progress& progress);
+  void resume(const Progress& progress, bool after_a_crash);
 
   // Makes it the newest pulse. A disk that is behind skips to it.
   void send(Pulse pulse, Duration earned_fence);
@@ -81,7 +81,7 @@ class Pulses {
   // With a long drain, a disk that has lost two slots gets no pulse for this long. Otherwise 0.
   Duration rationed_pause() const;
   // Whether crashes have cost so many slots that a few more would leave no majority to renew on,
-  // and a drain check can bring them back.
+  // and a drain check can soon bring them back.
   bool is_regaining_slots() const;
   // Whether one more error could hold up a renewal in that way.
   bool may_soon_ration() const;

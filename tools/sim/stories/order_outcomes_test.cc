@@ -143,7 +143,8 @@ TEST(OrderOutcomes, AHostThatObeysDuringAStuckRenewalExpiresOnTime) {
   const auto answer = fleet.order(kHolder);
   ASSERT_TRUE(fleet.obeys(kHolder));
   fleet.wait(1600ms);
-  EXPECT_THAT(fleet.acquire(kHolder, "vm").reason, HasSubstr("has expired"));
+  ASSERT_TRUE(fleet.up(kHolder));
+  EXPECT_FALSE(fleet.world.boot(kHolder)->daemon().member());
   EXPECT_EQ(fleet.outcome(answer), "reset");
 }
 

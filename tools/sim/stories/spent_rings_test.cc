@@ -55,9 +55,22 @@ TEST(SpentRings, ShutNoClientOutForGoodIfTheDisksNeverDrain) {
     cluster.blip({kHolder}, {kA, kB, kC});
     for (int look = 0; look < 15; ++look, cluster.wait(100ms)) {
       ASSERT_TRUE(cluster.up(kHolder));
-      ASSERT_FALSE(blip > 30 && is_regaining());
+      ASSERT_FALSE(blip > 12 && is_regaining());
     }
   }
+}
+
+TEST(SpentRings, ShutNoClientOutForALongDrain) {
+  Timers timers = kDefaultTimers;
+  timers.drain = 1min;
+  Stage cluster({.timers = timers});
+  cluster.wait(2min);
+  cluster.slow({kA, kB, kC}, {.latency = 30ms}, kForGood);
+  for (int crash = 0; crash < 3; ++crash, cluster.wait(510ms)) {
+    ASSERT_TRUE(sends_a_pulse(cluster, 1min));
+    cluster.kill_daemon(kHolder, 500ms);
+  }
+  EXPECT_FALSE(cluster.world.boot(kHolder)->daemon().node().vitals().regains_slots);
 }
 
 }  // namespace
