@@ -189,3 +189,5 @@ def test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark(vm):
         early = wait([hook], WRONG_RELEASE_SHOWS).done
         vm.host.daemon.send_signal(signal.SIGCONT)
     assert not early and vm.state() == "changing"
+    # Only the process that watches for power-offs stays. The others would wait for a dead daemon.
+    eventually(lambda: len(vm.host.cluster.detached_hooks()) <= 1)

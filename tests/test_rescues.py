@@ -6,7 +6,7 @@ import time
 
 import pytest
 from libvirtd_files import Libvirtd, definitions_at, guest_lease
-from small_cluster import PATIENCE, eventually, running
+from small_cluster import PATIENCE, Host, eventually, running
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import PAST_A_START, finish, lose, lost
 from test_restart import crash_and_resume
@@ -141,8 +141,16 @@ def test_a_restart_keeps_a_rescue_while_its_rescuer_lives(cluster, python, tmp_p
 
 def test_a_rescue_that_is_named_for_its_image_is_taken_at_once(cluster, python, tmp_path):
     (image := tmp_path / "vm.img").touch()
-    host = lose(cluster, tmp_path, str(image))
-    rescuer = python(host, "print(client.rescue(client.lost()[0], wait=30)); sys.stdin.read()")
+    (config := tmp_path / "tenure.toml").write_text(f'[image_names]\n"{tmp_path}" = "pool"\n')
+    cluster.format("--renew", "1", "--fence", "10")
+    dead, host = Host(cluster, "alpha"), Host(cluster, "beta")
+    for each in dead, host:
+        each.start_daemon("--config", config)
+    assert host.gets("any", wait=PATIENCE)
+    dead.hold(image, "--definition", config, "--wait", "30")
+    dead.daemon.kill()
+    assert host.start_tenure("lost", "--watch").stdout.readline()
+    rescuer = python(host, "print(client.rescue(client.lost()[0], wait=30)); input()")
     rescue = {"TENURE_LEASE": str(image), "TENURE_RESCUE": rescuer.stdout.readline().strip()}
     guest = cluster.start(cluster.bin_dir / "tenure", "run", image, "--wait", "600", "--",
                           "printenv", "TENURE_GENERATION", env={**host.environment, **rescue},

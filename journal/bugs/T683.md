@@ -12,7 +12,7 @@
 
 ## Cause
 
-Only the daemon records a success. It cannot tell whether the guest ended before its start command did, as in [K353](K353.md), or after, and takes the first.
+Only the daemon records a success. It cannot tell whether the guest ended before its start command did, as in [K353](K353.md), or after, and since that bug's fix takes the first. A guest that is lost for good was the worse of the two.
 
 ## Fix
 

@@ -184,6 +184,16 @@ TEST(Fleet, AFailedStartMovesOnUntilSomeHostSucceeds) {
   EXPECT_EQ(fleet.host(6).guests.size(), 20);
 }
 
+// T685.
+TEST(Fleet, InASmallClusterTheFirstThreeTriesFollowAtOnce) {
+  TestFleet fleet(3);
+  const Guest& guest = fleet.add_guest(1);
+  for (TestFleet::Host& host : fleet.hosts) host.fails_starts = true;
+  fleet.kill(1);
+  fleet.env.run_for(10s);
+  EXPECT_GE(guest.starts, 3);
+}
+
 // K352.
 TEST(Fleet, OnlyLibvirtsHookSettlesAGuestWhoseStartHasFailed) {
   TestFleet fleet(2);
@@ -250,17 +260,25 @@ TEST(Fleet, TenPowerCutsAreForgivenThoughAHostHasNoGuest) {
 
 // K363.
 TEST(Fleet, OfThreeHostsThatBootAgainAGuestKillsThreeAndItsNeighboursRun) {
-  for (const Duration boot : {2s, 4s, 6s}) {
+  for (const Duration boot : {2s, 4s, 6s, 7s}) {
     TestFleet fleet(3);
     fleet.add_guests(1, 12);
     fleet.guests[4].kills_its_host = true;
+    // Their estates outlast the hosts' boots.
+    for (const TestFleet::Host& host : fleet.hosts)
+      fleet.add_guest(host.id).lease.defined = Defined::kChanging;
     fleet.kill(1);
-    for (int round = 0; round < 100; ++round) {
-      fleet.env.run_for(boot);
-      for (const TestFleet::Host& host : fleet.hosts) fleet.boot(host.id);
+    std::map<HostId, Duration> down_for;
+    for (int second = 0; second < 600; ++second) {
+      fleet.env.run_for(1s);
+      for (const TestFleet::Host& host : fleet.hosts) {
+        down_for[host.id] = host.is_up ? 0s : down_for[host.id] + 1s;
+        if (down_for[host.id] >= boot) fleet.boot(host.id);
+      }
     }
     EXPECT_EQ(fleet.guests[4].starts, 2) << boot.count();
-    EXPECT_EQ(fleet.count(Guest::kRunning), 11) << boot.count();
+    for (size_t other = 0; other < 12; ++other)
+      EXPECT_EQ(fleet.guests[other].state == Guest::kRunning, other != 4) << boot.count();
   }
 }
 

@@ -45,10 +45,11 @@ Duration Placer::turn() const {
 // Each failure puts this host behind the crew once more, so that all the others try first.
 size_t Placer::place_for(const Guest& guest) const {
   const LostLease& lost = guest.lost;
+  // A line may also keep two places for the guest's own host.
+  const size_t crew = std::min(view_.others.size() + 3, Line::kCrew);
   const auto failed = failed_starts_.find({lost.estate, lost.name});
   return estates_.at(lost.estate).line.place_for(lost, guest.depth) +
-         (failed == failed_starts_.end() ? 0
-                                         : std::min(failed->second, kMostSetbacks) * Line::kCrew);
+         (failed == failed_starts_.end() ? 0 : std::min(failed->second, kMostSetbacks) * crew);
 }
 
 bool Placer::is_an_outage() const {
