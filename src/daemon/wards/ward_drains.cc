@@ -110,7 +110,9 @@ void Ward::note_handover(Lease& lease) {
 
 void Ward::follow_drains() {
   if (host_.expired()) return hold_ && hold_->next != nullptr ? end_hold() : void();
-  open_drained_offers();
+  // With none, that would only end the watch that makes the next offers clean.
+  if (std::ranges::any_of(leases_, [](const auto& each) { return each.second.is_offering(); }))
+    open_drained_offers();
   bool waits = false;
   for (auto& [name, lease] : leases_) {
     if (has_drained(lease, lease.use_after)) {
