@@ -13,3 +13,7 @@ By reading, and then in its story.
 ## Cause
 
 A will that runs out of sectors takes back those of plain leases' trials, so that it can list more leases. Those items have their receipts before their grants.
+
+## Fix
+
+Not built. A trial for every item would halve the room that a will is promised to have. Left to try: write such a receipt after its grant too, and have a list leave out an item with no trial if a live host holds its lease.

@@ -23,3 +23,6 @@ The disks look the same whether the host died just before the grant or just afte
 | Keep the definition | Z21: a guest can be started from one that is out of date. |
 | **End it** | A guest that stays down until its starter, who had no grant, tries again. |
 | List it as changing | The same, but `tenure-ha` would name the guest. A definition would then outlast its grant. |
+
+A start by libvirt is now a rescue ([K354](K354.md)), since its hook ends the old definition before the start returns. For other clients that would change what a grant means: see [who says that a guest runs](../settling-rescues.md).
+`tenure run --definition` could do the same, as it defines the lease before its command starts. That is left to try.
