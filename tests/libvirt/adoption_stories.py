@@ -80,10 +80,10 @@ def test_adopt_says_which_guests_it_cannot_protect(unlocked_site):
 
     done = beta.tenure("adopt")
     assert done.returncode == 1
-    assert 'bare: not adopted: it writes to disk "vda", and has no <lease>' in done.stdout
+    assert "bare: adopted" in done.stdout  # By its image's own lease.
     assert "paused: adopted" in done.stdout
-    assert 'vm: not adopted: lease "guests/vm": held by host' in done.stdout
-    assert len(beta.guest_problems()) == 2
+    assert "vm: not adopted: held by host" in done.stdout
+    assert len(beta.guest_problems()) == 1
 
     beta.virsh("destroy", "vm")
     beta.turn_on_lock_manager()

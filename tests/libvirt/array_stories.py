@@ -144,7 +144,7 @@ def test_a_disk_on_an_array_that_nothing_drains_cannot_be_plugged_in(automatic_s
 
 def test_a_guest_does_not_start_on_a_server_that_nothing_vouches_for(site):
     alpha, _, _ = site.hosts
-    alpha.file("/etc/tenure/tenure.toml").unlink()
+    alpha.configure_tenure("")
     for device in disk(site.boot), network_disk(site.boot):
         xml = guest("vm", device, lease("vm").replace("/image-disk-0", ""))
         assert "has none of the disks" in alpha.refusal("create", xml=xml)
