@@ -47,10 +47,19 @@ struct LivePulses {
 };
 
 Task<bool> await_a_peers_word(Disks& disks, Roster& roster, HostId own_id, size_t place) {
-  const HostId first = roster.live_ids().front();
+  // The last pulse of a host that has just died vouches too.
+  const auto runs = [&](const std::pair<HostId, Pulse>& host) {
+    const Timers& timers = disks.timers();
+    const Duration late = time_for_a_restore(timers) + (disks.slow().any() ? timers.refresh() : 0s);
+    return std::ranges::binary_search(roster.live_ids(), host.first) &&
+           host.second.clock >= roster.clock().at(disks.scheduler().now() - late);
+  };
   Hearing hearing(disks, roster, place);
   for (std::map<HostId, Rises> slots;; co_await disks.scheduler().sleep(kLookForATurnEvery)) {
-    for (const auto& [id, pulse] : co_await hearing.listen(Lane::kBallot)) {
+    const std::vector heard = co_await hearing.listen(Lane::kBallot);
+    const auto found = std::ranges::find_if(heard, runs);
+    const HostId first = found != heard.end() ? found->first : own_id;
+    for (const auto& [id, pulse] : heard) {
       slots[id].note(pulse.stamp);
       const bool will_do = own_id == first ? id != own_id && slots[id].count >= 2 : id == first;
       if (will_do && pulse.vouches) co_return true;

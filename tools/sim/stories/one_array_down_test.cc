@@ -67,10 +67,9 @@ TEST_F(OneArrayDown, ADeadHostsLeaseStillWaitsForThatArray) {
   EXPECT_LT(seconds_until_a_grant(kRival), 0.1);
 }
 
-TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
-  const Instant began = stage.now();
+void reload_at_once(Stage& stage, const Hosts& hosts) {
   std::vector<HostNumber> paused;
-  for (const HostNumber host : stage.world.all_hosts()) {
+  for (const HostNumber host : hosts) {
     Daemon& daemon = stage.world.boot(host)->daemon();
     daemon.process().run([&, host] {
       daemon.node().pause([&paused, host](const Result<>& result) {
@@ -78,12 +77,31 @@ TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
       });
     });
   }
-  for (size_t done = 0; done < stage.world.setup().hosts; ++done) {
+  for (size_t done = 0; done < hosts.size(); ++done) {
     ASSERT_TRUE(stage.world.run_until([&] { return paused.size() > done; }, 1min));
     stage.kill_daemon(paused[done], 50ms);
   }
+}
+
+TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
+  const Instant began = stage.now();
+  reload_at_once(stage, stage.world.all_hosts());
   for (const HostNumber host : stage.world.all_hosts()) seconds_until_a_grant(host);
   EXPECT_LT(to_seconds(stage.now() - began), 15);
+}
+
+// K505.
+TEST_F(OneArrayDown, ReloadsTakeNoTurnsBehindAHostThatHasJustDied) {
+  Hosts hosts = stage.world.all_hosts();
+  std::ranges::sort(hosts, {}, [&](HostNumber host) { return stage.id_of(host); });
+  ASSERT_THAT(stage.acquire(hosts.front(), image_on(kB)), granted());
+  stage.kill_host(hosts.front());
+  const Instant died = stage.now();
+  hosts.erase(hosts.begin());
+  stage.wait(24s);
+  reload_at_once(stage, hosts);
+  EXPECT_THAT(stage.acquire(hosts.back(), image_on(kB), 2min), granted());
+  EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover));
 }
 
 // The grant is on A and B, and B comes back without it. Only the holder reaches A.
