@@ -79,7 +79,9 @@ TEST(RestoredBackups, LetNoneFallThoughTheWallClockIsUnset) {
     ASSERT_GT(last, 0);
     cluster.restore({kA, kB});
     cluster.wait(2min);
-    EXPECT_GT(cluster.maintain().value().cluster.floor, last);
+    // Disks from an earlier revision may hide years of grants.
+    const Duration hidden = years(missed_one ? 8 : 0);
+    EXPECT_GT(cluster.maintain().value().cluster.floor, last + hidden.count());
   }
 }
 
