@@ -85,9 +85,21 @@ void Probation::look_for_an_outage() {
   if (!scheduler_.defends("absent-disks-count")) away.reset();
   if (has_a_new_return_ && returned_.any() && disks_.is_majority(returned_ | away)) {
     has_a_new_return_ = false;
-    if (scheduler_.defends("hosts-check-in")) begin(Sign::kOutage, last_connected(returned_));
+    if (scheduler_.defends("hosts-check-in") && !has_outlasted_on_a_majority())
+      begin(Sign::kOutage, last_connected(returned_));
   }
   returned_ &= ~disks_.audited(false);
+}
+
+// Whether most disks have kept their connections for a fence time since the last sign. Each host
+// has then renewed on one of those, or has been reset, whatever the other disks have lost since.
+bool Probation::has_outlasted_on_a_majority() const {
+  if (!saw_a_sign_ || was_brief_) return false;
+  const DiskSet steady = disks_.where([this](size_t d) {
+    return disks_[d].session_opened() <= since_ && disks_[d].last_heard() > reset_by();
+  });
+  return disks_.is_majority(steady & disks_.answering()) &&
+         scheduler_.defends("a-late-disk-restarts-no-probation");
 }
 
 // An array can go back to a snapshot in a moment.

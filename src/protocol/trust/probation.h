@@ -62,6 +62,7 @@ class Probation {
 
   Task<> keep_watching();
   void look_for_an_outage();
+  bool has_outlasted_on_a_majority() const;
   void look_for_a_break();
   void look_for_losses();
   DiskSet caught() const;
