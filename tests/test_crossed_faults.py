@@ -37,7 +37,6 @@ def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
 
 
-@open_bug("Z95: a waiter is held up by a live host that lacks one array while another flaps")
 def test_a_flapping_array_delays_no_failover_on_other_seeds(bin_dir):
     workload, _ = generate(1, 600, bin_dir / "tenure-sim")
     for seed in range(1, 150):

@@ -109,10 +109,11 @@ struct Bid {
   // image disks to the entry.
   Generation joins = 0;
   Stage stage = Stage::kIdle;
-  bool urgent = false;            // Its claim is a presenter's or a takeover's.
-  bool queues = false;            // A claim that yields keeps its place in line.
-  std::vector<Outcome> line;      // The waiters ahead of it when it last looked, the nearest first.
-  size_t unread = 0;              // How many more may have been ahead of those.
+  bool urgent = false;        // Its claim is a presenter's or a takeover's.
+  bool lacks_wills = false;   // It has won, but this host cannot tell whether the lease is lost.
+  bool queues = false;        // A claim that yields keeps its place in line.
+  std::vector<Outcome> line;  // The waiters ahead of it when it last looked, the nearest first.
+  size_t unread = 0;          // How many more may have been ahead of those.
   std::optional<Outcome> oldest;  // Of those, and of any that it no longer queues behind.
   std::set<HostId> behind;        // Hosts that asked after it did, and need not be read again.
   bool has_read_table = false;    // From a majority, so that no record is older than the bid.

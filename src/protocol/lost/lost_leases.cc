@@ -126,6 +126,13 @@ void LostLeases::read_ahead(const std::string& lease) {
   tasks_.spawn(read(estates_, lease));
 }
 
+bool LostLeases::is_held_up(const std::string& lease) const {
+  return reader_.lacks_a_peers_disk() && !is_signing(lease) && !is_rescuing(lease) &&
+         scheduler_.defends("winner-without-wills-withdraws");
+}
+
+Task<> LostLeases::await_wills(std::string lease) { co_await estates_.look_up(std::move(lease)); }
+
 // On slow disks a write that followed the drain would queue behind the fleet for seconds. So there
 // it goes first, unless it would hide a guest from its rescuers meanwhile.
 Task<> LostLeases::look_ahead(std::string lease, Generation granted_as) {

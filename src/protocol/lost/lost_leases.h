@@ -49,6 +49,10 @@ class LostLeases {
   void note_end_of_claim(const std::string& lease);
   // For a takeover's ballot that is about to begin.
   void read_ahead(const std::string& lease);
+  // Whether a grant may be held up by wills that only other hosts can read.
+  bool is_held_up(const std::string& lease) const;
+  // Returns once this host can tell whether the lease is lost.
+  Task<> await_wills(std::string lease);
 
   // As in LostCalls.
   Task<LostList> list(LostQuery query);

@@ -1,6 +1,7 @@
 #include "protocol/lost/will_reader.h"
 
 #include "base/backoff.h"
+#include "base/on_exit.h"
 #include "protocol/io/unused.h"
 #include "protocol/layout/filler.h"
 #include "protocol/trust/vouching.h"
@@ -119,6 +120,8 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
     });
   };
   Backoff backoff(disks_.scheduler(), kReadAgainAfter, kLongestRest);
+  bool is_in_vain = false;
+  const OnExit ended([&] { reads_in_vain_ -= is_in_vain ? 1 : 0; });
   for (From from = From::kWhole;; from = From::kEvery) {
     Reading reading = co_await read(disks_, ranges, {from, lane});
     if (is_all_sure(reading)) co_return reading;
@@ -127,8 +130,14 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
       co_return reading;
     if (!disks_.is_everything(disks_.answering()) || from == From::kEvery) ask_peers();
     if (swept() != disks_.all()) co_await read_sweep_note();
-    if (from == From::kEvery) co_await disks_.scheduler().sleep(backoff.next());
+    if (from != From::kEvery) continue;
+    if (!std::exchange(is_in_vain, true)) ++reads_in_vain_;
+    co_await disks_.scheduler().sleep(backoff.next());
   }
+}
+
+bool WillReader::lacks_a_peers_disk() const {
+  return reads_in_vain_ > 0 && (roster_.use_of_disks().by_some & ~disks_.answering()).any();
 }
 
 // A live host's version can be swept before it is durable. If the only disk that had its index then

@@ -56,6 +56,8 @@ class WillReader {
   Task<Reading> read_surely(Ranges ranges, Lane lane, bool pairs = false);
   // The disks whose copies count, in telling whether that sector has been written.
   DiskSet sound(const Reading& reading, SectorNo sector) const;
+  // Whether some read cannot be sure here, and a peer has a disk that might make it so.
+  bool lacks_a_peers_disk() const;
 
   struct Blobs {
     std::vector<Extent> extents;  // In order. One that was not found has no data.
@@ -80,6 +82,7 @@ class WillReader {
   Roster& roster_;
   std::array<uint32_t, kMaxDisks> losses_{};
   std::array<uint64_t, kMaxDisks> asked_in_{};  // Sessions.
+  size_t reads_in_vain_ = 0;                    // Those that have asked every disk, and go on.
   std::map<HostId, BlobReads> blob_reads_;
   Tasks tasks_;
 };

@@ -13,6 +13,23 @@ using Stage = Bid::Stage;
 constexpr Duration kPatienceWithRoom = 5s;
 constexpr Duration kLookForRoomEvery = 100ms;
 
+namespace {
+
+constexpr Duration kLookAtWillsEvery = 500ms;
+
+// Ends the turn of a winner that cannot grant, as its claim keeps out the hosts that can.
+Task<> end_turn_if_held_up(Scheduler& scheduler, const wills::LostLeases& lost, Bid& bid,
+                           Signal& changed) {
+  do {
+    co_await scheduler.sleep(kLookAtWillsEvery);
+  } while (!lost.is_held_up(bid.lease));
+  scheduler.reached("ballots: withdrew for want of the wills");
+  bid.lacks_wills = true;
+  changed.notify();
+}
+
+}  // namespace
+
 // Returns once the request is granted, is gone or has lost its place.
 Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (turn_away(lease, id)) co_return;
@@ -32,7 +49,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
     return bid.stage == Stage::kClaiming && !bid.urgent && pacer_->right_of_way().must_withdraw();
   };
   co_await lease.changed.until([&] {
-    return end || stands_aside() || next_in_line(name, lease) != id ||
+    return end || stands_aside() || bid.lacks_wills || next_in_line(name, lease) != id ||
            !lease.when_written.empty() ||
            (pacer_->voting().is_sidelined() && bid.stage >= Stage::kQueued);
   });
@@ -79,6 +96,10 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   Time full_since = kNever;
   const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;
   const bool rescues = only_if_lost && requests_.at(id).asked.if_lost != kAnyGeneration;
+  // The last turn ended as it waited for the wills, and so would this one.
+  if (lease.awaits_wills_since != kNever && bid.presents == 0 && !bid.shared &&
+      lost_->is_held_up(bid.lease))
+    co_await lost_->await_wills(bid.lease);
   if (!only_if_lost) lease.awaits_wills_since = kNever;
   if (lost_ && only_if_lost && !co_await ask_wills(id, bid)) co_return;
   for (Manner manner{.takes_over = rescues && scheduler_.defends("rescues-are-takeovers")};;) {
@@ -116,6 +137,7 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   if (outcome.kind == Kind::kWon && lost_) {
     Tasks lapsing;
     if (takeover) lapsing.spawn(pacer_->right_of_way().let_lapse(takeover));
+    lapsing.spawn(end_turn_if_held_up(scheduler_, *lost_, bid, lease.changed));
     if (!co_await ask_wills(id, bid)) outcome.kind = Kind::kOutdated;
   }
   if (bid.stage != Stage::kWon && lost_) lost_->note_end_of_claim(bid.lease);

@@ -1,0 +1,25 @@
+# R601. The fleet gives way to a takeover that is long over
+
+- **Status:** fixed
+- **Rank:** 4
+- **Test:** `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
+- **Found by:** CI
+
+## How it showed
+
+`one-away` under `fair` [passed by its draws](../span-before-pulses.md). At `8d9a47cb` its p99 after the trouble was 0.67 s, against a limit of 0.1 s.
+
+## Cause
+
+A lookout announced the takeover of any host that had long been silent, without looking for its verdict. Its reads of the board gave way to that very announcement, so the lookouts kept each other from hearing.
+They were still announcing 40 s after the leases had moved. When the arrays recovered, each answer of over 10 ms in the rush cost its host a rest of 3.5 s.
+
+## Fix
+
+Once the fence time has passed, a lookout reads the host's notice and the marks first. It announces nothing if the host has its verdict, and the slow disks have drained.
+
+The first try read only the notice, and left all announcements after the verdict to the host that gave it. `FairArrays.LetNoOverloadDelayAFailover` then took 51 s or more, and missed its 55 s on three seeds of six. It now takes 47.4 to 49.7 s on those.
+
+## Cost
+
+A small urgent read after each sample, by each lookout of a host whose verdict is overdue, while a disk is slow.
