@@ -113,7 +113,7 @@ void Probation::look_for_a_break() {
   DiskSet away = disks_.all() & ~disks_.answering();
   if (!scheduler_.defends("absent-disks-count")) away.reset();
   const bool is_a_sign = is_new && disks_.is_majority(reconnected_ | away) &&
-                         scheduler_.defends("hosts-check-in") &&
+                         !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
   if (is_a_sign && (is_served() || was_brief_)) {
     begin(Sign::kBriefBreak, scheduler_.now());

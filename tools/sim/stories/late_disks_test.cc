@@ -22,7 +22,7 @@ TEST(LateDisks, RestartNoProbationThatTheOthersHaveOutlasted) {
   ASSERT_FALSE(call.result);
   cluster.contents(kB).write(slot, *intact);
   // Check-ins would take two renewals.
-  cluster.wait(timers.renew + 2s);
+  cluster.wait(timers.renew);
   EXPECT_TRUE(call.granted());
 }
 
