@@ -421,7 +421,7 @@ Those fixes moved some draws. `FrozenClaimants.HideNoLeaseOfTheWinner` now shows
 ## Check-ins after a brief break
 
 Q1's fix adds two renewals after any break of most connections. `Audit.IsCompletedPastABadDoorThatNobodyHasTried` and `ShortOfADisk.ARollCallOfBrokenConnectionsIsNotWaitedFor` start their clocks that much later.
-`HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20.
+`HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20. So is run 269, in which a reboot cuts short the second that T724's fix adds to a leave.
 
 Seed 1246 then met a fault of the simulator's check: it demanded a drain after a dead holder that had named no image disk, and so cannot have written. That was a `lost --forget`. The next grant must still follow its fence deadline.
 ## A guest that kills every host

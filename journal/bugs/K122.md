@@ -8,7 +8,7 @@
 
 ## How it showed
 
-The sweep passes over runs 134, 407, 674 and 677, and its oracle allows a fence time to any host that starts among the dead. [K251](K251.md)'s fix added nine runs, [Q1](Q1.md)'s six, and run 593 is [R202](R202.md).
+The sweep passes over runs 134, 407, 674 and 677, and its oracle allows a fence time to any host that starts among the dead. [K251](K251.md)'s fix added nine runs, [Q1](Q1.md)'s six, [T724](T724.md)'s one, and run 593 is [R202](R202.md).
 
 ## Cause
 

@@ -317,7 +317,7 @@ class Node::Impl {
       chronicle_.record({"leave", config_.host_name, "left the cluster"});
       co_await leases_.await_idle(began + kLeavePatience);
       co_await chronicle_.await_saved(began + kPatienceWithLastEvent);
-      co_await sign_off_and_end_writes(disks_, *roster_, *member_);
+      co_await sign_off_and_end_writes(disks_, *roster_, *member_, recovery_->probation());
     }
     life_.cancel();
     if (member_) {

@@ -4,6 +4,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = 50ms;
+constexpr Duration kTimeToReadBack = 1s;
 
 DiskSet writing(const Disks& disks) {
   return disks.where([&](size_t d) { return disks[d].is_writing(); });
@@ -39,13 +40,25 @@ Task<> end_writes(Disks& disks, Roster& roster, Membership& member) {
 
 }  // namespace
 
-Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member) {
+Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member,
+                               const Probation& probation) {
   // A host that has said that it left cannot resume after a crash, so a known wait comes first.
   if ((writing(disks) & ~disks.answering()).any()) {
     co_await end_writes(disks, roster, member);
     member.withhold_from({});
   }
-  co_await member.sign_off();
+  // On restored disks, this host's record may be all that makes a newcomer wait for the others.
+  Scheduler& scheduler = disks.scheduler();
+  const auto doubts = [&] {
+    return probation.suspects_a_restore() && scheduler.defends("no-sign-off-on-restored-disks");
+  };
+  const Duration patience = kTimeToReadBack + 2 * disks.latency();
+  co_await disks.changed().until(std::not_fn(doubts), scheduler.now() + patience);
+  // By now it has read its last pulse back. Copies that have that show every host that votes.
+  const auto must_not = [&, has_looked = doubts()] {
+    return doubts() && (!has_looked || probation.may_hide_hosts());
+  };
+  if (!must_not()) co_await unless(disks.changed(), must_not, member.sign_off());
   co_await end_writes(disks, roster, member);
 }
 

@@ -46,6 +46,8 @@ class Probation {
   DiskSet unmarked() const { return unmarked_; }
   void set_unmarked(size_t place, bool unmarked);
 
+  bool suspects_a_restore() const { return is_open_ && saw_a_sign_; }
+  bool may_hide_hosts() const { return may_hide_hosts_ || caught().any(); }
   // Whether this host may go by what it reads, and whether its peers may take its word for that.
   bool is_served() const { return !is_open_ || has_every_record_; }
   bool is_over() const { return !is_open_ && !roster_.is_on_probation(); }

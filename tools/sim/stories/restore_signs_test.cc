@@ -143,6 +143,24 @@ TEST_F(RestoreSigns, AreNotUndoneByAPeerThatHasSeenNone) {
   EXPECT_THAT(cluster.acquire(kWitness, vm, 5min), granted());
 }
 
+// T724. The copies show only the rival, which leaves before any disk has taken its marks.
+TEST_F(RestoreSigns, AreNotUndoneByAHostThatLeaves) {
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+  copy_the_disks();
+  cluster.world.start(kHolder);
+  cluster.wait(10s);
+  grant();
+  cluster.hide(kHolder, all);
+  cluster.hold_sectors(kRival, all, {{cluster.layout().marks()}, Traffic::kAll}, 1min);
+  restore_all(7s);
+  const HostId id = cluster.unused_id();
+  cluster.world.boot(kRival)->stop();
+  cluster.wait(8s);
+  cluster.world.start(kWitness, {.host_id = id});
+  expect_a_grant_after_the_reset(kWitness);
+}
+
 TEST_F(RestoreSigns, OutlastARestartWhichCostsNoTime) {
   lose_the_grant();
   const Instant restored = cluster.now();
