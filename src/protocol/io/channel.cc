@@ -32,6 +32,11 @@ constexpr int kFlappingBouts = 3;
 
 bool is_probe(Range range) { return Layout::scratch().contains(range.first); }
 
+Task<> run_after(Task<bool> wait, std::function<void()> action) {
+  co_await wait;
+  action();
+}
+
 }  // namespace
 
 Channel::Channel(Scheduler& scheduler, Disk& disk, WriteGate& gate, Signal& changed)
@@ -184,7 +189,19 @@ void Channel::end(uint64_t number, const std::string* error) {
       .add(request.range.count, took, error != nullptr);
   if ((error == nullptr || now > request.overdue) && shows_the_delay(request))
     queue_.note_delay(request.range.count, took);
-  queue_.ended(request.lane, IoQueue::cost_of(request.range.count));
+  const auto make_room = [this, lane = request.lane, sectors = request.range.count] {
+    queue_.ended(lane, IoQueue::cost_of(sectors));
+  };
+  // An aborted read may still be in the array's queue. If each retry were sent at once, a bout of
+  // errors would put several windows ahead of the next pulse.
+  if (error != nullptr && !request.write && number <= doomed_up_to_ && queue_.is_slow() &&
+      now < request.overdue) {
+    listen();
+    const auto is_overtaken = [this, number] { return answered_after(number); };
+    tasks_.spawn(run_after(activity_.until(is_overtaken, request.overdue), make_room));
+  } else {
+    make_room();
+  }
   if (request.write && queue_.last_prompt() == now) last_prompt_write_ = now;
 
   if (error != nullptr || now > request.overdue || !answered_after(listened_after_)) {

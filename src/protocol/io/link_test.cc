@@ -34,6 +34,7 @@ struct ScriptedDisk final : Disk {
     const Buffer data = first == Layout::kHeaders.first
                             ? encode_headers(kCluster, 0).data
                             : std::make_shared<const Bytes>(count * kSectorBytes);
+    sectors_asked_for += count;
     Behaviour behaviour = reads;
     behaviour.fails |= Range{first, count}.overlaps(unreadable) || count > longest_read;
     tasks.spawn(serve(behaviour, [=](Result<> ok) { done(ok.map([&] { return Buffer(data); })); }));
@@ -65,6 +66,7 @@ struct ScriptedDisk final : Disk {
   Range unreadable{0, 0};
   uint32_t longest_read = size();
   std::vector<SectorNo> written;
+  uint32_t sectors_asked_for = 0;
   int aborts = 0;
   bool orphans = false;
   Signal aborted{scheduler};
@@ -349,6 +351,28 @@ TEST_F(LinkTest, FindsThatWritesFailWithNothingToWrite) {
   disk.writes.fails = false;
   env.run_for(kCluster.timers.fence);
   EXPECT_EQ(link.fault(), std::nullopt);
+}
+
+TEST_F(LinkTest, AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered) {
+  const Range large{kArea.first, 1000};
+  disk.reads.takes = 1s;
+  read(kRecord);
+  env.run_for(2s);
+  read(large);
+  env.run_for(10ms);
+  disk.writes.fails = true;
+  link.send_pulse({kCluster.layout.pulse(1, 0), std::make_shared<const Bytes>(kSectorBytes)},
+                  [](bool) {});
+  env.run_for(10ms);
+  ASSERT_EQ(disk.aborts, 1);
+  disk.writes = disk.reads;
+
+  disk.sectors_asked_for = 0;
+  read(large);
+  env.run_for(900ms);
+  EXPECT_EQ(disk.sectors_asked_for, 0);
+  env.run_for(200ms);
+  EXPECT_GE(disk.sectors_asked_for, 32);
 }
 
 }  // namespace
