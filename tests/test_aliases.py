@@ -1,9 +1,10 @@
 """Hosts that spell an image differently have its identity in common, and not its aliases."""
 
 import hashlib
+import select
 
 import pytest
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, RawClient, eventually
 from test_bundles import attempt, await_waiter, offer
 
 # A call's leases are ordered by their digests, so one image would not meet each order.
@@ -91,3 +92,42 @@ def test_a_client_shares_one_image_under_one_name(hosts, python):
 def test_a_name_does_not_guard_an_image_in_qemus_old_spelling(hosts, image):
     done = hosts[0].tenure("elect", "job", "--image", image, "--", "true")
     assert done.returncode == 2, done.stderr
+
+
+@pytest.mark.parametrize("export", EXPORTS)
+def test_a_writer_gets_into_the_line_that_every_reader_sees(hosts, export):
+    alpha, beta = hosts
+    one, other = spellings(export)
+    alpha.hold("--shared-image", other)
+    first = alpha.hold("--shared", lease_of(one))
+    beta.start_tenure("run", "--image", one, "--wait", "forever", "--", "true")
+    await_waiter(beta)
+    second = beta.start_tenure("run", "--shared", lease_of(one), "--wait", "forever", "--", "sh",
+                               "-c", "echo >&2; exec cat")
+    second.stderr.readline()  # It has the alias, or is next in line for it.
+    first.stdin.close()
+    eventually(lambda: attempt(alpha, "--shared-image", other) == 75)
+
+
+class FalseLeader(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=FalseLeader,
+                   reason="T723: a name that was waited for is won before the image is tried")
+def test_a_candidate_that_lacks_its_image_is_never_shown_as_leader(hosts):
+    alpha, beta = hosts
+    reader = alpha.hold("--shared", "meta")
+    beta.start_tenure("elect", "meta", "--image", "rbd://pool/vm", "--value", "beta:80", "--",
+                      "true")
+    await_waiter(beta)
+    alpha.hold("--image", "rbd://pool/vm", "--wait", str(PATIENCE))
+    watcher = RawClient(beta.socket)
+    watcher.send("watch", 1, "meta", 0, "", True)
+    assert watcher.receive()[0] == "done"
+    watcher.send("watch", 2, "meta", 0, "")
+    watcher.sync()
+    reader.stdin.close()
+    if select.select([watcher.socket], [], [], PATIENCE)[0]:
+        assert b"beta:80" in watcher.socket.recv(1000)
+        raise FalseLeader

@@ -159,3 +159,17 @@ def test_a_taken_offer_keeps_no_share_of_its_lun(lun_hosts, python):
     crash_and_resume(alpha)
     assert beta.attempt("--image", beta.parts[1], "--take", generation, "-w", "30") == 0
     assert beta.attempt("--image", beta.lun, "--wait", "40") == 0
+
+
+@needs_root
+def test_a_waiter_gets_the_volume_that_has_its_devices_number_by_then(lun_hosts):
+    alpha, beta = lun_hosts
+    reader = alpha.hold("--shared-image", alpha.volume)
+    waiter = beta.start_tenure("run", "--image", beta.volume, "--wait", "forever", "--", "sh", "-c",
+                               "echo; exec cat")
+    await_waiter(beta)
+    assert beta.attempt("--image", beta.volume, "--wait", "1") == BUSY
+    (beta.libvirtd.root / "sys/block/dm-0/dm/uuid").write_text("LVM-vm18\n")
+    reader.stdin.close()
+    assert waiter.stdout.readline() == "\n"
+    assert beta.attempt("--image", beta.volume) == BUSY

@@ -19,6 +19,13 @@ using Part = BundlePlan::Part;
 // How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
 constexpr Duration kLongestPause = 250ms;
+// No longer than it takes a client to open an image after its grant, which nothing can check.
+constexpr Duration kImagesAreFreshFor = 100ms;
+
+bool have_the_same_leases(const ImageFinder::Found& one, const ImageFinder::Found& other) {
+  return identity_leases(one.storage) == identity_leases(other.storage) &&
+         one.storage.wholes == other.storage.wholes;
+}
 
 Together::Refusal as_timeout(Together::Refusal refusal) {
   if (refusal.result.outcome == Ending::kBusy) refusal.result.outcome = Ending::kTimeout;
@@ -114,7 +121,7 @@ std::function<void()> BundleTaker::take(Order order, std::function<void(Outcome)
   };
 }
 
-Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
+Task<std::vector<ImageFinder::Found>> BundleTaker::find_images(Shared call) {
   std::vector<Location> locations;
   for (const WantedLease& lease : call->order.leases) locations.push_back(lease.location);
   const auto images = std::make_shared<std::vector<ImageFinder::Found>>();
@@ -122,15 +129,28 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     *images = std::move(all);
     call->end_step();
   };
-  if (!co_await call->await_step(finder_.find(std::move(locations), call->order.privileged, found)))
-    co_return;
-  Outcome plan = plan_bundles(call->order.leases, *images);
-  if (!plan) co_return done(std::move(plan));
-  call->plan = std::move(*plan);
+  co_await call->await_step(finder_.find(std::move(locations), call->order.privileged, found));
+  co_return *images;
+}
 
-  co_await find_presented_alias(call, images->front().storage.aliases.size());
-  if (call->cancelled) co_return;
-  Refused refusal = co_await take_all(call);
+Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
+  Refused refusal;
+  for (std::vector<ImageFinder::Found> images = co_await find_images(call); !call->cancelled;) {
+    const Time found = scheduler_.now();
+    Outcome plan = plan_bundles(call->order.leases, images);
+    if (!plan) co_return done(std::move(plan));
+    call->plan = std::move(*plan);
+    call->ties.clear();
+    co_await find_presented_alias(call, images.front().storage.aliases.size());
+    if (!call->cancelled) refusal = co_await take_all(call);
+    if (refusal || call->cancelled || scheduler_.now() < found + kImagesAreFreshFor) break;
+
+    // During a wait, a device's number can pass to another drive, and a volume can grow.
+    const std::vector<ImageFinder::Found> planned = std::move(images);
+    images = co_await find_images(call);
+    if (std::ranges::equal(planned, images, have_the_same_leases)) break;
+    give_back_all(call);
+  }
   if (call->cancelled) co_return;
   if (!refusal) co_return done(std::exchange(call->plan, {}));
   give_back_all(call);
@@ -188,7 +208,7 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
 
   // It keeps nothing while it waits: a part that it kept would show it as the image's holder, and
   // could be what a presenter needs. So it waits for the one part in its way, and tries the rest.
-  for (bool has_waited = false;; has_waited = !has_waited) {
+  for (bool has_waited = false;; has_waited = true) {
     Refused refusal = co_await take_images(call, images);
     if (!refusal && !call->cancelled) refusal = co_await take_together(call, names, 0s);
     if (!refusal || call->cancelled || call->order.wait == 0s ||
@@ -196,15 +216,12 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
       co_return refusal;
     if (scheduler_.now() >= call->deadline) co_return as_timeout(std::move(*refusal));
     give_back_all(call);
-    if (has_waited) {
-      // Two calls may each have won another part.
-      co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
-    } else {
-      const std::vector<size_t> awaited{refusal->index};
-      refusal = co_await take_together(call, awaited, call->wait_left(scheduler_.now()));
-      if (refusal) co_return refusal;
-    }
+    // Two calls may each have won another part.
+    if (has_waited) co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
     if (call->cancelled) co_return std::nullopt;
+    const std::vector<size_t> awaited{refusal->index};
+    refusal = co_await take_together(call, awaited, call->wait_left(scheduler_.now()));
+    if (refusal || call->cancelled) co_return refusal;
   }
 }
 

@@ -35,6 +35,7 @@ class BundleTaker {
   using Shared = std::shared_ptr<Call>;
   using Refused = std::optional<Together::Refusal>;
 
+  Task<std::vector<ImageFinder::Found>> find_images(Shared call);
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
