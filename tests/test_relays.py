@@ -1,13 +1,37 @@
 """A presenter is cut short when it has won the image, and not yet the name."""
 
+import time
+
 import pytest
-from small_cluster import PATIENCE, Host, eventually
-from test_bundles import IMAGE
+from small_cluster import PATIENCE, Host, RawClient, eventually
+from test_bundles import ADDRESS, IMAGE, OUTDATED
 from test_restart import crash_and_resume
+from test_users import paused
 
 
-@pytest.mark.parametrize("then", ["restart", "take back"])
-def test_the_offer_can_still_be_taken(cluster, python, then):
+class BugShows(Exception):
+    pass
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=BugShows, reason=reason)
+
+
+def join_on_slow_disks(cluster):
+    # On these, each ballot takes long enough to step in before it ends.
+    links = [cluster.folder / f"link{n}" for n in range(3)]
+    for n, link in enumerate(links):
+        cluster.export(cluster.folder / f"slow{n}", "--filter=delay", "--filter=fua", "file",
+                       cluster.folder / f"disk{n}", "fuamode=discard", "wdelay=700ms")
+        link.symlink_to(f"slow{n}.sock")
+    cluster.disks = [f"nbd+unix:///?socket={link}" for link in links]
+    beta = Host(cluster, "beta")
+    beta.start_daemon()
+    eventually(lambda: beta.event("voting"))
+    return beta, links
+
+
+def cut_a_presenter_short(cluster, python, then):
     cluster.format()
     [alpha] = cluster.join("alpha")
     giver = python(alpha, """
@@ -20,22 +44,22 @@ def test_the_offer_can_still_be_taken(cluster, python, then):
             os.kill(victim, signal.SIGKILL)
             print()
             if input() == "take back":
-                lease.take_back(wait=60)
+                try:
+                    lease.take_back(wait=60)
+                except tenure.Outdated:
+                    os._exit(76)
         """, IMAGE)
     generation = giver.stdout.readline().strip()
-    # On these, each ballot takes long enough to step in before it ends.
-    links = [cluster.folder / f"link{n}" for n in range(3)]
-    for n, link in enumerate(links):
-        cluster.export(cluster.folder / f"slow{n}", "--filter=delay", "--filter=fua", "file",
-                       cluster.folder / f"disk{n}", "fuamode=discard", "wdelay=700ms")
-        link.symlink_to(f"slow{n}.sock")
-    cluster.disks = [f"nbd+unix:///?socket={link}" for link in links]
-    beta = Host(cluster, "beta")
-    beta.start_daemon()
-    eventually(lambda: beta.event("voting"))
+    beta, links = join_on_slow_disks(cluster)
     taker = beta.start_tenure("elect", "vm", "--image", IMAGE, "--take", generation, "--", "true")
     print((beta.daemon if then == "restart" else taker).pid, file=giver.stdin, flush=True)
     assert giver.stdout.readline() == "\n"
+    return alpha, beta, giver, taker, links
+
+
+@pytest.mark.parametrize("then", ["restart", "take back"])
+def test_the_offer_can_still_be_taken(cluster, python, then):
+    _, beta, giver, taker, links = cut_a_presenter_short(cluster, python, then)
     if then == "restart":
         for server in [each for uri, each in cluster.servers.items() if "slow" in uri]:
             server.kill()
@@ -47,3 +71,37 @@ def test_the_offer_can_still_be_taken(cluster, python, then):
         assert taker.wait(3 * PATIENCE) == 0, taker.stderr.read()
     giver.communicate(then + "\n", timeout=3 * PATIENCE)
     assert giver.returncode == 0
+
+
+def ask_for_the_image(client):
+    """Returns its generation, or 0."""
+    client.send("acquire", 1, [["", [], 0, False, "", IMAGE]], 0, False, [],
+                [[0, ADDRESS, IMAGE, 0, 0, "", 0, "", "", "", ""]])
+    return client.receive()[3][0][1]
+
+
+@open_bug("T726: a relayed offer ends with its host")
+def test_the_giver_can_take_it_back_if_the_presenters_host_then_dies(cluster, python):
+    alpha, beta, giver, _, _ = cut_a_presenter_short(cluster, python, "take back")
+    eventually(lambda: "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout)
+    eventually(lambda: "offered by alpha" in alpha.tenure("who", "vm").stdout)
+    beta.daemon.kill()
+    deadline = time.monotonic() + 5 * PATIENCE
+    while "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout:
+        assert time.monotonic() < deadline
+        time.sleep(0.5)
+    giver.communicate("take back\n", timeout=3 * PATIENCE)
+    if giver.returncode == OUTDATED:
+        raise BugShows
+    assert giver.returncode == 0
+
+
+@open_bug("T727: a relay learns only later that the giver has closed its offer")
+def test_the_image_is_free_once_the_giver_has_closed_its_offer(cluster, python):
+    alpha, beta, giver, _, _ = cut_a_presenter_short(cluster, python, "close")
+    eventually(lambda: "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout)
+    with paused(beta.daemon):
+        giver.communicate("close\n", timeout=PATIENCE)
+        assert giver.returncode == 0
+        if not ask_for_the_image(RawClient(alpha.socket)):
+            raise BugShows
