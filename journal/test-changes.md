@@ -433,3 +433,31 @@ Seed 1246 then met a fault of the simulator's check: it demanded a drain after a
 
 In seed 329 a host died as it released a guest, which only a stalled disk then showed. The guest was listed, two rescues failed, and the disk returned. The seeds demanded that it still be listed, though it had been stopped on purpose.
 They already excused such a guest, but forgot that at its next rescue. They now remember it until the guest is defined again. A third of the guests are also started as libvirt's are, and must stay listed if that fails.
+
+## Changes since `b73a18fb`
+
+These verdicts are a language model's, which wrote none of the changes. It read the changed and removed lines of the tests, seeds, oracles, models, mutations and promises, and three changes of `b73a18fb` itself.
+It ran 227 switches against their stories, but no mutation that needs a build, and no SAN, QEMU or libvirt suite. Its own additions had no second reader.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `Audit.IsCompletedPastABadDoor…` and `ShortOfADisk.ARollCall…` allow two more renewals | No. | **No.** The wait is in the time that they measure. Their old cases are now [R800](bugs/R800.md). |
+| A guest that kills every host has three starts, not two | No. | **No.** Its old case is now [R801](bugs/R801.md). |
+| `NarrowArraysGetFewerPulses…` allows 1.7 requests for three minutes, not 1.4 | No. | **No.** Its old case is now [R802](bugs/R802.md). |
+| `SlowSecondPaths` allows 60 s | No. | **No.** Its old case is [R201](bugs/R201.md). |
+| 16 more crossed runs and one of `HonestTwins` are excused | No. | **No.** Each is a strict expected failure of [U20](bugs/U20.md). |
+| The oracle excuses a lease whose array is owed a drain | No. The five runs passed before. | **No.** Each is now a strict expected failure of U20, with that excuse off. |
+| Crossed run 593 may be late | It passed by its timing. | **No,** and by any amount. A story keeps [R202](bugs/R202.md), but nothing keeps this run. |
+| The seeds accept no definition if a refused asker's host has died, or a presenter has no answer yet | Not in the first case. | **No.** That is [Z22](bugs/Z22.md). The excuse covers any later death of that boot. A stale definition still fails. |
+| [I50](bugs/I50.md)'s grant may wait 4 minutes | Yes. The early grant was the bug. | Yes. The wait for new names is [T425](bugs/T425.md). |
+| The simulator demands no drain after a holder with no image, and no listing of a stopped guest | Yes. | Yes. The fence deadline stands, and a failed start must now stay listed. |
+| Fixtures wait for `voting`; two stories have WWIDs; `ManyDeaths` picks its victims | They raced, or needed those for their scenes. | Yes. Only set-ups changed, and `LastPulses` covers a pulse on snapshots. |
+| Tests of C1, F1, H60, J8, L38, Z10, Z95, Z96 and parts of Q1 and Z11 must pass | No. | Yes, or stricter. C1, Q1 and Z11 keep other expected failures. Z96's seed 710675 no longer reaches its case. |
+| An upgrade's floor, `DiskLoss`, identities of files, and libvirt's counts, adoptions and refusals | Yes: K212, K407, K206, K112. | Yes, by reading. |
+| Five switches keep their stories, or get a new one | No. | **They survived,** two of them at `b73a18fb` too. Each is caught with one other switch off, which its `given` now says. |
+| `a-stray-keeps-its-leases` is unchanged | No. | **It survived,** as the draws had moved. Its stories now have 12 seeds, not 6. |
+| `a-word-on-a-running-host-is-open` and `no-survey-behind-a-queue` are unchanged | No. | **They survive,** the first newly. Both are now in [K125](bugs/K125.md). |
+| Seven mutations are dropped, and others follow their code | No. Those lines have gone. | By reading, yes, and their tests stay. Two of maintenance no longer try the seeds. |
+| `claim.pml` has orders to reset | No. | Stricter. Runs with no order are as before. |
+| Promise C12 excepts an operator's command | Yes: [K401](bugs/K401.md). | **Weaker** in that such a command can fail at a restart, and stricter in that it never runs twice. |
+| Bugs that are called fixed | | K506's remainder is now [R803](bugs/R803.md). **No open row describes** what [K103](bugs/K103.md), [K109](bugs/K109.md), [K364](bugs/K364.md) and [K431](bugs/K431.md) admit. |

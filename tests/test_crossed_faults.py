@@ -3,6 +3,7 @@
 import pytest
 from simulated import open_bug
 
+from crossed_faults.run import Run
 from crossed_faults.sweep import failures_of, generate, judge, simulate
 
 RUNS = 100
@@ -30,6 +31,13 @@ def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, fir
 @open_bug("U20: hosts wait for a dead host's check-in")
 @pytest.mark.parametrize("index", U20)
 def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tmp_path, index):
+    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+
+
+@open_bug("U20: an array stalls before it has drained for the hosts that lost power")
+@pytest.mark.parametrize("index", [5, 187, 363, 385, 630])
+def test_no_run_needs_the_excuse_that_a_drain_is_owed(bin_dir, tmp_path, monkeypatch, index):
+    monkeypatch.setattr(Run, "owes_a_drain", lambda *_: False)
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
 
 

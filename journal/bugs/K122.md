@@ -16,7 +16,7 @@ They show [U20](U20.md) and [T424](T424.md), which are what the fixes for two ho
 
 ## Fix
 
-None while those are open. Each run is a strict expected failure, may fail only in the ways that are listed, and must pass without the one defence that delays it.
+None while those are open. Each run but 593 is a strict expected failure, may fail only in the ways that are listed, and must pass without the one defence that delays it.
 
 ## Cost
 

@@ -1,18 +1,18 @@
-# K125. One mutation survives, and the whole set has not run with the present timers
+# K125. Three mutations survive, and the whole set has not run with the present timers
 
 - **Status:** open
 - **Rank:** 5
-- **Test:** `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`
+- **Test:** `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`; `test_a_story_notices_the_loss_of_its_defence` in `tests/test_strictness.py`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
 - **Known issue:** Some defences may have no test that would notice their loss.
 
 ## How it showed
 
-`replacement-voids-a-claim` survives its story. About 45 stories are pinned to the old timers.
+`replacement-voids-a-claim` survives its story. So do `a-word-on-a-running-host-is-open`, which was caught at `b73a18fb`, and `no-survey-behind-a-queue`, which was not. About 45 stories are pinned to the old timers.
 
 ## Cause
 
-In that story the host reads the marks for another reason. The whole set takes a build for each of hundreds of mutations.
+In the first story the host reads the marks for another reason. The others are not traced. The whole set takes a build for each of hundreds of mutations.
 
 ## Fix
 

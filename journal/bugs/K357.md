@@ -19,4 +19,4 @@ Pulses say when each host joined. A death counts only if a third of the hosts th
 
 ## Cost
 
-One more byte in a trial and in a guest's item. A host of 0.4.0 drops it, and those cuts then count. A guest that kills the last host that runs is forgiven that death.
+One more byte in a trial and in a guest's item. A host of 0.4.0 drops it, and those cuts then count. A guest that kills the last host that runs is forgiven that death: see [R801](R801.md).

@@ -19,4 +19,4 @@ An order lasts eight round trips longer, and the host has until 4 s after that t
 
 ## Cost
 
-On such arrays the host is reset before it can state its short span, so its leases move at its usual fence time.
+On such arrays the host is reset before it can state its short span, so its leases move at its usual fence time: see [R803](R803.md).

@@ -28,7 +28,7 @@ Pulses get only as much rarer as the span has grown: see [the options](../span-b
 
 ## Cost
 
-For the first three minutes on arrays of 2 IOPS a host, idle hosts use 78% of them, where they used under 70%.
+For the first three minutes on arrays of 2 IOPS a host, idle hosts use 78% of them, where they used under 70%: see [R802](R802.md).
 
 ## What is left
 

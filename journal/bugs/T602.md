@@ -19,4 +19,4 @@ Doors have no dates any more: see [T640](T640.md).
 
 ## Cost
 
-[I3](I3.md) is open again.
+[I3](I3.md) needed another fix.

@@ -25,4 +25,4 @@ The will's field is now last, and optional. The dates are gone. `tests/format3` 
 
 ## Cost
 
-I1 has another fix, with another cost. [I3](I3.md) is open again, as it is in 0.4.0.
+I1 has another fix, with another cost. [I3](I3.md) needed another too.

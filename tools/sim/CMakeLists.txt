@@ -27,7 +27,8 @@ file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
 tenure_test(story_test SOURCES ${stories} LIBRARIES inspection sim ZLIB::ZLIB)
 tenure_test(mass_restart_test SOURCES guests/mass_restarts_test.cc LIBRARIES ha sim translate)
 file(GLOB open_bugs CONFIGURE_DEPENDS open_bugs/*_test.cc)
-tenure_test(open_bug_test SOURCES ${open_bugs} LIBRARIES inspection sim WILL_FAIL)
+tenure_test(open_bug_test SOURCES ${open_bugs} ${PROJECT_SOURCE_DIR}/src/ha/test_fleet.cc
+  LIBRARIES ha inspection sim WILL_FAIL)
 # Stories spend their time in the libraries, and optimising them would double their build's.
 target_compile_options(story_test PRIVATE -O0)
 target_compile_options(open_bug_test PRIVATE -O0)

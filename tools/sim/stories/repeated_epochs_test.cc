@@ -149,7 +149,7 @@ TEST_P(RepeatedEpochs, BringBackNoHeirIfTheRestoreIsUndoneUnderTheLiveHost) {
   EXPECT_TRUE(cluster.up(kRival));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedEpochs, testing::Range<uint64_t>(1, 13));
 
 class OvertakenClaims : public RepeatedEpochs {
  protected:

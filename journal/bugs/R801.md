@@ -1,0 +1,23 @@
+# R801. A guest that kills every host of a small cluster gets one start too many
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc`
+- **Found by:** a second reader of the changed tests, who wrote none of the code
+- **Known issue:** If a guest kills the last host that runs, that death does not count towards `give_up_after`, so it can kill another. Take such a guest off the list with `tenure lost --forget`.
+
+## How it showed
+
+On three hosts it is restarted three times, where the test allowed two.
+
+## Cause
+
+Since [K357](K357.md)'s fix, a death counts only if hosts that still run had joined before it. The disks look the same after a power cut of the last host.
+
+## Fix
+
+None was tried. Counting that death would hold some power cuts against guests.
+
+## Cost
+
+None.

@@ -1,0 +1,23 @@
+# R803. On slow arrays, a fenced host's leases move only after a fence time
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc`
+- **Found by:** a second reader of the changed tests, who wrote none of the code
+- **Known issue:** On arrays that take 2 s for a request, `tenure fence` resets the host, but its leases move after about 40 s, and not within 10.
+
+## How it showed
+
+[K506](K506.md) admitted it. Promise F13 has no exception for slow arrays.
+
+## Cause
+
+The host is reset before it can state its short span.
+
+## Fix
+
+None was tried. Even with that span, the round trips of an order, a drain and a ballot would pass 10 s.
+
+## Cost
+
+None.
