@@ -23,4 +23,4 @@ The late disk still needs its audit, and counts for the records that pulses name
 
 ## Cost
 
-None. The fleet still grants nothing from that restart until the arrays recover: see [O5](O5.md).
+None. The fleet still grants nothing from that restart until the arrays recover: see [R602](R602.md).

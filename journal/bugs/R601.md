@@ -23,3 +23,6 @@ The first try read only the notice, and left all announcements after the verdict
 ## Cost
 
 A small urgent read after each sample, by each lookout of a host whose verdict is overdue, while a disk is slow.
+
+The idle fleet had also hidden [O10](O10.md) for a while. In `one-away` at 100 hosts and 25 acquires a second, under `fair`, the host that had won all 75 leases was reset in 3 runs of 30, against none of 60 before.
+In the one that was traced, its own holders' requests filled its turn for 29 s after a bout of errors. With 240 s of trouble it was 2 of 18, against 1 of 18. No run at 800 hosts had a reset.

@@ -10,6 +10,9 @@ TEST(FinishedTakeovers, AreNotAnnouncedAgain) {
   constexpr uint32_t kHosts = 60;
   Storm storm({.hosts = kHosts, .queue = disk::QueuePolicy::kFair}, 1);
   const Story::Call& call = storm.ask(kRival, storm.names.front(), kLongWait);
+  // Generations are dates, which this grant ties to the story's clock.
+  const Generation began = storm.acquire(kWitness, "clock").generation;
+  const Instant start = storm.now();
   storm.slow({kA, kB, kC}, {.iops = 375, .mib_s = 1.8}, kForGood);
   storm.kill_host(kHolder);
   int jobs = 0;
@@ -29,8 +32,8 @@ TEST(FinishedTakeovers, AreNotAnnouncedAgain) {
   };
   overload_for(90s);
   ASSERT_TRUE(call.granted());
-  // Generations are dates. An announcement lasts 7 s, and other arrays may drain a little later.
-  EXPECT_LT(to_seconds(Duration(announced_until() - call.result->generation)), 12);
+  // An announcement lasts 7 s, and other arrays may drain a little later.
+  EXPECT_LT(to_seconds(start + Duration(announced_until() - began) - call.returned), 12);
 }
 
 }  // namespace
