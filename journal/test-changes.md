@@ -397,7 +397,7 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 ## Images' aliases, and files with no identity
 
 - A file on a server has one more lease ([K206](bugs/K206.md)), so four tests of libvirt count one more.
-- A guest's file with no identity is refused ([K112](bugs/K112.md)). Six tests that started such a guest now name its folder, expect the refusal, do without that guest, or set `require_lease_for_disks = 0`. The libvirt suite names its images with or without automatic leases, so its guest with no `<lease>` can now be adopted by its image.
+- A guest's file with no identity is refused ([K112](bugs/K112.md)). Six tests that started such a guest now name its folder, expect the refusal, do without that guest, or set `require_lease_for_disks = 0`. The libvirt suite names its images with or without automatic leases, so its guest with no `<lease>` can now be adopted by its image, and its refusals name the image's lease. Three stories take the names away again, and one takes the image's offer too.
 - The fixtures wait until a host votes ([K102](bugs/K102.md)).
 ## An upgrade's floor
 

@@ -102,6 +102,10 @@ class Hypervisor:
     def configure_tenure(self, settings):
         self.file("/etc/tenure/tenure.toml").write_text(self._image_names + settings)
 
+    def unname_images(self, local=False):
+        names = 'image_names = {"/run/images" = "local"}\n' if local else ""
+        self.file("/etc/tenure/tenure.toml").write_text(names + MAP)
+
     def file(self, path):
         """Where a file of this host's is on the machine."""
         return self._folder / path.lstrip("/")

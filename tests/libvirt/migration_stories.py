@@ -1,5 +1,6 @@
 """Pauses and migrations."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -72,8 +73,9 @@ def test_a_paused_guest_whose_lease_has_moved_on_cannot_resume(site):
     alpha, beta, _ = site.hosts
     start(site, alpha)
     alpha.virsh("suspend", "vm")
-    offers = {name: beta.lease(name)["holder"]["generation"]
-              for name in ("guests/vm", own_lease("vm"))}
+    offers = {offer["name"]: offer["holder"]["generation"]
+              for offer in json.loads(beta.tenure("status", "--json").stdout)["leases"]}
+    assert {"guests/vm", own_lease("vm")} < offers.keys()
     taker = RawClient(site.lab.host(1)["socket"])
     for name, offer in offers.items():
         taker.send("acquire", 1, [[name, [0], offer]], 30_000_000)

@@ -112,6 +112,7 @@ def test_an_old_definition_lets_no_command_overwrite_an_image_with_no_identity(d
     old = site.vm.replace("type='raw'", "type='qcow2'")
     alpha.virsh("define", xml=old)
     start(site, beta, guest("new", file_disk(site.boot.path, kind="qcow2"), lease("new")))
+    alpha.unname_images()
     sector = alpha.file("/var/lib/sector")
     sector.write_bytes(site.data.file.read_bytes()[:512])
     for command in ("vol-upload {} " + str(sector), "vol-wipe {}", "vol-wipe {} --algorithm trim",

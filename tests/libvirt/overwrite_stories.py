@@ -155,6 +155,7 @@ def test_nor_an_image_with_no_identity(defined_site):
     alpha, beta, _ = site.hosts
     beta.virsh("create", xml=guest("owner", disk(site.data), lease("owner")))
     start(site, alpha)
+    alpha.unname_images()
     for command in ("blockcopy vm vda {} --raw --reuse-external --transient-job", "save vm {}",
                     "snapshot-create-as vm --disk-only --reuse-external --diskspec vda,file={}"):
         assert "it has no identity" in alpha.refusal(*command.format(site.data.path).split())

@@ -16,6 +16,8 @@ from steps import FAULTS, REFUSED, add_load, await_free, migration, start, with_
 def test_without_a_common_lease_nothing_stops_two_writers(site):
     """So in the other stories it is Tenure that refuses, and the image would show a failure."""
     alpha, beta, _ = site.hosts
+    for host in alpha, beta:
+        host.unname_images(local=True)
     start(site, alpha)
     twin = beta.attempt("create", xml=guest("vm", disk(site.boot), lease("unrelated"))).stderr
     assert f'exec: {REFUSED}lease "{own_lease("vm")}": held by host' in twin

@@ -12,8 +12,8 @@ import pytest
 from lab import wait_until
 
 REFUSED = "Failed to acquire lock: Tenure: "
-HELD_BY = REFUSED + 'lease "guests/vm": held by host'
-KEPT_BY = REFUSED + 'lease "guests/vm": kept for a handover by host'
+HELD_BY = REFUSED + "held by host"
+KEPT_BY = REFUSED + "kept for a handover by host"
 MOVED_ON = "the lease has moved on"
 FAULTS = [("slow", dict(disks=[0, 1, 2], latency_ms=50, jitter_ms=50)),
           ("stall", dict(disks=[0])),
