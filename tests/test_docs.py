@@ -83,6 +83,13 @@ def test_the_manual_gives_no_result_of_an_old_commit():
                 if commit.search(line) and "baseline" not in line and page.name != "CHANGELOG.md"]
 
 
+def test_the_contract_and_the_promises_call_no_fixed_bug_open():
+    cited = {path for page in ("contract.md", "promises.md")
+             for path, _ in links(ROOT / "docs" / page) if path.parent.name == "bugs"}
+    assert len(cited) > 10
+    assert not [path.stem for path in cited if "**Status:** fixed" in path.read_text()]
+
+
 def test_every_path_that_is_named_exists():
     named = {(page.name, path) for page in MANUAL for line in code(page)
              for path in PATH.findall(line)}

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-663 fixed, 69 open, 15 no fix possible.
+696 fixed, 85 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -57,6 +57,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
 | [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R101](R101.md) | 1 | open | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
 | [R501](R501.md) | 1 | open | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
@@ -96,6 +97,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T640](T640.md) | 1 | fixed | Unreleased fixes changed format 3 without changing its number | `test_no_guest_and_no_generation_is_lost` in `tests/test_released_disks.py` |
 | [T662](T662.md) | 1 | fixed | A file that moves to another named folder gets a second lease | `StorageTest.AFileKeepsItsIdentityInAnotherNamedFolder` in `src/images/storage_test.cc` |
 | [T663](T663.md) | 1 | fixed | Some URLs get a lease of their own | `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes`, `NetworkDisks.WhatShowsNoDiskHasNoIdentity` in `src/images/network_disks_test.cc` |
+| [T720](T720.md) | 1 | fixed | A waiter writes another host's drive, if that has got the number of the one that it asked for | `test_a_waiter_gets_the_volume_that_has_its_devices_number_by_then` in `tests/test_bundles.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -161,7 +163,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H58](H58.md) | 2 | fixed | A lone judge passes over a peer that has seen the host renew | `TroubledWitness.IsBelievedThroughAShortLossOfTheDisk`, `TroubledWitness.IsBelievedThroughARestartOfTheDisk`, `TroubledWitness.IsBelievedIfItLacksTheLyingDisk` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H59](H59.md) | 2 | fixed | A judge that hears two of a host's disks asks no witness | `OutvotedWitness.IsBelievedIfTheHolderLosesTwoDisksAtOnce`, `OutvotedWitness.IsBelievedIfTheHolderFindsADiskOnlyAfterItLostTheOthers` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [I1](I1.md) | 2 | fixed | A restore is undone, and brings back a verdict that every disk had lost | `UndoneRestores.BringBackNoVerdictOnAHostThatComparedEveryDisk`, `UndoneRestores.HideNoHostFromALaterDaemon`, `UndoneRestores.BringBackNoDrainCheck`, `WrongWallClocks.LetNoUndoneRestoreBringBackAVerdict` in `tools/sim/stories/undone_restores_test.cc` |
-| [I3](I3.md) | 2 | open | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner` in `tools/sim/open_bugs/stray_records_test.cc`; `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/open_bugs/hidden_winners_test.cc` |
+| [I3](I3.md) | 2 | fixed | A frozen blind claimant writes over a host that has won a later epoch | `FrozenClaimants.WriteNothingOverTheWinner`, `FrozenClaimants.HideNoLeaseOfTheWinner` in `tools/sim/stories/hidden_winners_test.cc` |
 | [J1](J1.md) | 2 | fixed | The expiry spares a process that has outlived its scope | `test_the_expiry_kills_such_a_process` in `tests/test_scopes.py` |
 | [J4](J4.md) | 2 | fixed | A host covers up the loss of its last pulse, and grants a lease that the only disk has forgotten | `RestoredOnlyDisk.ShowsInARivalsPulseThoughThatIsSentAgain` in `tools/sim/stories/restored_together_test.cc` |
 | [K5](K5.md) | 2 | fixed | A rebase takes no lease, and a live revert is refused too late | `test_qemu_img_rewrites_an_image_only_under_its_leases`, `test_a_live_revert_is_refused_if_the_guest_could_not_start_again` in `tests/test_libvirt_writes.py`; `test_a_live_revert_is_refused_while_the_guest_still_runs` in `tests/libvirt/write_stories.py` |
@@ -213,7 +215,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
-| [Q1](Q1.md) | 2 | no fix possible | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc` |
+| [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc` |
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
@@ -222,7 +224,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py` |
 | [R502](R502.md) | 2 | open | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once` in `tests/test_lvm_changes.py` |
-| [S1](S1.md) | 2 | no fix possible | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
+| [S1](S1.md) | 2 | open | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -259,11 +261,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T601](T601.md) | 2 | fixed | A silent rollback is never caught if the host is granted a lease just after it | `LastPulses.ShowARollbackThoughAGrantFollowsIt` in `tools/sim/stories/last_pulses_test.cc` |
 | [T605](T605.md) | 2 | fixed | A newcomer whose probation ends by verdicts does not follow the wall clock | `RestoredDisks.LetNoGenerationFallThoughTheirHostsHadShortSpans` in `tools/sim/stories/probation_test.cc` |
 | [T622](T622.md) | 2 | fixed | An image's generations fall, and `who` names a waiter as its holder | `test_a_waiter_for_an_image_does_not_hold_its_name`, `test_nor_does_it_keep_the_image_from_a_holder_of_the_name` in `tests/test_image_paths.py` |
+| [T627](T627.md) | 2 | fixed | A handover on one host keeps the definition | `test_a_handover_on_one_host_passes_no_definition` in `tests/test_rescues.py` |
 | [T642](T642.md) | 2 | fixed | A disk that returns after the others were restored stops all grants, and a maintenance then erases the lost guests | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
 | [T647](T647.md) | 2 | open | After a restore of every disk, `tenure-ha` starts a guest that was stopped, from an old definition | `test_a_backups_guests_are_not_taken_for_lost`, `test_but_those_of_a_power_loss_are` in `tests/test_restored_backups.py` |
 | [T660](T660.md) | 2 | fixed | An image's generations fall if only its alias was in the way | `test_its_generation_is_from_after_its_wait` in `tests/test_aliases.py` |
 | [T668](T668.md) | 2 | fixed | In a cluster that was upgraded from 0.4.0, generations still fall after a restore of every disk | `test_a_daemon_that_takes_over_with_no_note_makes_one` in `tests/test_restored_backups.py` |
 | [T669](T669.md) | 2 | fixed | One disk that is restored to a history that was given up stops all grants | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
+| [T684](T684.md) | 2 | fixed | A guest that still waits for its image counts as started, and is never run | `test_a_command_takes_its_rescue_only_once_it_has_its_other_leases` in `tests/test_rescues.py` |
+| [T724](T724.md) | 2 | fixed | A host that leaves as restored disks return spares a newcomer its probation | `RestoreSigns.AreNotUndoneByAHostThatLeaves` in `tools/sim/stories/restore_signs_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -324,7 +329,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoHeirThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
-| [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire`, `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc` |
+| [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
 | [D13](D13.md) | 3 | fixed | A status that repeats a shared name stalls the loop | `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py` |
@@ -375,6 +380,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [K104](K104.md) | 3 | fixed | A guest that stops while libvirtd hangs is restarted as lost | `test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again` in `tests/libvirt/comeback_stories.py` |
+| [K115](K115.md) | 3 | open | A revert can fail after its guest has been killed, and two other late refusals | `test_so_is_one_to_a_base_that_another_guest_reads` in `tests/test_libvirt_writes.py`; `test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark` in `tests/test_libvirt_definitions.py` |
 | [K117](K117.md) | 3 | open | A host that waited for its ID leaps to its wall clock beside one that joined meanwhile | `LateLeaps.AreNotMadeBesideAHostThatJoinedDuringTheWait` in `tools/sim/open_bugs/late_leaps_test.cc` |
 | [K301](K301.md) | 3 | fixed | `who_holds` with an empty name crashes the daemon | `test_a_status_with_an_empty_name_beside_an_image_is_refused` in `tests/test_user_limits.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
 | [K302](K302.md) | 3 | fixed | A client that keeps crashing the daemon gets the host reset | `SpentRings.OutlastAClientThatCrashesEveryDaemonInMidPulse` in `tools/sim/stories/spent_rings_test.cc`; `test_a_daemon_that_is_short_of_slots_serves_no_client_until_it_has_drained` in `tests/test_crash_loops.py` |
@@ -383,10 +389,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K305](K305.md) | 3 | fixed | A user with 1,000 leases fills the host, so root is refused free ones | `test_released_handovers_count_against_users_until_their_entries_go` in `tests/test_user_limits.py`; `FullHosts.WaitForTheEntryOfAReleasedHandoverToGo` in `tools/sim/stories/full_hosts_test.cc` |
 | [K306](K306.md) | 3 | fixed | A user's long image locations take 850 MiB of the daemon's memory | `test_long_fields_are_not_kept` in `tests/test_user_limits.py` |
 | [K307](K307.md) | 3 | fixed | A user's 32 statuses take 1.1 GiB | `test_many_statuses_at_once_take_little_more_memory_than_one` in `tests/test_user_limits.py` |
+| [K357](K357.md) | 3 | fixed | Three power cuts give up every guest of a small cluster | `Fleet.TenPowerCutsAreForgivenThoughAHostHasNoGuest` in `src/ha/fleet_test.cc` |
 | [K358](K358.md) | 3 | fixed | A `tenure-ha` that hangs keeps a guest off, and unlisted | `test_the_rescue_of_a_service_that_hangs_is_given_back` in `tests/test_rescues.py` |
 | [K359](K359.md) | 3 | fixed | After `disk gone`, `tenure-ha` waits for that array for good | `View.NoHostLacksAnArrayThatWasDeclaredGone` in `src/ha/fleet_test.cc` |
 | [K360](K360.md) | 3 | fixed | A guest whose destination dies in post-copy has no definition | `test_it_is_published_while_memory_still_arrives` in `tests/test_libvirt_definitions.py` |
 | [K362](K362.md) | 3 | fixed | A reload restarts the 10 minutes that forgive a guest's deaths | `Starts.DeathsAreForgivenAfterTenMinutesThoughTheDaemonRestarts` in `tools/sim/stories/starts_test.cc` |
+| [K363](K363.md) | 3 | fixed | On three hosts, a guest that kills hosts is not given up, or its neighbour is | `Fleet.OfThreeHostsThatBootAgainAGuestKillsThreeAndItsNeighboursRun` in `src/ha/fleet_test.cc` |
 | [K364](K364.md) | 3 | fixed | `tenure-ha` sees no room on a host whose memory is in huge pages | `test_free_huge_pages_are_room` in `tests/test_ha_room.py` |
 | [K401](K401.md) | 3 | fixed | One `tenure fence` resets a second, healthy boot, or another host | `test_a_command_that_is_sent_again_is_not_run`, `test_a_command_that_no_daemon_has_heard_is_run` in `tests/test_commands_run_once.py` |
 | [K402](K402.md) | 3 | fixed | With numeric host names, a fence of a dead host resets a healthy one | `OrderOutcomes.ADeadHostsNameIsNotTakenForAnId` in `tools/sim/stories/order_outcomes_test.cc` |
@@ -449,8 +457,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P25](P25.md) | 3 | fixed | With the shortest timers, a host notices snapshots only by chance | `Snapshots.AreNoticedAfterFourRenewalsWithTheShortestTimers` in `tools/sim/stories/young_snapshots_test.cc` |
 | [R105](R105.md) | 3 | fixed | The daemon uses freed memory when a grant ends in two ways at once | `test_a_grant_may_end_by_its_scope_and_by_its_holders_exit_at_once` in `tests/test_request_sequences.py` |
 | [R106](R106.md) | 3 | fixed | An image that has aliases cannot be handed over | `test_a_file_is_handed_over_with_its_aliases`, `test_so_is_one_that_was_offered_with_a_name` in `tests/test_image_paths.py` |
+| [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py` |
+| [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R401](R401.md) | 3 | open | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
+| [R402](R402.md) | 3 | fixed | A guest whose TPM is set up at each start is never rescued | `test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu` in `tests/test_rescues.py`; `test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back` in `tests/libvirt/write_stories.py` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
@@ -508,18 +519,28 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T603](T603.md) | 3 | fixed | Other hosts never see the process ID of some holders | `SettledDebts.HideNoProcessIdEvenIfTheyEndDuringAClaim` in `tools/sim/stories/settled_debts_test.cc` |
 | [T621](T621.md) | 3 | fixed | A dead guest's lease stays held while its manager or another guest runs | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
 | [T623](T623.md) | 3 | fixed | A candidate that only waits for its image is published as the leader | `test_a_waiter_for_an_image_does_not_hold_its_name` in `tests/test_image_paths.py` |
+| [T624](T624.md) | 3 | fixed | For a held image's path, `status` says free, and a watch says no leader | `test_status_and_watches_show_the_holder_of_a_paths_image` in `tests/test_image_paths.py` |
 | [T625](T625.md) | 3 | fixed | Python frees none of a block's leases if one was released early | `test_a_block_frees_the_rest_after_one_of_its_leases_was_released` in `tests/test_python_endings.py` |
+| [T628](T628.md) | 3 | fixed | A rescued guest that asks for one more image disk is never settled | `Starts.ARescuePassesToItsTakerWhateverDisksThatNames` in `tools/sim/stories/starts_test.cc` |
+| [T630](T630.md) | 3 | fixed | A revert on a cordoned host kills its guest, and cannot start it | `test_a_revert_is_refused_while_the_guest_still_runs` in `tests/test_libvirt_cordons.py` |
+| [T631](T631.md) | 3 | fixed | A guest that was paused in place is booted by `tenure-ha` | `test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs` in `tests/test_libvirt_definitions.py` |
 | [T635](T635.md) | 3 | fixed | A Python acquire that a signal handler ends can leave its lease held | `test_an_acquire_that_is_interrupted_after_its_grant_holds_nothing` in `tests/test_python_endings.py` |
 | [T641](T641.md) | 3 | fixed | One bad sector at 17 MiB takes a block device out for good | `BadProbeTest.SoIsOneWithABadSectorWhereWideSlotsHaveTheirHeader` in `src/platform/disks/direct_disk_test.cc` |
 | [T643](T643.md) | 3 | fixed | `--sector-size 4096` is lost by a format of a used LUN, and by `--add-disks` | `test_old_data_further_in_does_not_undo_the_sector_size` in `tests/test_used_luns.py`; `test_the_new_disks_get_the_sector_size_of_the_old` in `tests/test_more_disks.py` |
 | [T644](T644.md) | 3 | fixed | `maintain --will-size` takes away host IDs that are in use | `Growth.LargerWillsTakeNoOpenIdAway` in `tools/sim/stories/growth_test.cc` |
-| [T646](T646.md) | 3 | fixed | `can-stop` says yes just after the daemons have reloaded, and grants then fail for 30 s | `test_grants_go_on_after_a_yes_that_follows_every_daemons_reload` in `tests/test_can_stop.py` |
+| [T645](T645.md) | 3 | fixed | With one array down, a bad sector in a will keeps a dead host's leases from moving | `DamagedSlots.HoldUpNoLeaseWhileAnotherDiskIsDown` in `tools/sim/stories/damaged_slots_test.cc` |
+| [T646](T646.md) | 3 | fixed | `can-stop` says yes just after the daemons have reloaded, and grants then fail for 30 s | `test_grants_go_on_after_a_yes_that_follows_an_arrays_restart` in `tests/test_can_stop.py` |
 | [T648](T648.md) | 3 | fixed | After the timers are lengthened past ten minutes, no death shows in `tenure_dead_host` | `DeadHosts.AreNamedForTenMinutesAfterTheirOwnFenceTime` in `src/monitor/deaths_test.cc` |
 | [T649](T649.md) | 3 | fixed | A disk that was away or restored never gets a departed host's events | `test_a_disk_that_was_away_gets_the_log_of_a_host_that_left_meanwhile` in `tests/test_events.py` |
 | [T661](T661.md) | 3 | fixed | A waiter makes a handover fail, if the taker spells the image otherwise than the giver | `test_a_waiter_keeps_no_part_of_an_image` in `tests/test_aliases.py` |
 | [T664](T664.md) | 3 | fixed | A file that was held before the upgrade cannot be handed over | `test_an_offer_of_only_the_alias_can_be_taken` in `tests/test_aliases.py` |
 | [T665](T665.md) | 3 | fixed | Exports whose names end in a colon and one number count as one image | `NetworkDisks.OtherDisksAreOtherImages` in `src/images/network_disks_test.cc` |
 | [T667](T667.md) | 3 | fixed | A death that release 0.4 judged holds up its leases after every reload | `VerdictsThatNameAnotherHost.CountIfAnEarlierReleaseGaveThem`, `VerdictsThatNameAnotherHost.OtherwiseCostOneWait` in `tools/sim/stories/undone_restores_test.cc` |
+| [T680](T680.md) | 3 | fixed | A reload during an image's handover makes its open offer outdated | `test_the_offer_can_still_be_taken` in `tests/test_relays.py` |
+| [T681](T681.md) | 3 | fixed | A user fills the host with shares of one name and many images | `test_each_alias_of_a_shared_image_takes_a_place` in `tests/test_user_limits.py` |
+| [T683](T683.md) | 3 | open | A rescued guest that is stopped while the daemon is away is started again | `test_one_that_is_stopped_then_after_its_start_succeeded_stays_so` in `tests/test_rescues.py` |
+| [T703](T703.md) | 3 | fixed | With a long `--drain`, a reload leaves the daemon deaf for a minute, and `--notice` jobs are killed | `SpentRings.ShutNoClientOutForALongDrain`, `SpentRings.ShutNoClientOutForGoodIfTheDisksNeverDrain` in `tools/sim/stories/spent_rings_test.cc` |
+| [T723](T723.md) | 3 | open | A candidate that wins its name and then lacks its image is shown as leader for a moment | `test_a_candidate_that_lacks_its_image_is_never_shown_as_leader` in `tests/test_aliases.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -582,6 +603,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
 | [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc` |
 | [K107](K107.md) | 4 | open | In the soak a repair is late to catch up, and busy daemons grow | `test_a_soak_recovers_by_each_calm`, `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
+| [K108](K108.md) | 4 | open | Guests restart late after the whole fleet loses power | `test_a_fleet_that_loses_power_runs_its_guests_in_time_three_times` in `tests/slow/test_mass_restarts.py` |
 | [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [K121](K121.md) | 4 | open | A full cluster cannot grow while an array is down, and the seeds were eased for that | `MissingArray.KeepsNoHostFromTheFirstIdBehindAGate` in `tools/sim/open_bugs/missing_arrays_test.cc` |
 | [K131](K131.md) | 4 | open | Some promises were weakened to fit the code | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
@@ -589,6 +611,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K502](K502.md) | 4 | fixed | A host with a coarse watchdog is reset if it starts while the arrays hold writes | `KeptMargins.AJoinerWithACoarseChipOutlastsHeldWrites` in `tools/sim/stories/kept_margins_test.cc` |
 | [K503](K503.md) | 4 | fixed | A reload forgets a slow array's longer span, so a stall of under 30 s resets the host | `KeptMargins.ARestartKeepsTheSpanOfSlowArrays` in `tools/sim/stories/kept_margins_test.cc` |
 | [K504](K504.md) | 4 | fixed | A 3 s pause during a takeover lets a 29.7 s stall reset every survivor | `KeptMargins.APauseDuringATakeoverCostsNoneOfAStall` in `tools/sim/stories/kept_margins_test.cc` |
+| [K505](K505.md) | 4 | fixed | With an array down, a reload starts a failover's wait again | `ForcedWaits.DoNotBeginAgainAsTheSurvivorsRestartByTurns` in `tools/sim/stories/forced_waits_test.cc`; `OneArrayDown.ReloadsTakeNoTurnsBehindAHostThatHasJustDied` in `tools/sim/stories/one_array_down_test.cc` |
 | [K506](K506.md) | 4 | fixed | A healthy host cannot be fenced on arrays that take 2 s | `OrderOutcomes.AHostOnSlowArraysObeys` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K507](K507.md) | 4 | fixed | A release of many shares of one lease stalls the daemon until its host is reset | `test_a_release_of_many_shares_of_one_lease_is_no_more_work_than_of_many_leases` in `tests/test_user_limits.py` |
 | [K508](K508.md) | 4 | fixed | 200 `tenure lost` at once take 6 GiB, and reset a `quick` host | `test_roots_lists_of_lost_leases_count_as_open_reports` in `tests/test_user_limits.py` |
@@ -647,10 +670,22 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R201](R201.md) | 4 | open | With a slow array, the failover of a host that lacked another is late | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
 | [R203](R203.md) | 4 | fixed | A verdict that needs a very slow disk comes only by luck | `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows` in `tools/sim/stories/slow_joins_test.cc` |
+| [R204](R204.md) | 4 | open | With an array down, a restart of every survivor's daemon at once starts a failover's wait again | `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc` |
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
 | [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R303](R303.md) | 4 | open | With `--fence` and a long `--drain`, a stall soon after two errors resets a host early | `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/open_bugs/fixed_fences_test.cc` |
+| [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
+| [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
+| [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
+| [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
+| [R601](R601.md) | 4 | fixed | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
+| [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
+| [R700](R700.md) | 4 | fixed | Two seconds of write errors on a slow array can reset a host | `LinkTest.AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered` in `src/protocol/io/link_test.cc` |
+| [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
+| [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
+| [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
+| [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -692,11 +727,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T600](T600.md) | 4 | fixed | In a cluster with the cache, a lone host's join waits half a fence time for an array that is down | `ForcedWaits.DoNotIncludeALoneJoinersForAnArrayThatIsDown` in `tools/sim/stories/forced_waits_test.cc` |
 | [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
 | [T606](T606.md) | 4 | fixed | Readers starve a writer whose host holds 1,024 leases and stands in 64 lines | `FullHosts.StandInLineWhileTheyHaveRoom` in `tools/sim/stories/full_hosts_test.cc` |
+| [T607](T607.md) | 4 | fixed | `tenure cordon` fails on a host that holds 4,096 leases | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
+| [T629](T629.md) | 4 | fixed | A taken offer of a partition keeps its LUN shared for good | `test_a_taken_offer_keeps_no_share_of_its_lun` in `tests/test_bundles.py` |
 | [T633](T633.md) | 4 | fixed | An idle `lvm` shell keeps deactivated volumes locked | `test_an_lvm_shell_keeps_them_only_while_it_runs_a_command` in `tests/test_lvm_changes.py` |
 | [T634](T634.md) | 4 | open | A cordoned host cannot extend, rename or remove an inactive volume | `test_a_cordoned_host_can_change_an_inactive_volume` in `tests/test_lvm_changes.py` |
 | [T666](T666.md) | 4 | open | A dead host's image stays listed as lost after it has been granted by another spelling | `test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling` in `tests/test_aliases.py` |
+| [T682](T682.md) | 4 | fixed | A released share keeps its image while the client has another share of that name | `test_a_client_shares_one_image_under_one_name` in `tests/test_aliases.py` |
+| [T685](T685.md) | 4 | fixed | In a small cluster, the third try at a guest comes after 40 s | `Fleet.InASmallClusterTheFirstThreeTriesFollowAtOnce` in `src/ha/fleet_test.cc` |
+| [T700](T700.md) | 4 | open | With an array down, a fence takes a whole fence time just after the daemons reload | `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc` |
+| [T701](T701.md) | 4 | fixed | Hosts that reboot beside a voting peer are granted nothing for up to a fence time | `ForcedWaits.EndSoonBesideTheOnlyHostThatDidNotReboot` in `tools/sim/stories/forced_waits_test.cc` |
+| [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes 41 to 42 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
+| [T722](T722.md) | 4 | fixed | Readers starve an image's writer if they spell the image in two ways | `test_a_writer_gets_into_the_line_that_every_reader_sees` in `tests/test_aliases.py` |
+| [T726](T726.md) | 4 | open | A giver cannot take its image back if a presenter was cut short and its host then died | `test_the_giver_can_take_it_back_if_the_presenters_host_then_dies` in `tests/test_relays.py` |
+| [T727](T727.md) | 4 | open | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
-| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
+| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
@@ -733,7 +778,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z91](Z91.md) | 4 | fixed | If one disk is 3 s late as a fleet boots, every host audits the disks | `BootingCrowd.JoinsWithNoAuditThoughADiskIsLate` in `tools/sim/stories/boots_test.cc` |
 | [Z92](Z92.md) | 4 | fixed | If one array pauses while the others are busy, every host surveys all pulses | `Laggards.AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy` in `tools/sim/stories/laggards_test.cc` |
 | [Z94](Z94.md) | 4 | fixed | A joiner that has a voucher before its first audit waits for minutes | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` in `tools/sim/stories/boots_test.cc` |
-| [Z95](Z95.md) | 4 | open | A failover is late while one array flaps and some host lacks another | `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
+| [Z95](Z95.md) | 4 | fixed | A failover is late while one array flaps and some host lacks another | `UnsureWinners.KeepOutNoHostThatHasEveryArray` in `tools/sim/stories/unsure_winners_test.cc`; `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
@@ -743,10 +788,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H10](H10.md) | 5 | fixed | A disk is shown as degraded for a write that was lost long ago | `ShortOfADisk.AClaimsLostWriteDoesNotLeaveTheDiskDegraded` in `tools/sim/stories/short_of_a_disk_test.cc` |
 | [K24](K24.md) | 5 | fixed | The simulator fails a run that sends the same sectors again in requests of other sizes | `SimulatedDisk.TheSameSectorsMayBeSentAgainInRequestsOfOtherSizes`, `SimulatedDisk.OneSectorThatDiffersInAnOverlapFailsTheRun`, `SimulatedDisk.SoDoTheSameBytesAtAnotherPlace` in `tools/sim/world/connection_test.cc` |
 | [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
+| [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
-| [K125](K125.md) | 5 | open | One mutation survives, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py` |
+| [K125](K125.md) | 5 | open | Three mutations survive, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`; `test_a_story_notices_the_loss_of_its_defence` in `tests/test_strictness.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and two LVM stories have never run to their end | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
+| [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
