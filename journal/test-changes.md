@@ -454,6 +454,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 | Fixtures wait for `voting`; two stories have WWIDs; `ManyDeaths` picks its victims | They raced, or needed those for their scenes. | Yes. Only set-ups changed, and `LastPulses` covers a pulse on snapshots. |
 | Tests of C1, F1, H60, J8, L38, Z10, Z95, Z96 and parts of Q1 and Z11 must pass | No. | Yes, or stricter. C1, Q1 and Z11 keep other expected failures. Z96's seed 710675 no longer reaches its case. |
 | An upgrade's floor, `DiskLoss`, identities of files, and libvirt's counts, adoptions and refusals | Yes: K212, K407, K206, K112. | Yes, by reading. |
+| libvirt's refusals need not name `guests/vm` | No. The image's lease now refuses first. | **Not quite,** by reading. They no longer check which lease refused. |
 | Five switches keep their stories, or get a new one | No. | **They survived,** two of them at `b73a18fb` too. Each is caught with one other switch off, which its `given` now says. |
 | `a-stray-keeps-its-leases` is unchanged | No. | **It survived,** as the draws had moved. Its stories now have 12 seeds, not 6. |
 | `a-word-on-a-running-host-is-open` and `no-survey-behind-a-queue` are unchanged | No. | **They survive,** the first newly. Both are now in [K125](bugs/K125.md). |
