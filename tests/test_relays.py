@@ -105,3 +105,31 @@ def test_the_image_is_free_once_the_giver_has_closed_its_offer(cluster, python):
         assert giver.returncode == 0
         if not ask_for_the_image(RawClient(alpha.socket)):
             raise BugShows
+
+
+@open_bug("T725: a name that was waited for has a generation from before its image was won")
+def test_a_waiter_for_a_name_follows_the_images_last_holder(cluster):
+    cluster.format()
+    [alpha] = cluster.join("alpha")
+    reader = alpha.hold("--shared", "meta")
+    beta, _ = join_on_slow_disks(cluster)
+    waiter = beta.start_tenure("elect", "meta", "--image", IMAGE, "--", "printenv",
+                               "TENURE_TERM")
+    cluster.disks = [uri for uri in cluster.servers if "slow" not in uri]
+    deadline = time.monotonic() + 5 * PATIENCE
+    while '"waiting"' not in cluster.tenure("dump", "--json", *cluster.disks).stdout:
+        assert time.monotonic() < deadline
+        time.sleep(0.5)
+    writer = RawClient(alpha.socket)
+    writer.acquire("so that its next grant is quick")
+    reader.stdin.close()
+    # The image is taken and released once for each generation that the name is claimed with.
+    earlier = 0
+    while (name := alpha.status("meta")["leases"][0])["state"] != "held":
+        assert time.monotonic() < deadline + 2 * PATIENCE
+        if any(each["generation"] > earlier for each in name["claimants"]):
+            earlier = ask_for_the_image(writer)
+            writer.send("release", 2, [IMAGE], True)
+            assert earlier and writer.receive() == ["done", 2, None]
+    if int(waiter.stdout.readline()) < earlier:
+        raise BugShows
