@@ -25,7 +25,7 @@ All 24 rounds of seeds 1 and 2 were played in the simulator, each once and by it
 Only the first round of seed 2 had needless resets: see [Z1](bugs/Z1.md). In the others every lease was held again by the calm.
 The simulator records no fault for a daemon that is killed for good, so those resets were matched with the plan by hand.
 
-## `one-away` passed by its draws
+## `one-away` passes by its draws
 
-Under `fair`, that row's p99 after the trouble is either about 25 ms or 0.6 to 2.6 s, against a limit of 100 ms, and unrelated changes tip it. In the bad case some hosts grant nothing until 6 s after the arrays recover. [R601](bugs/R601.md) has the cause and its fix.
+Under `fair`, that row's p99 after the trouble is either about 25 ms or 0.6 to 2.6 s, against a limit of 100 ms, and unrelated changes tip it. In the bad case some hosts grant nothing until 6 s after the arrays recover. [R601](bugs/R601.md) has the cause.
 The comparers' longest step was tried at 7, 64 and 251. The row failed with the first and passed with the others, and that is why it is 64.

@@ -1,9 +1,10 @@
 # R601. The fleet gives way to a takeover that is long over
 
-- **Status:** fixed
+- **Status:** open
 - **Rank:** 4
-- **Test:** `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
+- **Test:** `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
 - **Found by:** CI
+- **Known issue:** On overloaded arrays, other grants can go on giving way for 40 s after a dead host's leases have moved. Let requests wait longer.
 
 ## How it showed
 
@@ -15,6 +16,8 @@ A lookout announced the takeover of any host that had long been silent, without 
 They were still announcing 40 s after the leases had moved. When the arrays recovered, each answer of over 10 ms in the rush cost its host a rest of 3.5 s.
 
 ## Fix
+
+This fix was taken out again, as it brought needless resets: see its cost. It is in `f3b66a3f`, and can come back once [O10](O10.md) is fixed.
 
 Once the fence time has passed, a lookout reads the host's notice and the marks first. It announces nothing if the host has its verdict, and the slow disks have drained.
 

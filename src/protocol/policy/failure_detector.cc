@@ -157,7 +157,9 @@ Task<> FailureDetector::keep_judging() {
     const Time began = scheduler_.now();
     const std::vector<HostId> ids = co_await confirm_lateness(began);
     // The proof of an expiry may itself be slow, and a false alarm costs only time.
-    announce_takeovers(ids, began);
+    for (const HostId id : ids) {
+      if (seems_dead(id, began)) roster_.announce_takeover(id);
+    }
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
     // One whose proof of the expiry ran past the verdict's time has had that much of its wait.
     const double place = std::log1p(rank) / std::log1p(std::max(watchers_, rank));
@@ -238,37 +240,8 @@ Task<> FailureDetector::look_into_next_sample() {
   if (samples_ % kSamplesPerChore == 0 || std::ranges::any_of(ids, newly_late) ||
       sampled > rings_followed_ + disks_.timers().refresh() || !roster_.are_many())
     co_await follow_late_rings(sampled, Lane::kHint);
-  announce_takeovers(ids, sampled);
-}
-
-// Reads of the board give way to a takeover, so a lookout may be the last to hear that one is over.
-// It must not stop the fleet's work again, and with that the other lookouts' reads.
-void FailureDetector::announce_takeovers(std::span<const HostId> ids, Time as_of) {
-  std::vector<HostId> overdue;
   for (const HostId id : ids) {
-    if (!seems_dead(id, as_of)) continue;
-    if (roster_.silence(id, scheduler_.now()) < roster_.span(id).fence ||
-        !scheduler_.defends("no-finished-takeover-is-announced")) {
-      roster_.announce_takeover(id);
-    } else {
-      overdue.push_back(id);
-    }
-  }
-  if (!overdue.empty() && disks_.slow().any() && !seeks_verdicts_)
-    tasks_.spawn(announce_unless_over(std::move(overdue)));
-}
-
-Task<> FailureDetector::announce_unless_over(std::vector<HostId> ids) {
-  seeks_verdicts_ = true;
-  Ranges news;
-  add_notices(news, disks_.layout(), ids).add({disks_.layout().marks()});
-  co_await roster_.read(news, {From::kOne, Lane::kUrgent});
-  seeks_verdicts_ = false;
-  // An array that has just come back is slow only while the fleet catches up there.
-  const DiskSet slow = disks_.slow() & disks_.settled(scheduler_.now());
-  for (const HostId id : ids) {
-    const bool is_over = !roster_.in_use(id) && (slow & ~roster_.drained(id)).none();
-    if (!is_over && seems_dead(id, scheduler_.now())) roster_.announce_takeover(id);
+    if (seems_dead(id)) roster_.announce_takeover(id);
   }
 }
 
@@ -285,7 +258,7 @@ Task<> FailureDetector::keep_announcing() {
     Ranges ranges = Ranges(layout.marks()).add({layout.record(*id)});
     const Reading reading =
         co_await roster_.read(add_rings(ranges, layout, {id, 1}), From::kSettled);
-    announce_takeovers({id, 1}, reading.started());
+    if (seems_dead(*id, reading.started())) roster_.announce_takeover(*id);
   }
 }
 

@@ -44,8 +44,6 @@ class FailureDetector {
   Task<> keep_up_with_the_rest();
   Task<> look_into_next_sample();
   Task<> follow_late_rings(Time as_of, Lane lane);
-  void announce_takeovers(std::span<const HostId> ids, Time as_of);
-  Task<> announce_unless_over(std::vector<HostId> ids);
   Task<> keep_announcing();
   Task<> keep_hearing_slow_disks();
   std::vector<size_t> blocks_with_worse_watchers() const;
@@ -65,7 +63,6 @@ class FailureDetector {
   Time rings_followed_ = kLongAgo;  // Of all the hosts that were late then.
   DiskSet rings_answered_;
   Signal has_sampled_{scheduler_};
-  bool seeks_verdicts_ = false;
   Tasks tasks_;
 };
 
