@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-696 fixed, 85 open, 13 no fix possible.
+695 fixed, 89 open, 13 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -268,7 +268,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T668](T668.md) | 2 | fixed | In a cluster that was upgraded from 0.4.0, generations still fall after a restore of every disk | `test_a_daemon_that_takes_over_with_no_note_makes_one` in `tests/test_restored_backups.py` |
 | [T669](T669.md) | 2 | fixed | One disk that is restored to a history that was given up stops all grants | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
 | [T684](T684.md) | 2 | fixed | A guest that still waits for its image counts as started, and is never run | `test_a_command_takes_its_rescue_only_once_it_has_its_other_leases` in `tests/test_rescues.py` |
+| [T721](T721.md) | 2 | open | After a majority is restored, a maintenance leaves the true wills on one disk | `RestoredWills.AreBroughtUpToDateByAMaintenance` in `tools/sim/open_bugs/restored_wills_test.cc` |
 | [T724](T724.md) | 2 | fixed | A host that leaves as restored disks return spares a newcomer its probation | `RestoreSigns.AreNotUndoneByAHostThatLeaves` in `tools/sim/stories/restore_signs_test.cc` |
+| [T725](T725.md) | 2 | open | An image's generations can fall if a request with a name and an image waits for the name | `test_a_waiter_for_a_name_follows_the_images_last_holder` in `tests/test_relays.py` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -679,9 +681,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
-| [R601](R601.md) | 4 | fixed | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
+| [R601](R601.md) | 4 | open | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
 | [R700](R700.md) | 4 | fixed | Two seconds of write errors on a slow array can reset a host | `LinkTest.AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered` in `src/protocol/io/link_test.cc` |
+| [R701](R701.md) | 4 | open | A call for all or none can go unanswered for over 15 s after its wait | `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/open_bugs/late_refusals_test.cc` |
 | [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
