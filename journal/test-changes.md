@@ -462,3 +462,8 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 | `claim.pml` has orders to reset | No. | Stricter. Runs with no order are as before. |
 | Promise C12 excepts an operator's command | Yes: [K401](bugs/K401.md). | **Weaker** in that such a command can fail at a restart, and stricter in that it never runs twice. |
 | Bugs that are called fixed | | K506's remainder is now [R803](bugs/R803.md). **No open row describes** what [K103](bugs/K103.md), [K109](bugs/K109.md), [K364](bugs/K364.md) and [K431](bugs/K431.md) admit. |
+
+## Two tests that paid for safety
+
+- The black box times a silently cut host's failover in a check of its own, with the old limit. That is the expected failure of [R920](bugs/R920.md), and every other check must still hold.
+- The test of an unverified disk expects no disk to be `ok`, and not one. Since [Q1](bugs/Q1.md)'s fix, a break of most connections ends the trust in all. Both are `ok` again after 18 s.

@@ -91,6 +91,8 @@ def faultless_record():
     for boot in (1, 2):
         hold(f"lost-{boot}", 1, boot, 18)
         at(20, "failover", boot=boot, unanswered=boot == 2, leases=[f"lost-{boot}"])
+        if boot == 1:
+            at(20, "failover", boot=boot, how="silent", leases=["lost-1"])
         at(20, "freeze", f"cause {boot}", boot=boot, part="daemon", seconds=6)
         at(26, "expired", f"expiry {boot}", boot=boot)
         hold(f"lost-{boot}", 2, 0, 32)
@@ -213,6 +215,8 @@ BREACHES = [
     ("hang", "down 0", {"t": 14}),
     ("failover", "lost-1 2", {"t": 33.1}),
     ("failover", "lost-1 2", {"outcome": "timeout"}),
+    ("failover-minority", "lost-1 2", {"t": 33.1}),
+    ("failover-unanswered", "lost-1 2", {"t": 34.1}),
     ("failover-unanswered", "lost-2 2", {"t": 34.1}),
     ("watchdog", "down 1", {"deadline": 26.9}),
     ("watchdog", "down 1", {"due": 30.1, "deadline": 40}),

@@ -66,8 +66,11 @@ def test_status_shows_a_disk_that_cannot_be_compared_as_unverified(cluster, host
     cluster.stop_disk(1)
     cluster.serve(cluster.folder / "disk1")
 
+    # Most connections broke, so disk 0 is not trusted either.
+    eventually(lambda: [disk["state"] for disk in hosts[0].status()["disks"][:2]]
+               == ["unverified"] * 2)
     text = await_disk(hosts[0], "unverified")
-    assert text.startswith("Cluster:   unavailable: 1 of 3") and "\nProblem:   no majority" in text
+    assert text.startswith("Cluster:   unavailable: 0 of 3") and "\nProblem:   no majority" in text
     assert await_disk(hosts[0], "ok").startswith("Cluster:   degraded: 2 of 3")
 
 

@@ -29,6 +29,7 @@ PROMISES: dict[str, tuple[str, Callable[[History, Verdict], None]]] = {
     "narrow-disks": ("hosts on narrow disks", timing.narrow_disks),
     "hang": ("hung hosts", timing.hangs),
     "failover": ("timed takeovers", timing.failover),
+    "failover-minority": ("timed takeovers", timing.minority_failover),
     "failover-unanswered": ("timed takeovers", timing.unanswered_failover),
     "slow-failover": ("timed takeovers", health.slow_failover),
     "lone-survivor": ("takeovers", outcomes.as_expected("lone-survivor")),

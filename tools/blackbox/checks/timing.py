@@ -48,11 +48,17 @@ def restarts(history: History, verdict: Verdict) -> None:
     verdict.remark = f"away for {history.timers.away:g} s"
 
 
-def _fails_over(history: History, verdict: Verdict, unanswered: bool,
-                kind: str = "failover") -> None:
-    limit, worst = history.timers.failover(unanswered), 0.0
+def _last_renewal(drill: dict[str, object]) -> str:
+    """What became of the failed host's last one."""
+    if drill.get("how") in ("silent", "crash_loop"):
+        return "on a minority"
+    return "unanswered" if drill.get("unanswered") else "answered"
+
+
+def _fails_over(history: History, verdict: Verdict, *renewals: str, kind: str = "failover") -> None:
+    limit, worst = history.timers.failover("unanswered" in renewals), 0.0
     for drill in history[kind]:
-        for lease in drill["leases"] if drill.get("unanswered", False) == unanswered else []:
+        for lease in drill["leases"] if _last_renewal(drill) in renewals else []:
             holds = history.holds.get(lease)
             if holds and holds[0].life.number == drill["boot"]:
                 took = holds[1].granted - drill["t"] if holds[1:] else math.inf
@@ -62,15 +68,19 @@ def _fails_over(history: History, verdict: Verdict, unanswered: bool,
 
 
 def failover(history: History, verdict: Verdict) -> None:
-    _fails_over(history, verdict, unanswered=False)
+    _fails_over(history, verdict, "answered")
+
+
+def minority_failover(history: History, verdict: Verdict) -> None:
+    _fails_over(history, verdict, "on a minority")
 
 
 def unanswered_failover(history: History, verdict: Verdict) -> None:
-    _fails_over(history, verdict, unanswered=True)
+    _fails_over(history, verdict, "unanswered", "on a minority")
 
 
 def storms(history: History, verdict: Verdict) -> None:
-    _fails_over(history, verdict, unanswered=False, kind="storm")
+    _fails_over(history, verdict, "answered", kind="storm")
     as_expected("storms")(history, verdict)
 
 
