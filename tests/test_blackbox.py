@@ -23,5 +23,6 @@ def test_every_promise_holds_under_load_and_faults(bin_dir, request):
     assert done.returncode == 0 or failed == [("BROKEN", "failover-minority")], (
         done.stdout + done.stderr)
     shutil.rmtree(out)
-    request.applymarker(open_bug("R920: a pulse on a minority delays the verdict"))
+    # It is late by only 0.1 s, which a cut that lags can hide. Its story is strict.
+    request.applymarker(open_bug("R920: a pulse on a minority delays the verdict", strict=False))
     assert done.returncode == 0

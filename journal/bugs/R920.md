@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py`
+- **Test:** `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py`
 - **Found by:** CI
 - **Known issue:** With `--allow-no-wwid`, the leases of a host that is cut off from only most disks move one renewal interval late.
 
