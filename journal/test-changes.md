@@ -434,6 +434,13 @@ Seed 1246 then met a fault of the simulator's check: it demanded a drain after a
 In seed 329 a host died as it released a guest, which only a stalled disk then showed. The guest was listed, two rescues failed, and the disk returned. The seeds demanded that it still be listed, though it had been stopped on purpose.
 They already excused such a guest, but forgot that at its next rescue. They now remember it until the guest is defined again. A third of the guests are also started as libvirt's are, and must stay listed if that fails.
 
+## Handovers while both daemons keep crashing
+
+`test_handovers_lose_nothing_while_both_daemons_crash_without_a_break` failed in 2 of 63 runs under load. A crash had cut off a write of the giver's will on every disk. An offer waits for the will, and the will for a drain check of 2 s, which no daemon lived to pass. Both handovers ended 2 s after the last crash, with every lease.
+
+The test was wrong: [`--drain`](../docs/reference/commands.md) says that offers may wait that long after a crash. It already let a daemon drain for its entries, but not for its will. Once one step has outlasted five crashes of each daemon, it now also saves a definition before the next, which waits only if the will does.
+Its limits, its checks and its crashes until then are the same. It then passed 96 runs of 96. Ten needed that wait, and in each a host had had such a write open through five daemons. `insist` now reports the refusals that it met. This change has had no second reader.
+
 ## Changes since `b73a18fb`
 
 These verdicts are a language model's, which wrote none of the changes. It read the changed and removed lines of the tests, seeds, oracles, models, mutations and promises, and three changes of `b73a18fb` itself.

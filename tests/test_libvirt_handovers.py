@@ -136,6 +136,32 @@ class Undrained:
         self._ask(HOLD, [[name, [], self.state.get(name, 0)] for name in names])
 
 
+class HandoverCrasher(Crasher):
+    """Lets a daemon drain for its will, once one step has outlasted several crashes.
+
+    An offer waits for a write of its host's will. If a crash has cut one off, the next needs a
+    drain check, which each crash starts again. Saving a definition waits for just that check, so it
+    spares no daemon if the step is stuck on anything else.
+    """
+
+    CRASHES_IN_ONE_STEP = 5
+    step_began = 0
+
+    def repeat(self, step, crashes):
+        def counted_step():
+            self.step_began = self.crashes
+            step()
+
+        super().repeat(counted_step, crashes)
+
+    def await_writes(self, host):
+        if self.crashes < self.step_began + self.CRASHES_IN_ONE_STEP:
+            return super().await_writes(host)
+        definition = host.folder / "definition"
+        definition.write_text("It goes into the will.")
+        super().await_writes(host, "--definition", definition)
+
+
 def test_handovers_lose_nothing_while_both_daemons_crash_without_a_break(cluster, hosts):
     guest, destination = Undrained(cluster, hosts[0]), hosts[1]
     insist(guest.resume)
@@ -154,7 +180,7 @@ def test_handovers_lose_nothing_while_both_daemons_crash_without_a_break(cluster
         guest.process.kill()
         guest, destination = arrived, guest.host
 
-    crasher = Crasher(hosts)
+    crasher = HandoverCrasher(hosts)
     with ThreadPoolExecutor() as pool:
         crashing = pool.submit(crasher.run)
         try:

@@ -1,5 +1,6 @@
 """The replacement for sanlock's client library. scripts/test-libvirt tests it under libvirt."""
 
+import collections
 import contextlib
 import ctypes
 import math
@@ -267,10 +268,10 @@ class Crasher:
                     self.await_writes(host)
                 self.crashes += 1
 
-    def await_writes(self, host):
+    def await_writes(self, host, *options):
         """A daemon renews at once, but must drain before it rewrites what the last was writing."""
         done = host.tenure("run", f"{host.name}-{self.crashes}", "--image-disk", "none", "--wait",
-                           str(PATIENCE), "--", "true")
+                           str(PATIENCE), *options, "--", "true")
         assert done.returncode == 0, done.stderr
 
     def repeat(self, step, crashes):
@@ -289,12 +290,19 @@ class Crasher:
 
 
 def insist(call, *arguments):
+    refusals = collections.Counter()
+
     def succeeds():
         try:
             return call(*arguments) or True
         except Refused as refusal:
             assert "moved on" not in str(refusal) and "twice" not in str(refusal)
-    eventually(succeeds)
+            refusals[str(refusal)] += 1
+
+    try:
+        eventually(succeeds)
+    except AssertionError as failure:
+        raise AssertionError(f"{failure}, after these refusals: {dict(refusals)}") from failure
 
 
 def test_guests_move_and_plug_while_both_daemons_crash_at_random(hosts, launch, start):
