@@ -1,6 +1,7 @@
 """Seeds that once showed bugs. Any change can shift what a seed does, so an open bug needs a story
 in tools/sim/open_bugs."""
 
+import os
 import subprocess
 
 import pytest
@@ -29,3 +30,15 @@ def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_d
 @pytest.mark.parametrize("seed", [12825, 714324])
 def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
     test_the_seed_passes(bin_dir, seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R911: about one draw in 20 is late")
+def test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw(bin_dir):
+    for shift in range(150):
+        done = subprocess.run([bin_dir.parent / "tests/mass_restart_test",
+                               "--gtest_filter=MassRestarts.OneHostDiesOnOverloadedArrays"],
+                              env=os.environ | {"TENURE_SEED_SHIFT": str(shift)},
+                              capture_output=True, text=True)
+        only_late = done.stdout.count(": Failure") == 1 and "- died" in done.stdout
+        assert not only_late, done.stdout
+        done.check_returncode()  # Any other failure is not expected.

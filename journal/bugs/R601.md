@@ -29,3 +29,5 @@ A small urgent read after each sample, by each lookout of a host whose verdict i
 
 The idle fleet had also hidden [O10](O10.md) for a while. In `one-away` at 100 hosts and 25 acquires a second, under `fair`, the host that had won all 75 leases was reset in 3 runs of 30, against none of 60 before.
 In the one that was traced, its own holders' requests filled its turn for 29 s after a bout of errors. With 240 s of trouble it was 2 of 18, against 1 of 18. No run at 800 hosts had a reset.
+
+The fix also delayed rescues. With it, `MassRestarts.OneHostDiesOnOverloadedArrays` missed its 50 s on 28 seeds of 40, by up to 11 s. Without it, 2 miss ([R911](R911.md)).

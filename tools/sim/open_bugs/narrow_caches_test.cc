@@ -10,16 +10,19 @@ TEST(NarrowCaches, LetNoOverloadDelayAFailover) {
 }
 
 TEST(SlowCache, LeavesAFailoverWithinItsPromise) {
-  for (Duration latency = 500ms; latency < 1500ms && !HasFailure(); latency += 50ms) {
-    Stage cluster({.hosts = 6, .grouping = kTinyGroups});
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
-    const Story::Call& call = cluster.ask(kRival, image_on(kB), 5min);
-    cluster.wait(1min);
-    cluster.slow({kA}, {.latency = latency}, kForGood);
-    cluster.wait_for_renewal(kHolder);
-    cluster.kill_host(kHolder);
-    cluster.wait(kFailover);
-    EXPECT_TRUE(call.granted());
+  // Only some draws are late.
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    for (Duration latency = 500ms; latency < 1500ms && !HasFailure(); latency += 50ms) {
+      Stage cluster({.seed = seed, .hosts = 6, .grouping = kTinyGroups});
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+      const Story::Call& call = cluster.ask(kRival, image_on(kB), 5min);
+      cluster.wait(1min);
+      cluster.slow({kA}, {.latency = latency}, kForGood);
+      cluster.wait_for_renewal(kHolder);
+      cluster.kill_host(kHolder);
+      cluster.wait(kFailover);
+      EXPECT_TRUE(call.granted());
+    }
   }
 }
 
