@@ -5,7 +5,7 @@ from errno import EAGAIN
 
 import pytest
 from lvmlockd import FIRST_SLOT
-from small_cluster import eventually
+from small_cluster import PATIENCE, eventually
 from test_libvirt_library import library_path  # noqa: F401
 from test_lvm import LV, OTHER_LV, machines, show_luns, write_metadata  # noqa: F401
 
@@ -131,8 +131,8 @@ def test_no_volume_grows_while_another_host_writes_to_the_whole_new_lun(machines
     eventually(lambda: alpha.lock("VGLK", "ex") == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R502")
-def test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once(machines):  # noqa: F811
+def add_a_lun_beside_a_volume(machines, seen_by):  # noqa: F811
+    """Alpha has the volume, and beta adds the LUN. Returns that one's lease."""
     alpha, beta = machines
     for machine in machines:
         show_luns(machine)
@@ -140,15 +140,55 @@ def test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once(machines):  # 
     lun = lease_of_the_new_lun(alpha)
     alpha.activate("ex")
     assert beta.lock("VGLK", "ex") == 0
-    for machine in machines:
+    for machine in seen_by:
         set_luns(machine, "pv1", "pv2")
     assert beta.unlock("VGLK") == 0
+    return lun
+
+
+def sharers(machine, lease):
+    return [reader["host_name"] for reader in machine.lease(lease)["readers"]]
+
+
+def test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once(machines):  # noqa: F811
+    alpha, beta = machines
+    lun = add_a_lun_beside_a_volume(machines, seen_by=machines)
     assert not beta.host.gets(lun, wait=5)
 
+    eventually(lambda: sharers(beta, lun) == ["alpha"])
+    alpha.remove_device()
+    assert alpha.unlock(LV) == 0
+    assert beta.host.gets(lun, wait=PATIENCE)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T634")
+
+def test_and_until_the_others_see_it_even_if_they_are_cordoned(machines):  # noqa: F811
+    alpha, beta = machines
+    lun = add_a_lun_beside_a_volume(machines, seen_by=[beta])
+    assert alpha.host.tenure("cordon", "alpha").returncode == 0
+    assert not beta.host.gets(lun, wait=7)
+    set_luns(alpha, "pv1", "pv2")
+    assert beta.stop() == 0
+    eventually(lambda: sharers(beta, lun) == ["alpha"])
+    assert alpha.lease()["image_disks"] == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R522")
+def test_and_though_its_adder_stops_the_group_before_they_do(machines):  # noqa: F811
+    _, beta = machines
+    lun = add_a_lun_beside_a_volume(machines, seen_by=[beta])
+    beta.stop()
+    assert not beta.host.gets(lun, wait=PATIENCE)
+
+
 def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
+    def run(*words):
+        (alpha.root / f"proc/{start_command(alpha).pid}/cmdline").write_text("\0".join(words))
+
     alpha, beta = machines
     assert beta.write(FIRST_SLOT, LV) == alpha.host.tenure("cordon", "alpha").returncode == 0
     assert alpha.lock("VGLK", "ex") == 0
-    assert alpha.lock(LV, "ex") == 0
+    for words in ["/sbin/lvextend", "vg/lv"], ["lvm", "lvremove", "vg/lv"], ["vgs"]:
+        run(*words)
+        assert alpha.lock(LV, "ex") == alpha.unlock(LV) == 0
+    run("lvcreate", "--snapshot", "vg/lv")
+    assert alpha.lock(LV, "ex") < 0

@@ -1,10 +1,9 @@
 # R502. A LUN that a host with no active volume adds is not guarded at once
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once` in `tests/test_lvm_changes.py`
+- **Test:** `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py`
 - **Found by:** the work on K208
-- **Known issue:** After a `vgextend` on a host with no active volume, `tenure run --image` can get the whole new LUN until a host that has one runs an LVM command. Run `vgs` on such a host afterwards.
 
 ## How it showed
 
@@ -16,8 +15,10 @@ Only hosts with volumes share the LUNs, and they learn of a new one at their nex
 
 ## Fix
 
-No volume is mapped there meanwhile, and none can grow there while the writer runs. But a shared volume that another host has grown and deactivated can be refreshed, as LVM reads on without a lock. Left to try: every host that has started the group shares its LUNs.
+The host that adds a LUN shares it before it unlocks the metadata, and until every host that shares the other LUNs does too. Those read the list of LUNs every 5 s, and a cordon no longer keeps them from following it.
+
+Having every host share the LUNs for as long as it has the group started would keep them from a writer while no volume is active, and would still end with the adder. What is left is [R522](R522.md).
 
 ## Cost
 
-None.
+A host with active volumes makes three small reads of each group every 5 s. If the group's array is stalled, a killed `lvmlockd` ends only when that read does.

@@ -23,8 +23,8 @@ class Account {
 
   Expected<std::vector<Holding>> list() const;
   Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
-  // For a lease that was released only to change its mode. No cordon refuses it.
-  Expected<> hold_again(LeaseRequest lease, std::chrono::microseconds wait) const;
+  // For leases that bring this host no new work. No cordon refuses them.
+  Expected<> hold_admitted(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // Every write under them must have returned. If the kernel has logged a failed request since a
   // lease's grant, its image disks drain first.
   Expected<> release(const std::vector<std::string>& leases) const;

@@ -177,9 +177,10 @@ Expected<> Account::hold(std::vector<LeaseRequest> leases, std::chrono::microsec
                                .account = name_});
 }
 
-Expected<> Account::hold_again(LeaseRequest lease, std::chrono::microseconds wait) const {
+Expected<> Account::hold_admitted(std::vector<LeaseRequest> leases,
+                                  std::chrono::microseconds wait) const {
   return change(socket_path_, {.action = Action::kHold,
-                               .leases = {std::move(lease)},
+                               .leases = std::move(leases),
                                .wait_us = on_wire(wait),
                                .account = name_,
                                .is_admitted = true});

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <sstream>
 
@@ -51,6 +52,16 @@ bool is_a_command(const fs::path& process) {
   return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
     return read_symlink(descriptor, gone).native().starts_with("/run/lock/lvm/");
   });
+}
+
+// As in "lvs", however it was run. It is empty for a shell.
+std::string name_of_command(const fs::path& process) {
+  std::istringstream words(first_line(process / "cmdline"));
+  std::string program;
+  std::string argument;
+  std::getline(std::getline(words, program, '\0'), argument, '\0');
+  program = fs::path(program).filename();
+  return program == "lvm" ? argument : program;
 }
 
 }  // namespace
@@ -107,6 +118,20 @@ bool is_being_changed(const std::string& group) {
   const fs::path path = system_root() / "run/lock/lvm" / ("V_" + group);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   return file && flock(file.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+bool commands_only_change_volumes() {
+  constexpr std::array kChanges = {"lvextend", "lvreduce", "lvremove", "lvrename", "lvresize"};
+  constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
+  bool changes = false;
+  for (const fs::path& process : entries_of(system_root() / "proc")) {
+    if (!is_a_command(process)) continue;
+    const std::string name = name_of_command(process);
+    if (std::ranges::count(kReports, name) > 0) continue;
+    if (std::ranges::count(kChanges, name) == 0) return false;
+    changes = true;
+  }
+  return changes;
 }
 
 bool earlier_commands_run() {

@@ -37,6 +37,10 @@ class Commands {
 // Whether a command on this host is changing that group's metadata.
 bool is_being_changed(const std::string& group);
 
+// Whether a command here resizes, renames or removes volumes, and none runs that could activate
+// one.
+bool commands_only_change_volumes();
+
 // Whether an LVM command that is older than this process may still run, with locks that an earlier
 // lvmlockd gave it.
 bool earlier_commands_run();

@@ -95,6 +95,10 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
 
 Expected<> Group::stop() {
   const std::scoped_lock alone(mutex_);
+  const auto end = std::chrono::steady_clock::now() + 2 * kFollowLunsEvery;
+  while (!have_others_followed(storage_.leases, added_) && std::chrono::steady_clock::now() < end)
+    std::this_thread::sleep_for(500ms);
+  added_.clear();
   lock_volume_.clear();
   if (!wanted_.empty()) robbed_.add_running();
   wanted_.clear();
@@ -142,7 +146,8 @@ Expected<> Group::widen_volumes(const Held& held) {
 // command on this host, which locks the metadata first.
 Expected<> Group::follow_growth(Mode metadata) {
   const Expected<Held> held = list();
-  if (!held || volumes_in(name_, *held).empty()) return held.map([](const Held&) {});
+  if (!held || (volumes_in(name_, *held).empty() && added_.empty()))
+    return held.map([](const Held&) {});
   storage_ = PhysicalVolumes::of(name_, lock_volume_, &storage_);
   std::vector<LeaseRequest> shares;
   for (const std::string& whole : missing_wholes(*held)) {
@@ -151,7 +156,49 @@ Expected<> Group::follow_growth(Mode metadata) {
     shares.back().shared = true;
   }
   if (shares.empty()) return metadata == Mode::kExclusive ? widen_volumes(*held) : Expected<>();
-  return widen_volumes(*held).and_then([&] { return account_.hold(shares, kWaitForLun); });
+  return widen_volumes(*held).and_then([&] { return account_.hold_admitted(shares, kWaitForLun); });
+}
+
+// Or may have, as leftovers.
+bool Group::has_volumes() const {
+  return !settled_ || std::ranges::any_of(wanted_, [this](const auto& each) {
+    return Lock(name_, each.first).kind == Kind::kVolume;
+  });
+}
+
+// Whether each host that shares one of those LUNs' leases shares all that were added.
+bool Group::have_others_followed(const std::set<std::string>& luns,
+                                 const std::set<std::string>& added) const {
+  if (added.empty()) return true;
+  size_t due = 0;                       // Another host may have taken one out again.
+  std::map<uint32_t, size_t> followed;  // By host ID.
+  for (const std::string& lease : luns) {
+    due += added.count(lease);
+    const std::optional<Status> seen = libvirt::look_up(lease, account_.socket_path());
+    if (!seen || !seen->problem.empty() || seen->leases.empty()) return false;
+    for (const LeaseHolder& reader : seen->leases.front().readers) {
+      if (reader.host_id != seen->host_id) followed[reader.host_id] += added.count(lease);
+    }
+  }
+  return std::ranges::all_of(followed, [&](auto host) { return host.second >= due; });
+}
+
+void Group::follow_luns() {
+  std::unique_lock alone(mutex_);
+  if (lock_volume_.empty() || (added_.empty() && !has_volumes())) return;
+  const auto [lock_volume, recent, added] = std::tuple(lock_volume_, storage_, added_);
+  alone.unlock();
+  const std::set<std::string> luns = PhysicalVolumes::of(name_, lock_volume, &recent).leases;
+  const bool are_followed = have_others_followed(luns, added);
+  const Expected<Held> held = list();
+  alone.lock();
+  if (!added.empty() && added == added_ && are_followed) {
+    added_.clear();
+    settled_ = false;
+  }
+  const auto is_held = [&](const std::string& lease) { return held->contains(lease); };
+  if (held && !lock_volume_.empty() && !std::ranges::all_of(luns, is_held))
+    (void)follow_growth(Mode::kShared);
 }
 
 Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
@@ -181,8 +228,12 @@ Expected<> Group::become(const Lock& lock, Mode mode) {
 
 Expected<> Group::lock(const std::string& name, Mode mode) {
   const std::scoped_lock alone(mutex_);
-  const Lock lock(name_, name);
+  Lock lock(name_, name);
   if (Lock::name_in(lock.lease) != name) return refusal("no lock can have that name");
+  // lvmlockd asks for a command's passing lock just as for an activation's.
+  const auto metadata = wanted_.find(Lock::kMetadataName);
+  lock.is_admitted = metadata != wanted_.end() && metadata->second.mode == Mode::kExclusive &&
+                     commands_only_change_volumes();
   const bool converts = wanted_.contains(name);
   // A settled account has no leftover, and only a volume's lock depends on the other leases.
   const Expected<Held> held = settled_ && !converts && lock.kind != Kind::kVolume ? Held() : list();
@@ -203,6 +254,7 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
       (void)(before ? become(lock, *before) : account_.give_back({lock.lease, lock.gate}));
       return followed;
     }
+    luns_before_ = storage_.leases;
   }
   if (converts) {
     wanted_[name] = {mode};
@@ -230,7 +282,8 @@ std::vector<std::string> Group::with_unneeded(std::vector<std::string> leases, H
     has_locks |= name.has_value();
   }
   for (const auto& [lease, mode] : held) {
-    if (is_identity(lease) || (lease == membership_ && !has_locks && lock_volume_.empty()))
+    if ((is_identity(lease) && !added_.contains(lease)) ||
+        (lease == membership_ && !has_locks && lock_volume_.empty()))
       leases.push_back(lease);
   }
   return leases;
@@ -243,6 +296,10 @@ Expected<> Group::unlock(const std::string& name) {
   const Wanted& wanted = entry.mapped();
   const Lock lock(name_, name);
   if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kExclusive) {
+    storage_ = PhysicalVolumes::of(name_, lock_volume_, &storage_);
+    std::ranges::set_difference(storage_.leases, luns_before_, std::inserter(added_, added_.end()));
+    if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
+      settled_ = false;
     (void)follow_growth(Mode::kShared);
     // `lvmlockctl --stop-lockspaces` releases it under its command.
     if (is_being_changed(name_)) {

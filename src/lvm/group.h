@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ namespace tenure::lvm {
 class Group {
  public:
   static constexpr std::string_view kAccounts = "lvm/";
+  static constexpr std::chrono::seconds kFollowLunsEvery{5};
 
   Group(const std::string& name, const std::string& socket);
 
@@ -41,6 +43,9 @@ class Group {
   // Frees the leftovers that can go, and finishes what a failed call left half-way. Returns the
   // devices that keep the other leftovers. It does nothing if there can be none.
   Expected<std::vector<std::string>> sweep();
+  // Guards any LUN that another host has added. It may wait for the group's arrays, but holds up no
+  // other call meanwhile.
+  void follow_luns();
 
  private:
   struct Wanted {
@@ -55,6 +60,9 @@ class Group {
   std::vector<std::string> missing_wholes(const Held& held) const;
   Expected<> widen_volumes(const Held& held);
   Expected<> follow_growth(Mode metadata);
+  bool has_volumes() const;
+  bool have_others_followed(const std::set<std::string>& luns,
+                            const std::set<std::string>& added) const;
   Expected<> become(const Lock& lock, Mode mode, const Held& held);
   Expected<> become(const Lock& lock, Mode mode);
   bool has_written_cleanly(const Lock& lock, const Wanted& wanted) const;
@@ -68,6 +76,10 @@ class Group {
   std::mutex mutex_;
   std::string lock_volume_;  // Empty unless it is started.
   PhysicalVolumes storage_;  // As it was last read.
+  // The leases of its LUNs when the metadata was last locked, and of those that this host has
+  // added. It shares the latter, even with no volume, until every host with volumes does.
+  std::set<std::string> luns_before_;
+  std::set<std::string> added_;
   std::map<std::string, Wanted> wanted_;
   Commands robbed_;       // Those that ran when lvmlockd dropped a lock that was in use.
   bool settled_ = false;  // The account has just what is wanted.

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <cstring>
+#include <functional>
 #include <thread>
 
 #include "platform/processes.h"
@@ -31,14 +32,17 @@ Expected<> Groups::take_charge() {
 }
 
 void Groups::keep_sweeping() {
-  const auto sweep = [this] {
+  const auto repeat = [this](std::chrono::seconds every, auto chore) {
     block_all_signals();
     for (;;) {
-      std::this_thread::sleep_for(std::chrono::seconds(1));
-      for (Group* group : all()) (void)group->sweep();
+      std::this_thread::sleep_for(every);
+      for (Group* group : all()) (void)std::invoke(chore, group);
     }
   };
-  std::call_once(sweeping_, [&] { std::thread(sweep).detach(); });
+  std::call_once(sweeping_, [&] {
+    std::thread(repeat, std::chrono::seconds(1), &Group::sweep).detach();
+    std::thread(repeat, Group::kFollowLunsEvery, &Group::follow_luns).detach();
+  });
 }
 
 Group& Groups::add(const std::string& name) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "libvirt/patience.h"
 
@@ -29,17 +30,20 @@ std::optional<Mode> mode_of(const std::string& lease, const Held& held) {
 Expected<> take_afresh(const Lock& lock, const Account& account,
                        const std::vector<LeaseRequest>& leases) {
   if (lock.kind != Lock::Kind::kVolume) return account.hold(leases, kWaitForCommand);
-  Expected<> held = account.hold(leases, kNoWait);
+  const auto hold =
+      std::bind_front(lock.is_admitted ? &Account::hold_admitted : &Account::hold, account, leases);
+  Expected<> held = hold(kNoWait);
   if (held) return held;
   const Error& error = held.error();
-  if (error.code == ErrorCode::kUnavailable) return account.hold(leases, kLongWait);
+  if (error.code == ErrorCode::kUnavailable) return hold(kLongWait);
   const bool may_pass =
       error.code == ErrorCode::kBusy && (error.lease == lock.gate || !error.holder);
-  return may_pass ? account.hold(leases, kWaitForGate) : held;
+  return may_pass ? hold(kWaitForGate) : held;
 }
 
 // It only spares a conversion that is bound to fail the release of its lease. The ballot decides.
-Expected<> check_can_convert(const std::string& lease, Mode mode, const Account& account) {
+Expected<> check_can_convert(const std::string& lease, Mode mode, const Account& account,
+                             bool is_admitted) {
   const auto refuse = [&](ErrorCode code, std::string why) {
     return tl::make_unexpected(Error{.code = code, .message = std::move(why), .lease = lease});
   };
@@ -51,7 +55,7 @@ Expected<> check_can_convert(const std::string& lease, Mode mode, const Account&
       return refuse(ErrorCode::kBusy, "it is shared by host " + reader.host_name);
   }
   const Result<> open = libvirt::check_not_cordoned(*seen);
-  if (!open && !lease.starts_with("tenure: ")) return refuse(ErrorCode::kRefused, open.error());
+  if (!open && !is_admitted) return refuse(ErrorCode::kRefused, open.error());
   return {};
 }
 
@@ -96,11 +100,11 @@ Expected<> Lock::widen(const Account& account, const Held& held, LeaseRequest li
   like.shared = mode == Mode::kShared;
   Expected<> step = account.hold({like}, kNoWait);
   if (step || step.error().code != ErrorCode::kRefused) return step;
-  return check_can_convert(lease, mode, account)
+  return check_can_convert(lease, mode, account, true)
       .and_then([&] { return account.give_back({gate}); })
       .and_then([&] { return account.hold({closing}, kLongWait); })
       .and_then([&] { return account.release({lease}); })
-      .and_then([&] { return account.hold({like}, kLongWait); })
+      .and_then([&] { return account.hold_admitted({like}, kLongWait); })
       .and_then([&] { return like.shared ? account.give_back({gate}) : Expected<>(); });
 }
 
@@ -128,11 +132,11 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
     step = account.hold({request(gate, Mode::kExclusive)}, kWaitForGate);
   if (!step || before == mode) return step;
   if (before) {
-    step = check_can_convert(lease, mode, account).and_then([&] {
+    step = check_can_convert(lease, mode, account, kind != Kind::kVolume).and_then([&] {
       return writes(*before) ? account.release({lease}) : account.give_back({lease});
     });
   }
-  return step.and_then([&] { return account.hold_again(request(lease, mode), kLongWait); })
+  return step.and_then([&] { return account.hold_admitted({request(lease, mode)}, kLongWait); })
       .and_then(finish);
 }
 

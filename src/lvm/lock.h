@@ -49,6 +49,7 @@ struct Lock {
   Kind kind;
   std::string lease;
   std::string gate;
+  bool is_admitted = false;  // No cordon refuses it afresh.
 };
 
 }  // namespace tenure::lvm
