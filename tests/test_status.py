@@ -238,7 +238,6 @@ def test_bad_usage_is_refused(cluster):
         assert (done.returncode, done.stdout) == (2, "") and why in done.stderr, words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P22")
 def test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use(cluster):
     disk = cluster.add_disk("only")
     cluster.format(disks=[disk])

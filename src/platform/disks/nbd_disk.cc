@@ -184,6 +184,8 @@ void NbdDisk::open_carrier() {
     retry_soon();
   };
   const auto ready = [this] {
+    // A reader has no write that a new server could have lost.
+    if (read_only_) return trust_carrier();
     alarm_.set(loop_.now() + kProbeInterval);
     probe_anchor();
   };
