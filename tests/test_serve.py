@@ -79,3 +79,5 @@ def test_a_question_with_many_names_gets_an_answer(hosts):
     for count in 1001, 10_000:
         status, answer = ask(port, "leases", *map(str, range(count)))
         assert status == 400 and "1000 names" in answer["message"]
+    for count in 10_001, 20_000, 100_000:
+        assert get(port, "/v1/leases?" + "&".join(["name=a"] * count))[0] == 414

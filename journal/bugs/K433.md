@@ -15,8 +15,8 @@ CLI11 reads numbers as C does. libmicrohttpd has 32 KiB for a request. systemd s
 
 ## Fix
 
-Those numbers are decimal. A question may have 1,000 names, and more get status 400. The packages restart nothing while such a stop waits, and `tenure-mounts` now stops after the daemon. A WWID is compared without that prefix. The packages' part is tested against a stand-in for `systemctl`.
+Those numbers are decimal. A question may have 1,000 names, and more get status 400, or 414 before the library parses over 10,000. The packages restart nothing while such a stop waits, and `tenure-mounts` now stops after the daemon. A WWID is compared without that prefix. The packages' part is tested against a stand-in for `systemctl`.
 
 ## Cost
 
-A connection to `tenure serve` may take 2 MiB. A request of over 10,000 names can still be closed with no answer, before the program sees it.
+A connection to `tenure serve` may take 2 MiB.

@@ -2,6 +2,7 @@
 
 #include <microhttpd.h>
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <charconv>
@@ -14,6 +15,7 @@ using Tcp = asio::ip::tcp;
 // The library reads a request into half of this, and takes 64 bytes of the rest for each argument.
 // It closes the connection, with no answer, if those run out.
 constexpr size_t kBytesForARequest = 2 << 20;
+constexpr int kMostArguments = 10000;
 
 Result<Tcp::endpoint> parse(const std::string& address) {
   const size_t colon = std::min(address.rfind(':'), address.size());
@@ -62,6 +64,20 @@ MHD_Result answer(void* handler, MHD_Connection* connection, const char* url, co
   return reply(connection, (*static_cast<HttpServer::Handler*>(handler))(request));
 }
 
+// The library calls this before it looks at the arguments, when it cannot yet be given an answer.
+void* refuse_too_many_arguments(void* /*unused*/, const char* uri, MHD_Connection* connection) {
+  if (uri == nullptr || std::ranges::count(std::string_view(uri), '&') < kMostArguments)
+    return nullptr;
+  const std::string_view refusal =
+      "HTTP/1.1 414 URI Too Long\r\nConnection: close\r\nContent-Length: 20\r\n\r\n"
+      "Too many arguments.\n";
+  const int socket =
+      MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+  send(socket, refusal.data(), refusal.size(), MSG_NOSIGNAL);
+  shutdown(socket, SHUT_WR);
+  return nullptr;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::listen(const std::string& address,
@@ -77,7 +93,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::listen(const std::string& addres
       nullptr, answer, &http->handler_, MHD_OPTION_LISTEN_SOCKET, acceptor.release(),
       MHD_OPTION_CONNECTION_LIMIT, kMostConnections, MHD_OPTION_PER_IP_CONNECTION_LIMIT,
       kMostFromOneAddress, MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,
-      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kBytesForARequest, MHD_OPTION_END);
+      MHD_OPTION_CONNECTION_MEMORY_LIMIT, kBytesForARequest, MHD_OPTION_URI_LOG_CALLBACK,
+      refuse_too_many_arguments, nullptr, MHD_OPTION_END);
   if (http->server_ == nullptr) return failure("cannot serve HTTP on {}", address);
   return http;
 } catch (const asio::system_error& error) {
