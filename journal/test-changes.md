@@ -474,3 +474,8 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 
 - The black box times a silently cut host's failover in a check of its own, with the old limit. That is the expected failure of [R920](bugs/R920.md), and every other check must still hold.
 - The test of an unverified disk expects no disk to be `ok`, and not one. Since [Q1](bugs/Q1.md)'s fix, a break of most connections ends the trust in all. Both are `ok` again after 18 s.
+
+## Tests of maintenance and LVM
+
+- [T647](bugs/T647.md)'s expected failure keeps its assertions as [R520](bugs/R520.md)'s. Its twin for a power loss now also runs on a machine with no notes, and its joiner has the dead host's.
+- [T634](bugs/T634.md)'s test now starts the command whose lock it asks for. Without one, it made the calls that `tests/test_lvm.py` expects a cordon to refuse.

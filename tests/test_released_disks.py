@@ -1,12 +1,15 @@
 """Disks that release 0.4.0 wrote open as they are. format3/make.py says what they hold."""
 
+import calendar
 import json
 import lzma
+import time
 from pathlib import Path
 
 import pytest
 from small_cluster import eventually
 from test_lost import finish, lost
+from test_restored_backups import header
 
 RELEASED = Path(__file__).parent / "format3"
 GENERATIONS = json.loads((RELEASED / "generations.json").read_text())
@@ -37,3 +40,10 @@ def test_no_guest_and_no_generation_is_lost(cluster, disks, python, maintained):
             assert definition.guest.memory_bytes == 2 << 30
         assert client.acquire("plain", wait=30).generation > {max(GENERATIONS.values())}
         """))
+
+
+def test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid(cluster, disks):
+    """R500. Its floors began at 2**50 in 2026, and each of its maintenances added 2**45."""
+    since = time.time() - calendar.timegm((2026, 1, 1, 0, 0, 0))
+    assert cluster.tenure("maintain", *disks).returncode == 0
+    assert header(cluster, disks[0])["floor"] > 2**50 + 4e6 * since + 60 * 2**45

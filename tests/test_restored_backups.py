@@ -163,27 +163,46 @@ def guest(cluster):
     return guest
 
 
-@pytest.mark.parametrize("state", [
-    "state", pytest.param("none", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="T647"))])
-def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, state):
+def stop_and_restore(cluster, guest):
     guest.stdin.close()
     guest.wait(PATIENCE)
     leave(guest.host)
     restore(cluster, 1)
-    words = ["--state-dir", guest.host.folder / state, *cluster.disks]
+
+
+def listed(host):
+    return eventually(lambda: (done := host.tenure("lost")).returncode == 0 and done).stdout
+
+
+@pytest.mark.parametrize("runs_elsewhere", [0, 2])
+def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, runs_elsewhere):
+    stop_and_restore(cluster, guest)
+    for _ in range(runs_elsewhere):
+        maintain(cluster, "--state-dir", cluster.folder / "none", *cluster.disks)
+        assert not start(guest.host)
+        assert "run `tenure maintain --forget-lost`" in guest.host.log()
+    words = ["--state-dir", guest.host.folder / "state", *cluster.disks]
     refused = cluster.tenure("maintain", *words)
     assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
 
     maintain(cluster, "--forget-lost", *words)
     assert start(guest.host)
-    lost = eventually(lambda: (done := guest.host.tenure("lost")).returncode == 0 and done)
-    assert "db" not in lost.stdout
+    assert "db" not in listed(guest.host)
 
 
-def test_but_those_of_a_power_loss_are(cluster, guest):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R520")
+def test_even_if_no_machine_has_run_since_the_backup(cluster, guest):
+    stop_and_restore(cluster, guest)
+    refused = cluster.tenure("maintain", "--state-dir", cluster.folder / "none", *cluster.disks)
+    assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
+
+
+@pytest.mark.parametrize("state", ["state", "none"])
+def test_but_those_of_a_power_loss_are(cluster, guest, state):
     for process in guest.host.daemon, guest:
         process.kill()
-    maintain(cluster, "--state-dir", guest.host.folder / "state", *cluster.disks)
-    [beta] = cluster.join("beta")
+    maintain(cluster, "--state-dir", guest.host.folder / state, *cluster.disks)
+    beta = Host(cluster, "beta")
+    shutil.copytree(guest.host.folder / "state", beta.folder / "state")
+    assert start(beta)
     eventually(lambda: "db" in beta.tenure("lost").stdout)

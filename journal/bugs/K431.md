@@ -19,4 +19,4 @@ If every disk is there and most are behind, they are taken as restored, and vouc
 
 ## Cost
 
-With `--allow-no-wwid`, or after repairs by 0.4.0, a list in which most disks are retired LUNs passes for a restore. Such disks cannot be told from their copies: see [L25](L25.md).
+[R521](R521.md), for disks with no WWID.

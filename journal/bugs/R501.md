@@ -1,6 +1,6 @@
 # R501. A host that never saw disks being added can join a disk that is restored to before that
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 1
 - **Test:** `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py`
 - **Found by:** the work on K215
@@ -14,9 +14,20 @@ The holder had lost its path to disk 0, which was then restored to when it was t
 
 That host reads a sound cluster of one disk. It is the same to it as if no disk had been added, so only a running host can [close the disk](K215.md), and only if it gets there first.
 
-## Fix
+## Why no fix is possible
 
-None while no running host reaches the disk, as in [G6b](G6b.md). Left to try: hosts that read their headers now and then, so that the two holders end once the path is back.
+Let the holder H have disks 1 and 2, and the rival R have disk 0, so that they share no disk.
+
+- H reads what it would if array 0 had died. It has a majority, so it keeps its lease.
+- R reads what it would if no disk had been added, and every host had stopped at the time of the backup. Its own notes agree, as it has not run since. It must then join, and be granted the lease.
+
+Neither reads anything that the other wrote after the backup, so no wait or rule tells either which run it is in. The restore erases whatever `--add-disks` could leave on disk 0.
+
+| Also considered | Why not |
+| --- | --- |
+| Hosts need a majority of the old disks too, until each old host has been seen with the new list | The loss of array 0 then resets the cluster, which is what the disks were added against. A new host with the old list, as in the test, still gets in. |
+| Withdraw `--add-disks` | A new format on three disks has the same two runs once disk 0 is restored. |
+| A host joins only on an operator's word | The fleet must come back from a power loss by itself. |
 
 ## Cost
 

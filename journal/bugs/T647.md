@@ -1,10 +1,9 @@
 # T647. After a restore of every disk, `tenure-ha` starts a guest that was stopped, from an old definition
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_backups_guests_are_not_taken_for_lost`, `test_but_those_of_a_power_loss_are` in `tests/test_restored_backups.py`
 - **Found by:** a second tester of the operator's tools, who wrote none of the code
-- **Known issue:** After every disk is restored, `tenure maintain` on a machine that has not run since the backup keeps the backup's guests as lost, and `tenure-ha` starts them as they were then. Run it on one of the hosts, with `--forget-lost`.
 
 ## How it showed
 
@@ -16,10 +15,10 @@ To the disks, a restore of them all is the same as a power loss at the time of t
 
 ## Fix
 
-In part. Each daemon notes its last pulse in its state folder. A maintenance on such a host sees that every disk lacks it, and refuses to keep lost guests. `--forget-lost` now always empties the list, and the runbook says to give it.
+Each daemon notes in its state folder how far its pulses have taken the generation clock. A maintenance on such a host sees that no disk got so far, and refuses to keep lost guests. `--forget-lost` always empties the list, and the runbook says to give it.
 
-A machine with no such note cannot tell. Left to try: the new header says how far the old disks had come, so that any host with a later note can hold `tenure-ha` back.
+A maintenance on another machine cannot tell. So if it keeps a guest, its headers say how far the old disks had come, and a host with a later note refuses to join. Further maintenances keep that date until a host has run. What is left is [R520](R520.md).
 
 ## Cost
 
-A write to the local page cache each second. After such a restore, the operator starts the guests.
+A write to the local page cache each second, and 8 spare bytes of the header. After such a restore, the operator starts the guests.

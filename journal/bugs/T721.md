@@ -1,10 +1,9 @@
 # T721. After a majority is restored, a maintenance leaves the true wills on one disk
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `RestoredWills.AreBroughtUpToDateByAMaintenance` in `tools/sim/open_bugs/restored_wills_test.cc`
+- **Test:** `RestoredWills.AreBroughtUpToDateByAMaintenance`, `RestoredWills.GetTheirReceiptsWhereverTheRunIsKilled`, `RestoredWills.SoAreCordonsAndEvents` in `tools/sim/stories/restored_wills_test.cc`
 - **Found by:** a tester of the fixes to restores, who wrote none of the code
-- **Known issue:** After most disks are restored and maintained, the list of lost guests is as in the backup, or empty, if the other arrays are down when the hosts start. Keep every array up for the first minute.
 
 ## How it showed
 
@@ -16,8 +15,10 @@ A maintenance keeps or blanks each disk's wills by itself. Only the hosts' first
 
 ## Fix
 
-None has been tried. The maintenance could merge the wills. Or it could post a loss for each disk that is behind, so that hosts believe its wills only after a sweep. Cordons and events may need the same.
+Before it opens the disks, a maintenance gives each the newest wills, receipts, cordons and events that any has. That also covers a disk whose wills it has emptied, as they were from an earlier revision.
+
+Posting a loss instead would have left the list unreadable until the third array was back, and done nothing for cordons.
 
 ## Cost
 
-None.
+A maintenance reads each will that lists a lease, and writes what a disk lacks.

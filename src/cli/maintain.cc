@@ -21,6 +21,7 @@ struct Arguments {
   TimerOptions timers;
   std::optional<HostId> hosts;
   HostId ids = kMaxHostIds;
+  const CLI::Option* ids_option = nullptr;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
@@ -88,6 +89,7 @@ int maintain_disks(const Arguments& arguments) {
   if (!machine) return report({ErrorCode::kRefused, machine.error()});
   MaintenanceOptions options{.drain = arguments.timers.drain(),
                              .most_ids = arguments.ids,
+                             .asks_for_ids = arguments.ids_option->count() > 0,
                              .hosts = arguments.hosts,
                              .allows_no_wwid = arguments.allows_no_wwid,
                              .queue_bound = arguments.queue_bound,
@@ -99,7 +101,7 @@ int maintain_disks(const Arguments& arguments) {
                              .on_step = say};
   const SeenClusters seen(arguments.state_dir.value_or(kPackagedStateDir));
   options.newest_seen = std::bind_front(&SeenClusters::newest, seen);
-  options.last_pulse = std::bind_front(&SeenClusters::last_pulse, seen);
+  options.last_renewal = std::bind_front(&SeenClusters::last_renewal, seen);
   for (const size_t disk : arguments.without) {
     if (disk >= listed) {
       return report(
@@ -139,7 +141,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   command.add_option("disk", arguments->config.disks,
                      "Every disk, in order (default: those in the configuration file)");
   add_hosts_option(command, arguments->hosts, "N");
-  add_ids_option(command, arguments->ids)->needs("--hosts");
+  arguments->ids_option = add_ids_option(command, arguments->ids)->needs("--hosts");
   arguments->timers.add_to(command);
   add_wwid_flag(command, arguments->allows_no_wwid, "--allow-no-wwid,!--require-wwid");
   add_queue_option(command, arguments->queue_bound, "");

@@ -108,8 +108,10 @@ Result<> read_image_map(const toml::node& node, Config& config) {
     return failure(R"(is a section: write [image_disks], and below it lines like "vm-*" = [0])");
   for (const auto& [key, value] : *node.as_table()) {
     const std::string pattern(key.str());
-    const Result<DiskSet> disks = ImageMap::check_pattern(pattern).and_then(
-        [&node = value] { return read_disk_numbers(node); });
+    const Result<DiskSet> disks =
+        ImageMap::check_pattern(pattern)
+            .and_then([&] { return check_visible(pattern); })
+            .and_then([&node = value] { return read_disk_numbers(node); });
     if (!disks && std::ranges::count(config_keys(), pattern) > 0) {
       return failure(R"(has the key "{}" on line {}. Move it above the first [section])", pattern,
                      key.source().begin.line);
@@ -135,6 +137,7 @@ Result<> read_image_names(const toml::node& node, Config& config) {
     };
     if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
       return bad("must be one path that starts with /, and no pattern");
+    if (has_outer_blank(path)) return bad("ends with a blank");
     if (const Result<> visible = check_visible(path); !visible) return bad(visible.error());
     if (name.empty()) return bad(R"(needs a name in quotes, or "local")");
     if (const Result<> letters = check_letters(name); !letters)

@@ -41,9 +41,11 @@ TEST(Config, RefusesAPathWithACharacterThatCannotBeSeen) {
     for (const std::string& path : {"/dev/b" + letter, "/dev/" + letter + "b"}) {
       EXPECT_THAT(error_in("disks = ['/a', '" + path + "', '/c']"), HasSubstr("cannot be seen"));
       EXPECT_THAT(error_in("socket = '" + path + "'"), HasSubstr("cannot be seen"));
+      EXPECT_THAT(error_in("[image_disks]\n'" + path + "' = [0]"), HasSubstr("cannot be seen"));
     }
     EXPECT_THAT(error_in("disks = ['" + letter + "nbd://a']"), HasSubstr("cannot be seen"));
   }
+  EXPECT_THAT(error_in("[image_names]\n'/pool ' = 'a'"), HasSubstr("ends with a blank"));
   EXPECT_EQ(error_in("disks = ['/my disks/é']"), "no error");
 }
 

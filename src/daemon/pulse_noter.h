@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <deque>
 #include <functional>
 
 #include "platform/alarm.h"
@@ -11,9 +11,9 @@
 
 namespace tenure {
 
-// Keeps this host's last pulse in a local file, by which `tenure maintain` tells disks that have
-// been restored from those of a cluster that lost power. A thread writes it, as that disk may
-// stall.
+// Notes in a local file how far this host's pulses have taken the generation clock. That tells
+// disks that have been restored from those of a cluster that lost power. A thread writes it, as the
+// local disk may stall.
 class PulseNoter {
  public:
   PulseNoter(EventLoop& loop, SeenClusters files, std::function<Vitals()> vitals)
@@ -25,16 +25,17 @@ class PulseNoter {
   void rest() { alarm_.set(loop_.now() + 1s); }
 
   void note() {
-    Vitals vitals = vitals_();
-    if (!vitals.cluster || vitals.id == 0) return rest();
-    std::ranges::sort(vitals.disks, std::greater(), &Vitals::Disk::pulse);
-    const Stamp stamp{vitals.epoch, vitals.disks[majority_of(vitals.disks.size()) - 1].pulse};
-    if (stamp.count() == 0) return rest();
-    const LastPulse pulse{vitals.id, stamp};
-    threads_.run(IoThreads::Turn::kFirst, [this, pulse, files = files_, cluster = *vitals.cluster] {
+    const Vitals vitals = vitals_();
+    if (!vitals.cluster || !vitals.renewed) return rest();
+    clocks_.emplace_back(loop_.now(), vitals.clock);
+    Generation reached = 0;
+    for (; !clocks_.empty() && clocks_.front().first < *vitals.renewed; clocks_.pop_front())
+      reached = clocks_.front().second;
+    if (reached == 0) return rest();
+    threads_.run(IoThreads::Turn::kFirst, [=, this, files = files_, cluster = *vitals.cluster] {
       // A daemon that has taken over from 0.4.0 has had no join at which to do so.
       std::ignore = files.remember(cluster);
-      files.note_pulse(cluster, pulse);
+      files.note_renewal(cluster, reached);
       return [this] { rest(); };
     });
   }
@@ -42,6 +43,7 @@ class PulseNoter {
   EventLoop& loop_;
   const SeenClusters files_;
   const std::function<Vitals()> vitals_;
+  std::deque<std::pair<Time, Generation>> clocks_;  // Since the last renewal.
   Alarm alarm_{loop_.io(), [this] { note(); }};
   IoThreads threads_{loop_.io()};
 };

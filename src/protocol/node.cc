@@ -98,6 +98,7 @@ class Node::Impl {
     }
     if (!member_) return vitals;
     vitals.renewed = member_->date();
+    vitals.clock = roster_->clock().at(scheduler_.now());
     for (size_t place = 0; place < disks_.size(); ++place) {
       const Pulses::Progress::Disk& noted = member_->pulses().progress().disks[place];
       const bool is_retired = noted.copy < roster_->board().marks().copies[place];
@@ -227,8 +228,8 @@ class Node::Impl {
     if (auto counted = check_disk_count(disks_.size()); !counted) co_return counted;
     if (config_.demands_identities && scheduler_.defends("disks-need-an-identity"))
       disks_.demand_identities();
-    if (auto identified = co_await identify(disks_, config_.newest_seen); !identified)
-      co_return identified;
+    if (auto known = co_await identify(disks_, config_.newest_seen, config_.last_renewal); !known)
+      co_return known;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);

@@ -31,8 +31,9 @@ struct NodeConfig {
   // The host guards real images, so it uses no disk that could be a snapshot, unless the cluster
   // allows those.
   bool demands_identities = false;
-  // It may block, and is asked only before the watchdog is armed.
+  // These two may block, and are asked only before the watchdog is armed.
   ClusterMemory newest_seen = std::identity();
+  LastRenewal last_renewal = never_renewed;
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.

@@ -45,6 +45,7 @@ struct Vitals {
   std::vector<Disk> disks;
   // The date of the last renewal that a majority acknowledged. Unset until the host has joined.
   std::optional<Time> renewed;
+  Generation clock = 0;         // The generation clock, with that.
   bool found_dead = false;      // It has read another host's verdict on itself.
   bool obeys_an_order = false;  // To be reset.
   bool on_probation = false;    // It has joined, but casts no ballot yet.

@@ -41,21 +41,20 @@ Result<> SeenClusters::remember(const Cluster& seen) const {
   return failure("cannot write {}: {}", path.string(), std::strerror(errno));
 }
 
-std::optional<LastPulse> SeenClusters::last_pulse(const Cluster& revision) const {
-  const FileDescriptor file(open((file_of(revision) += ".pulse").c_str(), O_RDONLY | O_CLOEXEC));
+Generation SeenClusters::last_renewal(const Cluster& cluster) const {
+  const FileDescriptor file(open((file_of(cluster) += ".pulse").c_str(), O_RDONLY | O_CLOEXEC));
   Bytes bytes(kSectorBytes);
   const SectorView sector = sector_at(bytes, 0);
   if (!file || read(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-      !is_intact(sector, revision.id, 0))
-    return std::nullopt;
-  return LastPulse{FieldReader(sector).get<HostId>(), stamp_of(sector)};
+      !is_intact(sector, cluster.origin, 0))
+    return 0;
+  return FieldReader(sector).get<Generation>();
 }
 
-void SeenClusters::note_pulse(const Cluster& revision, const LastPulse& pulse) const {
-  const Buffer sector =
-      ExtentBuilder(revision.id, 0).begin_sector(pulse.stamp).put(pulse.id).finish().data;
+void SeenClusters::note_renewal(const Cluster& cluster, Generation reached) const {
+  const Buffer sector = ExtentBuilder(cluster.origin, 0).begin_sector().put(reached).finish().data;
   const FileDescriptor file(
-      open((file_of(revision) += ".pulse").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+      open((file_of(cluster) += ".pulse").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
   if (file) std::ignore = write(file.get(), sector->data(), sector->size());
 }
 

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
 #include "protocol/io/cluster_memory.h"
 
 namespace tenure {
 
-// The files behind a ClusterMemory: for each cluster, a copy of the newest header seen, and the
-// last pulse.
+// The files behind a ClusterMemory and a LastRenewal: for each cluster, a copy of the newest header
+// seen, and a generation.
 class SeenClusters {
  public:
   explicit SeenClusters(const std::filesystem::path& state_dir) : folder_(state_dir) {}
@@ -18,9 +17,9 @@ class SeenClusters {
   // Puts it on file, unless one as new is there.
   Result<> remember(const Cluster& seen) const;
 
-  std::optional<LastPulse> last_pulse(const Cluster& revision) const;
-  // It is not synced, and a failure is ignored: an older pulse is true too.
-  void note_pulse(const Cluster& revision, const LastPulse& pulse) const;
+  Generation last_renewal(const Cluster& cluster) const;
+  // It is not synced, and a failure is ignored: an older one is true too.
+  void note_renewal(const Cluster& cluster, Generation reached) const;
 
  private:
   std::filesystem::path file_of(const Cluster& cluster) const;

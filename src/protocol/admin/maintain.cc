@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/words.h"
+#include "protocol/admin/catch_up.h"
 #include "protocol/admin/format.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
@@ -103,6 +104,7 @@ class Maintenance {
     // Every old host has been reset, so this ends its writes, to its images too.
     if (done) done = co_await drain();
     if (done) done = co_await read_disks();
+    if (done) done = co_await date_lost_guests();
     if (done) done = co_await seal();
     // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
     if (done) done = co_await drain();
@@ -111,6 +113,8 @@ class Maintenance {
     // From here on every run goes by the seals alone, as one that follows an interruption must.
     if (done) done = co_await read_disks();
     if (done) done = co_await rebuild();
+    if (done && scheduler_.defends("maintenance-catches-disks-up"))
+      done = co_await catch_up(bench_, result_.cluster);
     if (done) done = co_await record_event();
     if (done) done = co_await open();
     co_return done.map([this] { return result_; });
@@ -158,16 +162,39 @@ class Maintenance {
     return !options_.forget_lost && bench_.last_cluster().layout == result_.cluster.layout;
   }
 
+  // How far the generation clock had come when hosts last wrote to the disks whose wills count.
+  Generation date_of_wills() const {
+    Generation date = 0;
+    for (const Remains& disk : remains_) {
+      const Label& label = disk.label;
+      if (!has_wills(label)) continue;
+      const bool is_unused = disk.highest() == label.cluster.floor && label.guests_as_of != 0;
+      date = std::max(date, is_unused ? label.guests_as_of : disk.highest());
+    }
+    return date;
+  }
+
+  bool has_wills(const Label& label) const {
+    return label.cluster.layout == result_.cluster.layout &&
+           !remains_of(label).is_of_another_history &&
+           (label.state == State::kSealed ||
+            label.cluster.revision + 1 == result_.cluster.revision);
+  }
+
   // Whether every disk lacks something that this machine has seen on a majority.
   bool are_all_restored() const {
     const Cluster last = bench_.last_cluster();
-    if (options_.newest_seen(last).floor > last.floor) return true;
-    const std::optional<LastPulse> own = options_.last_pulse(last);
-    return own && std::ranges::none_of(remains_, [&](const Remains& disk) {
-             return disk.sealed() ||
-                    (disk.label.cluster.id == last.id && own->id <= disk.hosts.size() &&
-                     disk.hosts[own->id - 1].last_pulse >= own->stamp);
-           });
+    return options_.newest_seen(last).floor > last.floor ||
+           options_.last_renewal(last) > date_of_wills();
+  }
+
+  // This machine may not have run since a backup. Hosts that have can then tell by that date.
+  Task<Chore<>> date_lost_guests() {
+    if (!keeps_wills()) co_return {};
+    const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
+    if (!lost) co_return setback(Setback::kUnavailable, lost.error());
+    if (*lost) guests_as_of_ = date_of_wills();
+    co_return {};
   }
 
   Task<Chore<>> check_lost_guests() {
@@ -232,8 +259,9 @@ class Maintenance {
     if (options_.hosts || options_.will_sectors) plan_spare_ids(last.layout);
     if (!options_.hosts && next.layout.host_ids < last.layout.host_ids)
       result_.ids_given_up = last.layout.host_ids - next.layout.host_ids;
-    // Disks that must grow anyway should get room for wills too.
-    if (next.layout.will_sectors == 0 && next.layout.sectors() > bench_.least_size())
+    // No cluster loses its wills, and disks that must grow anyway should get room for them.
+    if (next.layout.will_sectors == 0 &&
+        (last.layout.will_sectors > 0 || next.layout.sectors() > bench_.least_size()))
       next.layout = with_wills(next.layout, ~SectorNo{0});
     return bench_.check_size(next.layout).map_error([](const std::string& why) {
       return why + ". Grow it, or give fewer --hosts";
@@ -246,7 +274,9 @@ class Maintenance {
     next.host_ids = next.ungated_ids();
     next.gated_ids = 0;
     const Layout same = with_spare_ids(next, last.host_ids, bench_.least_size());
-    next = same == last ? same : with_spare_ids(next, options_.most_ids, bench_.least_size());
+    next = same == last && !options_.asks_for_ids
+               ? same
+               : with_spare_ids(next, options_.most_ids, bench_.least_size());
   }
 
   Result<> plan_disks() {
@@ -404,6 +434,7 @@ class Maintenance {
                   is_behind(remains_of(label))};
     label.copy = marks.copies[label.place];
     label.cluster.dated = result_.cluster.dated;
+    label.guests_as_of = guests_as_of_;
     return label;
   }
 
@@ -423,9 +454,7 @@ class Maintenance {
     return relabel_each([this, &next, keeps = keeps_wills(), last = bench_.last_cluster(),
                          last_is_old = bench_.newest().is_old()](Label& label) {
       Cluster& own = label.cluster;
-      const bool has_wills = keeps && own.layout == next.layout &&
-                             !remains_of(label).is_of_another_history &&
-                             (label.state == State::kSealed || own.revision == last.revision);
+      const bool keeps_own = keeps && has_wills(label);
       // While disks are being added, the IDs of sealed labels show how far that has come.
       if (!label.is_old() && (label.state != State::kSealed || !bench_.has_new_disks()))
         own.id = last.id;
@@ -441,7 +470,7 @@ class Maintenance {
         own.layout = last.layout;
         own.allows_no_wwid = last.allows_no_wwid;
       }
-      if (!has_wills) own.layout.will_sectors = 0;
+      if (!keeps_own) own.layout.will_sectors = 0;
       label = with_seal(label, last.layout.will_sectors);
     });
   }
@@ -520,7 +549,7 @@ class Maintenance {
     const SectorNo address = cluster.layout.event_head(kMaintenanceLog);
     EventPage head{.earlier = keeps_events_ || result_.upgraded ? WallTime() : event.time - 1us};
     for (size_t index = 0; index < bench_.size(); ++index) {
-      const Result<Buffer> sector = co_await bench_.read(index, {address});
+      const Result<Buffer> sector = co_await bench_.read(index, Range{address});
       const auto page =
           sector ? decode_page(sector_at(**sector, 0), cluster, address) : std::nullopt;
       if (page && head.is_behind(*page)) head = *page;
@@ -540,6 +569,7 @@ class Maintenance {
   Task<Chore<>> open() {
     return relabel_each([this, marks = carry_copies(remains_)](Label& label) {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
+      label.guests_as_of = guests_as_of_;
     });
   }
 
@@ -561,6 +591,7 @@ class Maintenance {
   const uint64_t keeper_;
   std::vector<Remains> remains_;
   bool keeps_events_ = false;
+  Generation guests_as_of_ = 0;
   Maintained result_;
 };
 

@@ -15,7 +15,8 @@ struct MaintenanceOptions {
   // What is unset stays as it is.
   std::optional<Timers> timers;  // But for its drain, which suits the arrays and not the hosts.
   std::optional<Duration> drain;
-  HostId most_ids = 0;  // With the spare ones, if the size changes: see FormatOptions::ids.
+  HostId most_ids = 0;        // With the spare ones, if the size changes: see FormatOptions::ids.
+  bool asks_for_ids = false;  // Then those are taken even if it does not.
   std::optional<HostId> hosts;
   std::optional<bool> allows_no_wwid;
   std::optional<uint32_t> queue_bound;
@@ -31,10 +32,7 @@ struct MaintenanceOptions {
   // The operator's word that any unfinished run on another machine has ended.
   bool take_over = false;
   ClusterMemory newest_seen = std::identity();
-  // Of this machine's daemon, if it has run in that revision.
-  std::function<std::optional<LastPulse>(const Cluster&)> last_pulse = [](const Cluster&) {
-    return std::nullopt;
-  };
+  LastRenewal last_renewal = never_renewed;
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};

@@ -154,6 +154,8 @@ Result<> check_enough(std::span<const Remains> disks) {
     const Label& label = disk.label;
     const Marks& own = marks[label.cluster.id];
     if (own.level > kFeatureLevel) return failure("{}", kNeedsLaterRelease);
+    if (disk.highest() > std::numeric_limits<Generation>::max() / 2)
+      return failure("disk {} shows a generation that leaves no room for more", label.place);
     const bool current = label.cluster.revision == revision && !disk.is_of_another_history &&
                          !disk.missed_a_repair(newest);
     sound += disk.sealed() || (current && !disk.hides_every_record() && !own.stale(label.place));
@@ -212,8 +214,10 @@ Generation floor_of(std::span<const Remains> disks, WallTime now) {
     // A clock that is centuries ahead must not use up the generations.
     const Generation elapsed = std::min<Generation>(
         std::max(now - plausible(cluster.dated), 0us).count(), highest - cluster.floor + kLeap);
-    reach = std::max(reach, wall_floor(cluster, plausible(cluster.dated) + Duration(elapsed)));
-    line = std::max(line, cluster.floor + kPaceOfFloors * elapsed);
+    const WallTime latest = plausible(cluster.dated) + Duration(elapsed);
+    reach = std::max(reach, wall_floor(cluster, latest));
+    line = std::max(
+        {line, cluster.floor + kPaceOfFloors * elapsed, first_floor(std::min(now, latest))});
   }
   if (reach <= highest) return std::max(line, highest + step_without_a_clock(disks));
   // A disk that is left out may be the only one to show that a host followed a wrong wall clock.

@@ -185,7 +185,10 @@ Task<Result<std::optional<std::string>>> Workbench::find_lost_guest() {
   const Cluster last = last_cluster();
   std::vector<RawDisk*> disks;
   for (size_t index = 0; index < size(); ++index) {
-    if (labels_[index].cluster.layout == last.layout) disks.push_back(&disks_[index]);
+    const Label& label = labels_[index];
+    if (label.cluster.layout == last.layout &&
+        (label.state == Label::State::kSealed || label.cluster.id == last.id))
+      disks.push_back(&disks_[index]);
   }
   if (disks.empty()) co_return std::nullopt;
   co_return co_await wills::find_lost_guest(std::move(disks), last);
@@ -224,14 +227,18 @@ Task<Result<Remains>> Workbench::read_remains(size_t index) {
     if (const Result<> read = co_await read_gates(other, layout, Gates::kMayBeOpen); !read)
       co_return tl::make_unexpected(read.error());
   }
-  const Ranges front = open_front_of(layout);
+  const Result<Buffer> front = co_await read(index, open_front_of(layout));
+  co_return front.map([&](const Buffer& sectors) { return decode_remains(opened, *sectors); });
+}
+
+Task<Result<Buffer>> Workbench::read(size_t index, Ranges ranges) {
   Bytes sectors;
-  for (const Range range : front) {
+  for (const Range range : ranges) {
     const Result<Buffer> read = co_await disks_[index].read_past_errors(range);
     if (!read) co_return tl::make_unexpected(read.error());
     sectors.insert(sectors.end(), (*read)->begin(), (*read)->end());
   }
-  co_return decode_remains(opened, sectors);
+  co_return std::make_shared<const Bytes>(std::move(sectors));
 }
 
 Task<Result<>> Workbench::read_gates(size_t index, Layout& layout, Gates which) {

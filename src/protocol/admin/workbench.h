@@ -40,9 +40,7 @@ class Workbench {
   Result<> check_size(const Layout& layout) const;
 
   Task<Chore<std::vector<Remains>>> read();
-  Task<Result<Buffer>> read(size_t index, Range range) {
-    return disks_[index].read_past_errors(range);
-  }
+  Task<Result<Buffer>> read(size_t index, Ranges ranges);
   // The name of a lost lease that has a definition, if there is any.
   Task<Result<std::optional<std::string>>> find_lost_guest();
   Task<Chore<>> write(size_t index, Extent extent);

@@ -25,10 +25,11 @@ constexpr WallTime plausible(WallTime time) {
 // How much the floors that a format and a maintenance set rise in a microsecond.
 inline constexpr Generation kPaceOfFloors = 4;
 
-// The floor of a cluster that is formatted now. It starts above what formats 1 and 2 reach, and
-// rises faster than any cluster's generations, so a new cluster follows one whose disks are lost.
+// The floor of a cluster that is formatted now, and the least after a maintenance. It starts above
+// what earlier releases reach, even with 64 of their maintenances, and rises faster than any
+// cluster's generations. So it follows those of disks that are lost or restored.
 constexpr Generation first_floor(WallTime now) {
-  return (Generation{1} << 50) + kPaceOfFloors * (plausible(now) - kEarliestWallTime).count();
+  return (Generation{3} << 50) + kPaceOfFloors * (plausible(now) - kEarliestWallTime).count();
 }
 
 // Above what the cluster's generation clock can have reached by now, even if it has always

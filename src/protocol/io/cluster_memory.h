@@ -12,11 +12,9 @@ namespace tenure {
 // Is told of a revision, and returns the newest that it knows of the same cluster.
 using ClusterMemory = std::function<Cluster(const Cluster&)>;
 
-// A host's newest that a majority has acknowledged.
-struct LastPulse {
-  HostId id = 0;
-  Stamp stamp;
-};
+// Returns a generation that a majority of that cluster's disks has been seen to reach, or 0.
+using LastRenewal = std::function<Generation(const Cluster&)>;
+inline Generation never_renewed(const Cluster&) { return 0; }
 
 // The revisions' numbers do not tell, as they repeat after a restore.
 inline bool is_newer(const Cluster& one, const Cluster& other) {

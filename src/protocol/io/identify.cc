@@ -74,9 +74,20 @@ Result<> check_is_newest(const Cluster& cluster, const Cluster& newest) {
       "stop every host, and run `tenure maintain` on this one");
 }
 
+Result<> check_guests_are_current(const Disks& disks, const Cluster& cluster, Generation renewed) {
+  const auto lists_a_backups = [&](size_t d) {
+    const Label& label = disks[d].label();
+    return label.cluster == cluster && label.guests_as_of != 0 && label.guests_as_of < renewed;
+  };
+  if (renewed >= cluster.floor || disks.where(lists_a_backups).none()) return {};
+  return failure(
+      "the disks are from a backup, so lost guests would be started as they were then: stop every "
+      "host, run `tenure maintain --forget-lost`, and start the guests yourself");
+}
+
 }  // namespace
 
-Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen) {
+Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal last_renewal) {
   Scheduler& scheduler = disks.scheduler();
   Signal& changed = disks.changed();
   const auto read = [&] {
@@ -102,8 +113,9 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen) {
     if (const auto cluster = majority_cluster(disks)) {
       if (auto newest = check_is_newest(*cluster, newest_seen(*cluster)); !newest) co_return newest;
       if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
-      disks.expect(*cluster);
-      co_return {};
+      co_return check_guests_are_current(disks, *cluster, last_renewal(*cluster)).map([&] {
+        disks.expect(*cluster);
+      });
     }
   }
 }

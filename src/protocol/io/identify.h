@@ -17,7 +17,8 @@ inline constexpr std::string_view kClosedForMaintenance =
 // Learns the cluster from a majority of labels, and has the disks expect it. It fails if they are
 // listed wrongly or are older than this machine remembers, and waits while the cluster is closed
 // for maintenance.
-Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen = std::identity());
+Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen = std::identity(),
+                        LastRenewal last_renewal = never_renewed);
 bool awaits_maintenance(const Disks& disks);
 // Fails if a disk has since shown that the others are from before a maintenance.
 Result<> check_revision(const Disks& disks);

@@ -87,6 +87,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
                              fields.get<uint16_t>()};
   label.wwid = fields.get_text();
   if (label.state == Label::State::kSealed) label.seal = decode_seal(fields);
+  label.guests_as_of = fields.get<Generation>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -131,6 +132,7 @@ Extent encode_headers(const Label& label) {
     out.put(group_size).put(gate_span).put(cache_above);
     out.put_text(label.wwid);
     if (label.state == Label::State::kSealed) encode_seal(label.seal, out);
+    out.put(label.guests_as_of);
   }
   return out.finish();
 }

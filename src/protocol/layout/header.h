@@ -95,6 +95,8 @@ struct Label {
   uint64_t keeper = 0;  // Tells apart the runs of maintenance that work on it, or is 0.
   std::string wwid;     // Of the LUN that it was written to, or empty: see Disk::wwid.
   Seal seal;            // Empty unless it is sealed.
+  // If the last maintenance kept lost guests, the highest generation on the disks that listed them.
+  Generation guests_as_of = 0;
 
   bool operator==(const Label&) const = default;
 };

@@ -1,0 +1,112 @@
+// T721. A maintenance brings restored disks up to date with all that outlives it.
+
+#include "protocol/events/event_page.h"
+#include "sim/stories/lost_stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+class Backup : public LostStage {
+ public:
+  void take() { copies_ = {contents(kA), contents(kB)}; }
+  void stop_all() {
+    wait(5s);
+    for (const HostNumber host : world.all_hosts()) kill_host(host);
+    wait(5s);
+  }
+  void restore() {
+    stop_all();
+    for (const DiskNumber disk : {kA, kB}) swap_disk(disk, copies_[disk]);
+    wait(1s);
+  }
+  bool maintain() { return Maintainer(world, kWitness, {}).await(); }
+  void start_without_c() {
+    kill_disk(kC);
+    ASSERT_TRUE(start_all());
+  }
+
+ private:
+  std::vector<Storage> copies_;
+};
+
+TEST(RestoredWills, AreBroughtUpToDateByAMaintenance) {
+  for (const bool missed_one : {false, true}) {
+    SCOPED_TRACE(missed_one);
+    Backup cluster;
+    cluster.take();
+    if (missed_one) {
+      cluster.stop_all();
+      ASSERT_TRUE(cluster.maintain() && cluster.start_all());
+    }
+    cluster.run_guest(kHolder, "db", "x");
+    cluster.restore();
+    ASSERT_TRUE(cluster.maintain());
+
+    cluster.start_without_c();
+    EXPECT_THAT(cluster.names(kRival), testing::ElementsAre("db"));
+    EXPECT_EQ(cluster.body(kRival, "db"), "x");
+  }
+}
+
+TEST(RestoredWills, GetTheirReceiptsWhereverTheRunIsKilled) {
+  bool was_killed = true;
+  for (uint32_t nth = 1; was_killed; nth += 3) {
+    SCOPED_TRACE(nth);
+    Backup cluster;
+    for (const char* guest : {"db", "found"}) cluster.run_guest(kHolder, guest, "x");
+    cluster.bury(kHolder);
+    cluster.take();
+    ASSERT_THAT(cluster.acquire(kRival, "found", 1min), granted());
+    ASSERT_TRUE(cluster.define(kRival, "found", "y"));
+    ASSERT_TRUE(cluster.release(kRival, "found"));
+    cluster.run_guest(kRival, "web", "z");
+    cluster.restore();
+    {
+      Maintainer run(cluster.world, kWitness, {});
+      was_killed =
+          run.upon_write(nth, [&] { run.kill(); }, [](DiskNumber) { return Layout::scratch(); });
+    }
+    ASSERT_TRUE(cluster.maintain());
+
+    cluster.start_without_c();
+    EXPECT_THAT(cluster.names(kWitness), testing::UnorderedElementsAre("db", "web"));
+  }
+}
+
+TEST(RestoredWills, SoAreCordonsAndEvents) {
+  Backup cluster;
+  cluster.take();
+  cluster.reboot(kRival, {.follows_cordons = true});
+  ASSERT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
+  const Cluster shape = cluster.node(kRival).vitals().cluster.value();
+  const std::string name = cluster.view(kRival).hosts.at(0).name;
+  Daemon& daemon = cluster.world.boot(kRival)->daemon();
+  daemon.process().run([&] { daemon.node().set_cordon(name, true, [](const auto&) {}); });
+  cluster.restore();
+  // Simulated hosts keep no events.
+  Storage with_events = cluster.contents(kC);
+  events::EventPage head;
+  for (int count = 0; count < 100; ++count) {
+    if (const auto full = append_to(head, {"join", "a", "joined"}, shape, 1))
+      with_events.write(full->first, *full->data);
+  }
+  const Range log{shape.layout.event_head(1)};
+  with_events.write(log.first, *encode_page(head, shape, log.first).data);
+  cluster.swap_disk(kC, with_events);
+  cluster.wait(1s);
+
+  const auto agree = [&](Range range) {
+    const auto on = [&](DiskNumber disk) {
+      return *cluster.contents(disk).read(range.first, range.count);
+    };
+    return on(kA) == on(kC) && on(kB) == on(kC);
+  };
+  const std::array ranges{Layout::kCordons, log, shape.layout.event_ring(1)};
+  ASSERT_TRUE(std::ranges::none_of(ranges, agree));
+  ASSERT_TRUE(cluster.maintain());
+  EXPECT_TRUE(std::ranges::all_of(ranges, agree));
+}
+
+}  // namespace
+}  // namespace tenure::sim
