@@ -9,8 +9,6 @@ import struct
 import subprocess
 import termios
 
-import pytest
-
 from onlooker import (HEADER, area_sector, disk_options, door_sector, holders, outside, overwrite,
                       record_sector, take)
 from small_cluster import eventually
