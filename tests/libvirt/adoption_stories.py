@@ -1,5 +1,6 @@
 """Guests that were started with no lock manager."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -68,6 +69,24 @@ def test_one_of_three_copies_is_adopted_under_load_while_the_disks_stall(unlocke
 
 
 @pytest.mark.parametrize("automatic", [False])
+def test_adopt_needs_a_free_lease_for_a_guest_whose_images_have_none(unlocked_site):
+    site = unlocked_site
+    alpha, beta, _ = site.hosts
+    for host in alpha, beta:
+        host.unname_images(local=True)
+        start(site, host)
+    beta.virsh("create", xml=guest("bare", disk(site.data)))
+    beta.virsh("create", xml=guest("rival", lease("vm")))
+    assert alpha.tenure("adopt").returncode == 0
+
+    done = beta.tenure("adopt")
+    assert done.returncode == 1
+    assert 'bare: not adopted: it writes to disk "vda", and has no <lease>' in done.stdout
+    assert 'rival: not adopted: lease "guests/vm": held by host' in done.stdout
+    assert len(beta.guest_problems()) == 3
+
+
+@pytest.mark.parametrize("automatic", [False])
 def test_adopt_says_which_guests_it_cannot_protect(unlocked_site):
     site = unlocked_site
     alpha, beta, _ = site.hosts
@@ -82,7 +101,7 @@ def test_adopt_says_which_guests_it_cannot_protect(unlocked_site):
     assert done.returncode == 1
     assert "bare: adopted" in done.stdout  # By its image's own lease.
     assert "paused: adopted" in done.stdout
-    assert "vm: not adopted: held by host" in done.stdout
+    assert re.search(f'vm: not adopted: held by host.* It guards "{site.boot.path}"', done.stdout)
     assert len(beta.guest_problems()) == 1
 
     beta.virsh("destroy", "vm")

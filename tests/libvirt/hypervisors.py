@@ -192,7 +192,8 @@ class Hypervisor:
         return self._lab.spawn(self.number, *self._inside(), self._bin_dir / "tenure", *words)
 
     def start_ha(self):
-        return self._lab.spawn(self.number, *self._inside(), self._bin_dir / "tenure-ha")
+        return self._lab.spawn(self.number, *self._inside(), self._bin_dir / "tenure-ha",
+                               "--config", "/etc/tenure/tenure.toml")
 
     def definitions(self):
         return definitions_at(self._lab.host(self.number)["socket"])

@@ -9,8 +9,8 @@ from hypervisors import disk, guest, lease, own_lease
 from lab import wait_until
 from small_cluster import WRONG_RELEASE_SHOWS, RawClient
 from steps import (FAULTS, HELD_BY, KEPT_BY, MOVED_ON, REFUSED, add_load, always_starting,
-                   automatic_lease, await_holder, migrating, migration, start, turns,
-                   with_automatic_leases)
+                   assert_kept_out, automatic_lease, await_holder, migrating, migration, start,
+                   turns, with_automatic_leases)
 
 
 def test_live_migrations_succeed_while_a_third_host_keeps_starting_the_guest(either_site):
@@ -47,11 +47,11 @@ def test_a_paused_guest_keeps_its_lease_and_resumes(site):
     alpha, beta, _ = site.hosts
     start(site, alpha)
     alpha.virsh("suspend", "vm")
-    assert KEPT_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, KEPT_BY)
 
     alpha.virsh("resume", "vm")
     site.boot.await_writes(alpha)
-    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, HELD_BY)
     assert site.boot.writers() == ["alpha"]
 
 
@@ -184,7 +184,7 @@ def test_a_guest_that_arrived_paused_migrates_again_only_after_a_resume(site):
     await_holder(site, beta)
     assert "Resume the guest before it migrates again" in beta.refusal(*migration(gamma))
     assert beta.state("vm") == "paused"
-    assert HELD_BY in alpha.refusal("create", xml=site.vm)
+    assert_kept_out(site, alpha, HELD_BY)
 
     beta.virsh("resume", "vm")
     site.boot.await_writes(beta)

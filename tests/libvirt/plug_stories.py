@@ -5,8 +5,8 @@ import time
 import pytest
 from hypervisors import disk, file_disk, guest, lease, network_disk
 from lab import wait_until
-from steps import (HELD_BY, REFUSED, automatic_lease, await_free, migration, reboot, snapshot,
-                   start, turns, with_automatic_leases, with_leases)
+from steps import (HELD_BY, REFUSED, assert_kept_out, automatic_lease, await_free, migration,
+                   reboot, snapshot, start, turns, with_automatic_leases, with_leases)
 
 
 def test_a_lease_can_be_plugged_in_and_out(site):
@@ -19,7 +19,7 @@ def test_a_lease_can_be_plugged_in_and_out(site):
     alpha.virsh("detach-device", "vm", xml=lease("extra"))
     beta.virsh("create", xml=rival)
     assert REFUSED in alpha.refusal("attach-device", "vm", xml=lease("extra"))
-    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, HELD_BY)
 
 
 def test_a_disk_can_be_plugged_in_and_out(automatic_site):
@@ -87,7 +87,7 @@ def test_a_lease_can_be_unplugged_after_a_reboot(site):
     reboot(site, alpha)
     alpha.virsh("detach-device", "vm", xml=lease("extra"))
     beta.virsh("create", xml=guest("rival", lease("extra")))
-    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, HELD_BY)
 
 
 def test_a_guests_only_disk_can_be_unplugged_after_a_reboot(automatic_site):
@@ -132,7 +132,7 @@ def test_a_running_guest_keeps_its_only_lease(defined_site):
     alpha, beta, _ = site.hosts
     start(site, alpha)
     assert "the last lease" in alpha.refusal("detach-device", "vm", "--live", xml=lease("vm"))
-    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, HELD_BY)
     assert turns(site.boot) == ["alpha"]
 
 

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hypervisors import LOCK_MANAGER, QEMU_CONF, disk, guest, lease
 from lab import is_running, wait_until
-from steps import HELD_BY, REFUSED, always_starting, migrating, migration, start, with_leases
+from steps import (HELD_BY, REFUSED, always_starting, assert_kept_out, migrating, migration, start,
+                   with_leases)
 
 
 def test_no_guest_resumes_or_starts_while_the_daemon_is_down(site):
@@ -65,7 +66,7 @@ def test_a_pause_that_misses_the_daemon_keeps_the_lease_held(site):
     assert REFUSED in alpha.refusal("resume", "vm")
 
     site.lab.wait_for("resumed")
-    assert HELD_BY in beta.refusal("create", xml=site.vm)
+    assert_kept_out(site, beta, HELD_BY)
     alpha.virsh("resume", "vm")
     site.boot.await_writes(alpha)
 

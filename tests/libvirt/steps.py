@@ -9,11 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import pytest
+from hypervisors import guest, lease
 from lab import wait_until
 
 REFUSED = "Failed to acquire lock: Tenure: "
-HELD_BY = REFUSED + "held by host"
-KEPT_BY = REFUSED + "kept for a handover by host"
+HELD_BY = "held by host"
+KEPT_BY = "kept for a handover by host"
 MOVED_ON = "the lease has moved on"
 FAULTS = [("slow", dict(disks=[0, 1, 2], latency_ms=50, jitter_ms=50)),
           ("stall", dict(disks=[0])),
@@ -41,6 +42,14 @@ def await_free(host, name):
 def start(site, host, xml=None):
     host.virsh("create", xml=xml or site.vm)
     site.boot.await_writes(host)
+
+
+def assert_kept_out(site, host, why):
+    """The image's own lease refuses the guest first. Its <lease> must refuse too."""
+    refusal = host.refusal("create", xml=site.vm)
+    assert REFUSED + why in refusal and f'It guards "{site.boot.path}"' in refusal
+    refusal = host.refusal("create", xml=guest("diskless", lease("vm")))
+    assert f'{REFUSED}lease "guests/vm": {why}' in refusal
 
 
 def migration(destination, *options):
