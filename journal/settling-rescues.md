@@ -15,6 +15,7 @@ A lost guest left the list at an ordinary grant, or after either of two timers o
 | `tenure-ha` | The start command, by exiting with 0 |
 | libvirt, for `tenure-ha` or by hand | The hook too, by marking or publishing the definition |
 | A rescuer that has died, hangs or does not attend | `tenure run` or the next `tenure-ha`, after 10 s |
+| `tenure run --definition`, by hand | Its definition, once that is saved |
 | An ordinary client | The client, by not disowning its grant |
 
 In the third row, a guest that fails after those 10 s counts as one that ran and crashed. Nothing is left that knows better.

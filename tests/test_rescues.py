@@ -1,5 +1,6 @@
 """A lost guest leaves the list only when its starter says that it runs."""
 
+import os
 import signal
 import subprocess
 import time
@@ -20,8 +21,8 @@ cd "$(dirname "$0")"
 mkdir tried || exit 1
 echo $$ >starter
 until [ -e go ] || ! [ -e "$0" ]; do sleep 0.05; done
-"$1" run "$TENURE_LEASE" -- sh -c 'touch runs; while [ -e runs ]; do sleep 0.05; done
-                                   touch ended; exit 1' &
+"$1" run "$TENURE_LEASE" -- sh -c 'echo $$ >guest; touch runs
+                                   while [ -e runs ]; do sleep 0.05; done; exit 1' &
 echo $! >pid
 until [ -e up ] || ! [ -e "$0" ]; do sleep 0.05; done
 """
@@ -50,7 +51,16 @@ class Start:
 
     def crash(self):
         (self.folder / "runs").unlink()
-        eventually((self.folder / "ended").exists)
+        self.await_end("guest")
+
+    def succeed(self):
+        (self.folder / "up").touch()
+        self.await_end("starter")
+
+    def await_end(self, process):
+        """Returns once its parent has seen that."""
+        pid = int((self.folder / process).read_text())
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
 
     def is_lost(self):
         return lost(self.host).get("vm", {}).get("definition") == "ready"
@@ -83,18 +93,53 @@ def test_a_guest_that_ends_while_the_daemon_is_away_has_failed_to_start(start):
     eventually(start.is_lost)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T683")
-def test_one_that_is_stopped_then_after_its_start_succeeded_stays_so(start):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["crash", "pause"])
+def test_one_that_is_stopped_then_after_its_start_succeeded_stays_so(start, fault):
+    start.launch()
+    start.host.daemon.send_signal(fault)
+    start.succeed()
+    start.crash()
+    if fault == signal.SIGKILL:
+        start.host.daemon.wait()
+        start.host.start_daemon()
+    else:
+        start.host.daemon.send_signal(signal.SIGCONT)
+    log = start.folder / "log"
+    eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
+    assert "failed to start" not in log.read_text()
+    eventually(lambda: start.host.status("vm")["leases"][0]["state"] == "free")
+    assert not lost(start.host)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R422")
+def test_so_does_one_whose_holder_is_killed(start):
     start.launch()
     start.host.daemon.kill()
     start.host.daemon.wait()
-    (start.folder / "up").touch()
-    eventually(lambda: not running(int((start.folder / "starter").read_text())))
-    start.crash()
+    start.succeed()
+    os.kill(int((start.folder / "pid").read_text()), signal.SIGKILL)
+    (start.folder / "runs").unlink()
+    eventually(lambda: not running(int((start.folder / "guest").read_text())))
     start.host.start_daemon()
     log = start.folder / "log"
     eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
     assert "failed to start" not in log.read_text()
+
+
+def test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own(cluster, tmp_path):
+    """It is stopped as it waits behind a reader, so it never hears of its grant."""
+    host = lose(cluster, tmp_path, "vm")
+    reader = host.hold("--shared", "vm", "--wait", "30")
+    run = host.start_tenure("run", "vm", "--wait", "600", "--definition", tmp_path / "old", "--",
+                            "true")
+    assert "waiting" in run.stderr.readline()
+    eventually(lambda: "tenure_leases_waiting 1" in host.tenure("metrics").stdout)
+    run.send_signal(signal.SIGSTOP)
+    reader.terminate()
+    eventually(lambda: host.status("vm")["leases"][0]["state"] == "held")
+    run.kill()
+    eventually(lambda: host.status("vm")["leases"][0]["state"] == "free")
+    assert lost(host).get("vm", {}).get("definition") == "ready"
 
 
 def test_a_command_takes_its_rescue_only_once_it_has_its_other_leases(cluster, python, tmp_path):

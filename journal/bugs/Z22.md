@@ -1,12 +1,12 @@
-# Z22. A host that dies just before it takes a lost guest's lease leaves it with no definition
+# Z22. An ordinary request for a lost guest's lease can end its definition, though it was not granted
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc`
 - **Found by:** the fix of [Z21](Z21.md)
-- **Known issue:** If a lost guest is started by hand without libvirt, and that host dies or loses its disks for good during the last write before the grant, the lease stays in `tenure lost` with no definition. `tenure-ha` does not restart it, so start it again by hand. Rescues and starts by libvirt are not affected.
+- **Known issue:** A plain `acquire` or `tenure run` of a lost guest's lease ends its definition. It may do so even if it fails, should its host die or lose its disks for good just then. Start that guest by hand. Rescues, `tenure run --definition` and libvirt are not affected.
 
-**This is the price of Z21's fix.** It showed in 3 of 5,800 seeds with guests.
+**This is the price of Z21's fix.** It showed in 3 of 5,800 seeds with guests. The part that concerns starts by hand is fixed: see [R420](R420.md).
 
 ## How it showed
 
@@ -14,15 +14,18 @@ By reading, and then in its story.
 
 ## Cause
 
-The disks look the same whether the host died just before the grant or just after it. Only in the first case is the old definition still right.
+An ordinary holder may change the image at once, and need tell nobody. So the end of the old definition must be on a majority of disks before the grant returns.
 
-## Options
+## Why nothing can be done
+
+Take the last write before the grant, whatever it is. In one run its replies arrive, the holder changes the image, and the host reaches no lock disk again. In another the replies are lost, the request fails, and the host reaches no disk again.
+Hosts talk only through the disks, which are the same in both. The old definition could corrupt the image in the first, so it must end in the second too.
 
 | Option | It costs |
 | --- | --- |
 | Keep the definition | Z21: a guest can be started from one that is out of date. |
-| **End it** | A guest that stays down until its starter, who had no grant, tries again. |
-| List it as changing | The same, but `tenure-ha` would name the guest. A definition would then outlast its grant. |
+| Keep it if a majority lacks the trial | The story would pass, but not with the replies lost in the place of the requests. |
+| Never refuse once that write is sent | The host expires all the same, and the guest stays down. |
+| **End it** | The asker gets the effect that it asked for, with no grant. |
 
-A start by libvirt is now a rescue ([K354](K354.md)), since its hook ends the old definition before the start returns. For other clients that would change what a grant means: see [who says that a guest runs](../settling-rescues.md).
-`tenure run --definition` could do the same, as it defines the lease before its command starts. That is left to try.
+The seeds excuse a missing definition only if such an asker's host died before it had taken its trial back. A start that is a rescue has no excuse.

@@ -44,7 +44,8 @@ Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, m
                               .wait_us = static_cast<uint64_t>(std::max(wait, kNoWait).count()),
                               .together = together,
                               .packed = std::move(leases),
-                              .images = open->images};
+                              .images = open->images,
+                              .guest = guest_};
   const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
   return check_count(count)
       .and_then([&] { return conversation_.start(id, request, handler); })

@@ -21,6 +21,8 @@ class Acquires {
   Expected<wire::Id> start(std::shared_ptr<const wire::Packed> leases,
                            std::chrono::microseconds wait, bool together, Caller caller,
                            OnDecisions on_decisions);
+  // For every later request: see wire::Acquire::guest.
+  void name_guest(std::string lease) { guest_ = std::move(lease); }
   // These two return whether that was an open acquire.
   bool cancel(wire::Id id);
   bool abandon(wire::Id id);
@@ -57,6 +59,7 @@ class Acquires {
 
   Conversation& conversation_;
   Holdings& holdings_;
+  std::string guest_;
   std::map<wire::Id, std::shared_ptr<Open>> open_;
   std::map<wire::Id, wire::Id> asked_again_;  // The latest ID, by the first.
 };

@@ -109,7 +109,15 @@ Expected<> AsyncClient::rescue(const LostLease& lease, Client::Wait wait, OnTerm
 }
 
 Expected<> AsyncClient::settle(std::string lease, uint64_t generation, OnDone done) {
-  return impl_->call(wire::AboutLost{0, Action::kSettle, std::move(lease), generation},
+  return settle_as_of(std::move(lease), generation, {}, std::move(done));
+}
+
+Expected<> AsyncClient::settle_as_of(std::string lease, uint64_t generation,
+                                     std::chrono::microseconds up_at, OnDone done) {
+  return impl_->call(wire::AboutLost{.action = Action::kSettle,
+                                     .lease = std::move(lease),
+                                     .generation = generation,
+                                     .up_at_us = static_cast<uint64_t>(up_at.count())},
                      std::move(done));
 }
 

@@ -45,11 +45,15 @@ bool Rescuers::is_attended(const OpenRescue& rescue) const {
   return rescuer != nullptr && rescuer->generation == rescue.generation && rescuer->attends;
 }
 
-bool Rescuers::hand_back(const std::string& lease) {
+bool Rescuers::is_taken_and_attended(const std::string& lease) const {
   const auto is_it = [&](const OpenRescue& open) {
     return open.name == lease && open.taken && is_attended(open);
   };
-  if (of(lease) == nullptr || std::ranges::none_of(lost_.rescues(), is_it)) return false;
+  return of(lease) != nullptr && std::ranges::any_of(lost_.rescues(), is_it);
+}
+
+bool Rescuers::hand_back(const std::string& lease) {
+  if (!is_taken_and_attended(lease)) return false;
   lost_.reserve_again(lease);
   return true;
 }

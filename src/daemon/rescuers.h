@@ -31,6 +31,7 @@ class Rescuers {
   // Null if it has none.
   const Rescuer* of(const std::string& lease) const;
   bool is_attended(const OpenRescue& rescue) const;
+  bool is_taken_and_attended(const std::string& lease) const;
 
   // In the place of a release, by a taker that wrote nothing. False unless a rescuer attends it.
   bool hand_back(const std::string& lease);

@@ -25,7 +25,8 @@ class LocalDaemon {
 
   virtual Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) = 0;
   virtual Task<Expected<Definition>> definition(std::string lease, uint64_t generation) = 0;
-  virtual Task<Expected<>> settle(std::string lease, uint64_t generation) = 0;
+  // `up_at` is when its start succeeded, or Time() if it has not.
+  virtual Task<Expected<>> settle(std::string lease, uint64_t generation, Time up_at) = 0;
   virtual Task<Expected<>> give_back(std::string lease, uint64_t generation) = 0;
   virtual Task<Expected<std::vector<OpenRescue>>> open_rescues() = 0;
   virtual Task<Expected<>> record_rescue(LostLease guest, bool runs) = 0;

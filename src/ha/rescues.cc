@@ -77,7 +77,7 @@ Task<> Rescues::rescue(LostLease guest) {
   bool runs = false;
   if (won) {
     rescue.won = true;
-    const Result<> started = co_await start(rescue, *won);
+    const Result<Time> started = co_await start(rescue, *won);
     if (started) {
       // The next need not wait for the disks.
       rescue.started = kLongAgo;
@@ -85,8 +85,7 @@ Task<> Rescues::rescue(LostLease guest) {
     } else {
       scheduler_.log(LogLevel::kWarning, "failed to start {}: {}", title, started.error());
     }
-    runs = co_await conclude(guest.name, *won,
-                             started ? kLongAgo : proved_alive(guest.name, scheduler_.now()));
+    runs = co_await conclude(guest.name, *won, started ? std::optional(*started) : std::nullopt);
     if (runs) scheduler_.log(LogLevel::kInfo, "started {}", title);
     if (runs) record(guest, true);
     if (started && !runs)
@@ -127,7 +126,7 @@ Task<Expected<uint64_t>> Rescues::win(Rescue& rescue) {
   co_return won;
 }
 
-Task<Result<>> Rescues::start(Rescue& rescue, uint64_t generation) {
+Task<Result<Time>> Rescues::start(Rescue& rescue, uint64_t generation) {
   const auto goes_first = [&](const auto& other) {
     return (other.second.won || !other.second.is_late) && other.second.started == kNever &&
            other.second.guest.guest.priority > rescue.guest.guest.priority;
@@ -155,9 +154,11 @@ Task<Result<>> Rescues::start(Rescue& rescue, uint64_t generation) {
       scheduler_, scheduler_.now() + std::chrono::seconds(config_.start_timeout),
       hypervisor_.start(lease, generation, std::move(*definition)));
   if (!started) co_return failure("that took over {} s", config_.start_timeout);
-  if (*started && !co_await await_taker(lease, generation))
+  if (!*started) co_return failure("{}", started->error());
+  const Time up_at = scheduler_.now();
+  if (!co_await await_taker(lease, generation))
     co_return failure("its command succeeded, but nothing took its lease");
-  co_return *started;
+  co_return up_at;
 }
 
 // It had at the claim, but other guests may have come since. Those behind this one do not count.
@@ -197,14 +198,15 @@ Task<bool> Rescues::await_taker(std::string lease, uint64_t generation) {
   co_return false;
 }
 
-// Settles the rescue if a process holds its lease at `proved`, and gives it back if none does.
-// Returns whether the guest runs.
-Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Time proved) {
+// Settles the rescue if a process holds its lease once the guest is up or has proved to run, and
+// gives it back if none does. Returns whether the guest runs.
+Task<bool> Rescues::conclude(std::string lease, uint64_t generation, std::optional<Time> up_at) {
+  const Time proved = up_at.value_or(proved_alive(lease, scheduler_.now()));
   while (const std::optional<OpenRescue> open = co_await find_open(lease, generation)) {
     if (!open->taken) {
       if (co_await daemon_.give_back(lease, generation)) co_return false;
     } else if (scheduler_.now() >= proved) {
-      if (co_await daemon_.settle(lease, generation)) co_return true;
+      if (co_await daemon_.settle(lease, generation, up_at.value_or(Time()))) co_return true;
     }
     co_await scheduler_.sleep(kLongestPoll);
   }
@@ -216,8 +218,7 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Time proved
 // An earlier copy of this program was starting these when it ended.
 Task<> Rescues::adopt_open_rescues() {
   const auto adopt = [](Rescues& self, OpenRescue open) -> Task<> {
-    const Time proved = proved_alive(open.name, self.scheduler_.now());
-    if (!co_await self.conclude(open.name, open.generation, proved)) co_return;
+    if (!co_await self.conclude(open.name, open.generation, std::nullopt)) co_return;
     self.scheduler_.log(LogLevel::kInfo, "found that {} has started", in_quotes(open.name));
     self.record({.name = open.name, .generation = open.generation}, true);
   };

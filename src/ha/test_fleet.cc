@@ -219,7 +219,8 @@ Task<Expected<Definition>> TestFleet::Host::definition(std::string lease, uint64
   co_return Definition{fleet_.by_name_[lease]->lease.guest};
 }
 
-Task<Expected<>> TestFleet::Host::settle(std::string lease, uint64_t /*generation*/) {
+Task<Expected<>> TestFleet::Host::settle(std::string lease, uint64_t /*generation*/,
+                                         Time /*up_at*/) {
   Guest& guest = *fleet_.by_name_[lease];
   EXPECT_EQ(guest.state, Guest::kStarting) << lease << " does not run";
   guest.state = Guest::kRunning;

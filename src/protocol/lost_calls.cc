@@ -169,6 +169,14 @@ bool LostCalls::note_taker(const std::string& lease, Taker taker) {
   return leases_.lost() != nullptr && leases_.lost()->note_taker(lease, taker);
 }
 
+void LostCalls::note_run(const std::string& lease, Time began, Time ended) {
+  if (leases_.lost() != nullptr) leases_.lost()->note_run(lease, began, ended);
+}
+
+void LostCalls::note_start(const std::string& lease, Generation generation, Time up_at) {
+  if (leases_.lost() != nullptr) leases_.lost()->note_start(lease, generation, up_at);
+}
+
 bool LostCalls::is_relisting(const std::string& lease) const {
   return leases_.lost() != nullptr && leases_.lost()->is_relisting(lease);
 }

@@ -18,6 +18,8 @@ using Answered = tl::expected<T, AcquireResult>;
 
 // How far the client has come that was granted a lost lease.
 enum class Taker : uint8_t { kUnanswered, kRuns, kEnded };
+// For a client to say that it has given up on its grant, or that a guest has started or ended.
+inline constexpr Duration kTimeToHear = 2s;
 
 // A node's calls on lost leases and definitions, which tenure/async_client.h describes. A rescue is
 // an acquire with `if_lost`. No callback runs from inside its call.
@@ -48,6 +50,9 @@ class LostCalls {
   // A grant that ends unanswered leaves its lease lost, and a rescue is settled only while its
   // taker runs. Returns false if nothing depends on that.
   bool note_taker(const std::string& lease, Taker taker);
+  // A guest that has ended may still be settled, if its command ran when its rescuer found it up.
+  void note_run(const std::string& lease, Time began, Time ended);
+  void note_start(const std::string& lease, Generation generation, Time up_at);
   // A guest that is taken back must not hear of that while this holds, or it could die unlisted.
   bool is_relisting(const std::string& lease) const;
   // For a rescue whose taker has ended and wrote nothing. It waits for the next.

@@ -54,7 +54,7 @@ auto fields(OneOf<Located> auto& v) {
                   at.mount.source, at.mount.folder, at.mount.kind, at.mount.address, at.handle);
 }
 auto fields(OneOf<Acquire> auto& v) {
-  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images);
+  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images, v.guest);
 }
 auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Written> auto& v) {
@@ -69,7 +69,9 @@ auto fields(OneOf<Release> auto& v) {
   return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins, v.children);
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
-auto fields(OneOf<Flush> auto& v) { return std::tie(v.id, v.written, v.succeeded, v.devices); }
+auto fields(OneOf<Flush> auto& v) {
+  return std::tie(v.id, v.written, v.succeeded, v.devices, v.began_us, v.ended_us);
+}
 auto fields(OneOf<AskStatus> auto& v) {
   return std::tie(v.id, v.leases, v.images, v.only_images, v.most_listed, v.only_holders);
 }
@@ -122,7 +124,7 @@ auto fields(OneOf<OpenRescue> auto& v) {
 }
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
-                  v.wait_us, v.power_cuts);
+                  v.wait_us, v.power_cuts, v.up_at_us);
 }
 auto fields(OneOf<LostReply> auto& v) {
   return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
@@ -136,7 +138,7 @@ concept Record = requires(T& value) { fields(value); };
 template <typename T>
 constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
 template <>
-constexpr size_t kOptionalFields<Flush> = 3;
+constexpr size_t kOptionalFields<Flush> = 5;
 template <>
 constexpr size_t kOptionalFields<Located> = 1;
 template <>
@@ -162,7 +164,7 @@ constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>
 constexpr size_t kOptionalFields<Hello> = 5;
 template <>
-constexpr size_t kOptionalFields<Acquire> = 3;
+constexpr size_t kOptionalFields<Acquire> = 4;
 template <>
 constexpr size_t kOptionalFields<LeaseRequest> = 5;
 template <>
@@ -174,7 +176,7 @@ constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
 constexpr size_t kOptionalFields<LostLease> = 1;
 template <>
-constexpr size_t kOptionalFields<AboutLost> = 1;
+constexpr size_t kOptionalFields<AboutLost> = 2;
 
 }  // namespace
 }  // namespace tenure::wire

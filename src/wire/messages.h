@@ -50,6 +50,7 @@ struct Acquire {
   std::vector<uint32_t> decided;  // If it is sent again: the leases that have had their result.
   std::shared_ptr<const Packed> packed;  // If set, it is sent in the place of `leases`.
   std::vector<Located> images;
+  std::string guest;  // The lease, if any, that the client will define before it writes anything.
 
   size_t size() const { return packed ? packed->size() : leases.size(); }
 };
@@ -137,6 +138,8 @@ struct Flush {
   Written written;
   bool succeeded = false;
   std::vector<uint64_t> devices;  // The block devices that the command and its leases name.
+  uint64_t began_us = 0;          // The command's run, by CLOCK_MONOTONIC_RAW.
+  uint64_t ended_us = 0;
 };
 struct Cordon {
   Id id = 0;
@@ -234,9 +237,10 @@ struct AboutLost {
   uint64_t generation = 0;  // For kWatch, the token that was seen.
   LostQuery query;
   Definition definition;
-  std::vector<uint32_t> image_disks;  // The rest are for kRescue.
+  std::vector<uint32_t> image_disks;  // These three are for kRescue.
   uint64_t wait_us = 0;
   uint32_t power_cuts = 0;
+  uint64_t up_at_us = 0;  // For kSettle: see AsyncClient::settle_as_of.
 };
 
 struct Decision {

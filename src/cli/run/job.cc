@@ -137,6 +137,14 @@ LeftMounts mounts_of(const Job& job) {
   return images.empty() ? LeftMounts(named_devices(job)) : LeftMounts::on_images(images);
 }
 
+// If the guest is lost, it then keeps its old definition until the new one has been saved.
+Expected<> name_guest(Client& client, const Job& job) {
+  return SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
+    if (job.definition) turn.core().acquires.name_guest(known_as(job.leases.front()));
+    return Expected<>();
+  });
+}
+
 // A rescue keeps its definition. To save the same again would settle it before it has started.
 Expected<> define(Client& client, const Job& job, uint64_t generation) {
   if (!job.definition) return {};
@@ -212,9 +220,12 @@ wire::Written written_by(const Job& job, const Ending& ending, const WriteTally&
 // It asks on the holder's own connection, since the daemon may admit no other.
 Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
                         const WriteTally& before) {
-  const wire::Flush request{.written = written_by(job, ending, before),
-                            .succeeded = ending.writes == Writes::kEnded,
-                            .devices = numbers_of(named_devices(job))};
+  const wire::Flush request{
+      .written = written_by(job, ending, before),
+      .succeeded = ending.writes == Writes::kEnded,
+      .devices = numbers_of(named_devices(job)),
+      .began_us = static_cast<uint64_t>(ending.began.time_since_epoch().count()),
+      .ended_us = static_cast<uint64_t>(ending.ended.time_since_epoch().count())};
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) -> Expected<> {
     const auto answer = std::make_shared<std::optional<Expected<>>>();
     const auto answered = [&] { return answer->has_value(); };
@@ -289,6 +300,7 @@ int carry_out(const std::string& socket, const Job& job) {
   Client& client = *connected;
   if (const Expected<> fits = check_notice(client, job, deadline); !fits)
     return report(fits.error());
+  if (const Expected<> named = name_guest(client, job); !named) return report(named.error());
   const auto generations = job.rescued || job.leases.front().presents != 0
                                ? take_over(client, job, deadline)
                                : acquire_all(client, job.leases, deadline);

@@ -17,6 +17,7 @@
 #include "cli/messages.h"
 #include "cli/run/keeper.h"
 #include "cli/run/lent_socket.h"
+#include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
 #include "platform/processes.h"
 #include "platform/small_files.h"
@@ -86,6 +87,7 @@ bool reap(const std::string& program, std::optional<pid_t>& command, Ending& end
     if (waitid(P_ALL, 0, &next, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0) return false;
     const pid_t ended = next.si_pid;
     if (ended == 0) return true;
+    ending.ended = host_now();
     ending.had_grandchildren = ending.had_grandchildren || may_have_had_children(ended);
     note_program(ended, program, ending);
     int status = 0;
@@ -110,6 +112,7 @@ class Watch {
     // Orphans become our children, wherever they go.
     prctl(PR_SET_CHILD_SUBREAPER, 1);
     const Result<FileDescriptor> lent = lend_socket(command_.socket);
+    ending_.began = host_now();
     pid_t child = 0;
     const int error = lent ? spawn(command_.words, commands_mask, child) : 0;
     if (!lent || error != 0) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "cli/run/left_mounts.h"
 #include "tenure/canceller.h"
 #include "tenure/types.h"
@@ -18,6 +19,8 @@ struct Ending {
   bool changed_program = false;    // The command became another, as chroot and nsenter do.
   bool ran_mount = false;
   bool same_mounts = false;  // No file system has become writable since it began.
+  Time began{};
+  Time ended{};  // With its last process.
 };
 
 struct Command {

@@ -38,8 +38,8 @@ LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field,
 }
 
 Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
-  const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts] =
-      request;
+  const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts,
+               up_at_us] = request;
   LostCalls& calls = host_.lost();
   std::erase_if(watches_, [](const auto& watch) { return watch.second.done(); });
   if (watches_.contains(id) || rescues_.contains(id)) return failure("that request ID is in use");
@@ -90,6 +90,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
     case Action::kRescue:
       return rescue(request, peer.pid());
     case Action::kSettle:
+      if (up_at_us != 0) calls.note_start(lease, generation, Time(Duration(up_at_us)));
       calls.settle(lease, generation, confirm(id));
       return {};
     case Action::kGiveBack:
@@ -109,12 +110,30 @@ Task<> LostRequests::watch(wire::Id id, uint64_t seen) {
 }
 
 void LostRequests::once_relisted(std::vector<std::string> leases, std::function<void()> done) {
-  relisting_.spawn(await_relisted(std::move(leases), std::move(done)));
+  tasks_.spawn(await_relisted(std::move(leases), std::move(done)));
 }
 
 Task<> LostRequests::await_relisted(std::vector<std::string> leases, std::function<void()> done) {
   for (const std::string& lease : leases) {
     while (host_.lost().is_relisting(lease) && !host_.expired()) co_await scheduler_.sleep(2ms);
+  }
+  done();
+}
+
+void LostRequests::note_run(const std::string& lease, const wire::Flush& flush) {
+  if (host_.rescuers().of(lease) == nullptr) return;
+  host_.lost().note_run(lease, Time(Duration(flush.began_us)), Time(Duration(flush.ended_us)));
+  awaited_[lease] = scheduler_.now() + kTimeToHear;
+}
+
+void LostRequests::once_rescuers_are_heard(std::function<void()> done) {
+  tasks_.spawn(await_rescuers(std::move(done)));
+}
+
+Task<> LostRequests::await_rescuers(std::function<void()> done) {
+  for (const auto& [lease, until] : std::exchange(awaited_, {})) {
+    while (scheduler_.now() < until && host_.rescuers().is_taken_and_attended(lease))
+      co_await scheduler_.sleep(20ms);
   }
   done();
 }

@@ -232,6 +232,7 @@ class Session {
   wire::Id last_heard_ = 0;
   bool ended_ = false;  // No request can come.
   bool flushing_ = false;
+  std::string guest_;  // As in the last wire::Acquire.
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
   // Each share is a grant of its own, and the oldest comes first.

@@ -42,6 +42,7 @@ void Session::handle(wire::Acquire& request) {
   }
 
   peer_->enclose();
+  guest_ = peer_->privileged() ? std::move(request.guest) : "";
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
   const Locations images = locations_in(std::move(request.images));
   if (!request.together) return acquire_each(id, request.leases, images, wait, settled);
@@ -185,6 +186,7 @@ Result<WantedLease> Session::admit(const LeaseRequest& lease, const Location* im
   if (!request) return failure("{}", request.error());
   request->lease = known_as(lease);
   request->user = peer_->user().for_offers();
+  request->starts_guest = request->lease == guest_;
   request->takes_back = own_offers(*request).contains(request->lease);
 
   using enum WantedLease::Naming;

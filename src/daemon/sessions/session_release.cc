@@ -154,13 +154,16 @@ void Session::handle(wire::Flush& request) {
   if (std::exchange(flushing_, true))
     return refuse_if_failed(id, failure("a client may have one flush open"));
   const auto answer = [this, id](std::optional<Error> error) {
-    flushing_ = false;
-    connection_.send(wire::Done{id, std::move(error)});
+    lost_.once_rescuers_are_heard([this, id, error = std::move(error)] {
+      flushing_ = false;
+      connection_.send(wire::Done{id, error});
+    });
   };
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
   note_takers(Taker::kEnded);
+  for (const auto& [lease, grant] : held_) lost_.note_run(bundles_.first_of(lease), request);
   // The release waits for its mounts, and says so in the status.
   constexpr size_t kMostDevices = 256;
   for (const auto& [lease, grant] : held_) {

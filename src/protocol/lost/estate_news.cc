@@ -11,6 +11,7 @@ constexpr Duration kListenEvery = 750ms;
 constexpr Duration kTimeToPost = 50ms;
 constexpr int kRoundTripsOfATakeover = 20;
 constexpr Duration kCountAfter = 1s;
+constexpr Duration kRemindAfter = 5s;
 // A host that has taken so many at once counts at once, or others would come for them too.
 constexpr uint64_t kManyWrites = 16;
 // A bell may be missed, and whoever owes a count may die.
@@ -55,6 +56,10 @@ void EstateNews::note_write(HostId estate, bool gave_back) {
   Writes& writes = writes_[estate];
   writes.gave_back = writes.gave_back || gave_back;
   if (writes.count++ == 0) tasks_.spawn(count_if_last(estate));
+}
+
+void EstateNews::remind_watchers() {
+  remind_at_ = std::min(remind_at_, scheduler_.now() + kRemindAfter);
 }
 
 Task<> EstateNews::count_if_last(HostId id) {
@@ -135,7 +140,7 @@ Task<> EstateNews::keep_listening() {
           scheduler_.now() +
           std::max(rest, std::min(kRestsEachRead * (scheduler_.now() - began), kLookAnywayEvery));
     }
-    if (has_news) sum_up();
+    if (has_news || scheduler_.now() >= remind_at_) sum_up();
     for (const Estate& estate : is_due ? known_.estates : std::vector<Estate>()) {
       if (scheduler_.random() % (roster_.live_ids().size() + 1) == 0)
         note_write(estate.host_id, false);
@@ -190,7 +195,11 @@ Task<Duration> EstateNews::read_summaries(DiskSet preferred) {
 void EstateNews::sum_up() {
   const std::map<HostId, Estates::Size> sizes = estates_.sizes();
   const uint64_t known = sizes.empty() ? 0 : verdicts();
-  tenure::Estates all{.token = 1};
+  if (scheduler_.now() >= remind_at_) {
+    remind_at_ = kNever;
+    ++reminders_;
+  }
+  tenure::Estates all{.token = 1 + reminders_};
   for (const auto& [id, size] : sizes) {
     Head::Count count = size.lost;
     uint64_t news = 0;

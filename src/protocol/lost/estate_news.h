@@ -14,6 +14,8 @@ class EstateNews {
 
   // This host has written a receipt or a trial there.
   void note_write(HostId estate, bool gave_back);
+  // A list has left out a lease that could be lost again with no write. The token changes soon.
+  void remind_watchers();
   // Returns once the token is not that one.
   Task<tenure::Estates> await_change(uint64_t seen);
   bool is_watching() const { return known_.token != 0; }
@@ -52,6 +54,8 @@ class EstateNews {
   tenure::Estates known_;  // With no token while it is not being kept current.
   size_t watchers_ = 0;
   Time watched_at_ = kLongAgo;
+  Time remind_at_ = kNever;
+  uint64_t reminders_ = 0;
   Signal changed_{scheduler_};
   Scribe hints_;
   Tasks tasks_;

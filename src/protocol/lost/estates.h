@@ -38,8 +38,12 @@ class Estates {
   // The slots of those items that have one.
   Task<std::vector<Slot>> find_receipts(HostId id, std::vector<Item> items);
 
+  struct Listed {
+    LostList list;
+    std::vector<std::string> without_trials;  // Among those. No will shows that one has a taker.
+  };
   // With `is_watching`, this host hears of each verdict within a second anyway.
-  Task<LostList> list(LostQuery query, bool is_watching);
+  Task<Listed> list(LostQuery query, bool is_watching);
   Task<std::optional<Lost>> look_up(std::string lease);
   // As it would be listed if it had neither a trial nor a receipt.
   Lost as_lost(const Found& found) const {

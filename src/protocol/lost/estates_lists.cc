@@ -121,7 +121,7 @@ Task<std::optional<Estates::Lost>> Estates::look_up(std::string lease) {
   co_return last;
 }
 
-Task<LostList> Estates::list(LostQuery query, bool is_watching) {
+Task<Estates::Listed> Estates::list(LostQuery query, bool is_watching) {
   const auto is_unknown = [this](HostId id) { return !known_.contains(id); };
   if ((!query.unchecked && !is_watching) || query.estates.empty() ||
       std::ranges::any_of(query.estates, is_unknown))
@@ -146,7 +146,8 @@ Task<LostList> Estates::list(LostQuery query, bool is_watching) {
     return items;
   };
 
-  LostList list;
+  Listed listed;
+  LostList& list = listed.list;
   std::map<std::string, Lost> by_name;
   auto next = known_.begin();
   const auto check_some = [&]() -> Task<> {
@@ -156,7 +157,7 @@ Task<LostList> Estates::list(LostQuery query, bool is_watching) {
       Checked checked = co_await check(id, matching, !query.unchecked);
       list.unlisted += checked.unlisted;
       for (Lost& lost : checked.lost) {
-        lost.item = {.generation = lost.item.generation};
+        lost.item = {.generation = lost.item.generation, .trial = lost.item.trial};
         Lost& kept = by_name[lost.lease.name];
         if (is_later(lost, kept)) kept = std::move(lost);
       }
@@ -166,8 +167,11 @@ Task<LostList> Estates::list(LostQuery query, bool is_watching) {
   std::generate_n(std::back_inserter(checkers), kEstatesAtOnce, std::ref(check_some));
   co_await run_together(scheduler_, std::move(checkers));
   list.leases.reserve(by_name.size());
-  for (auto& [name, lost] : by_name) list.leases.push_back(std::move(lost.lease));
-  co_return list;
+  for (auto& [name, lost] : by_name) {
+    if (lost.item.trial == kNoSlot) listed.without_trials.push_back(name);
+    list.leases.push_back(std::move(lost.lease));
+  }
+  co_return listed;
 }
 
 Task<Estates::Size> Estates::count(HostId id) {

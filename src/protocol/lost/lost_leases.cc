@@ -9,8 +9,6 @@ constexpr Duration kCopyAgainAfter = 1s;
 // other rescue that is open.
 constexpr Duration kSettleTogether = 100ms;
 constexpr Duration kLongestSettling = 3s;
-// For a client to say that it has given up on its grant, or that its command has ended.
-constexpr Duration kTimeToHear = 2s;
 
 // The fields of a rescue's note. Its item is there as an index of one.
 template <typename Rescue>
@@ -29,9 +27,10 @@ tl::unexpected<AcquireResult> refusal(AcquireResult::Outcome outcome, std::strin
 
 }  // namespace
 
-LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member)
+LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member, FindTaken find_taken)
     : disks_(disks),
       member_(member),
+      find_taken_(std::move(find_taken)),
       reader_(disks, roster),
       estates_(disks, roster, reader_),
       will_(disks, reader_, estates_, member, pen_),
@@ -83,7 +82,20 @@ Task<> LostLeases::hurry_through_takeovers() {
 Task<LostList> LostLeases::list(LostQuery query) {
   Tasks hurrying;
   if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());
-  co_return co_await estates_.list(std::move(query), news_.is_watching());
+  std::set<std::string> sought;
+  std::set<std::string> taken;
+  // A taker's entry goes only after its receipt has come. So the receipts are read again.
+  for (;;) {
+    auto [list, without_trials] = co_await estates_.list(query, news_.is_watching());
+    std::erase_if(without_trials, [&](const auto& name) { return !sought.insert(name).second; });
+    if (without_trials.empty() || query.unchecked ||
+        !scheduler_.defends("an-entry-stands-for-a-trial")) {
+      const auto is_taken = [&](const LostLease& lease) { return taken.contains(lease.name); };
+      if (std::erase_if(list.leases, is_taken) > 0) news_.remind_watchers();
+      co_return std::move(list);
+    }
+    taken.merge(co_await find_taken_(std::move(without_trials)));
+  }
 }
 
 // A lease that does not seem lost may be so by a verdict that this host has yet to read.
@@ -197,9 +209,8 @@ Generation LostLeases::held(const std::string& lease) const {
 Task<> LostLeases::sign(std::string lease, Generation generation) {
   const bool is_made = held(lease) == generation;
   std::vector<Estates::Found> items = co_await estates_.find(lease);
-  const auto has_room = [](const Estates::Found& found) { return found.item.trial != kNoSlot; };
   std::optional<Estates::Lost> lost;
-  if (std::ranges::any_of(items, has_room) && scheduler_.defends("receipt-follows-its-grant")) {
+  if (!items.empty() && scheduler_.defends("receipt-follows-its-grant")) {
     // Only a guest's count of tries is worth a read.
     if (items.size() == 1 && !items.front().item.was_defined) {
       lost = estates_.as_lost(items.front());
@@ -210,8 +221,8 @@ Task<> LostLeases::sign(std::string lease, Generation generation) {
   if (is_made && held(lease) != generation) co_return;
   if (items.empty() || !scheduler_.defends("grant-writes-a-receipt")) co_return;
   if (!is_made && !preparing_.contains(lease)) signing_.insert(lease);
-  co_await (lost && has_room(*lost) ? begin_rescue(*lost, generation, Rescue::Stage::kUngranted)
-                                    : write_receipts(std::move(items)));
+  co_await (lost ? begin_rescue(*lost, generation, Rescue::Stage::kUngranted)
+                 : write_receipts(std::move(items)));
 }
 
 bool LostLeases::is_at(const std::string& lease, Rescue::Stage stage) const {
@@ -248,7 +259,7 @@ Task<> LostLeases::await_taker(std::string lease, Rescue::Stage stage) {
     const Rescue& rescue = rescues_.at(lease);
     const bool is_ending = stage == Rescue::Stage::kOpen && holdings_.at(lease).rests;
     const Time due = rescue.taker == Taker::kRuns && !is_ending ? rescue.heard_by : kNever;
-    if (scheduler_.now() >= due) break;
+    if (scheduler_.now() >= due || rescue.has_been_up()) break;
     co_await changed_.wait(due);
   }
 }
@@ -260,6 +271,16 @@ bool LostLeases::note_taker(const std::string& lease, Taker taker) {
   if (rescue->stage == Rescue::Stage::kGranted) rescue->heard_by = scheduler_.now() + kTimeToHear;
   changed_.notify();
   return true;
+}
+
+void LostLeases::note_run(const std::string& lease, Time began, Time ended) {
+  if (Rescue* const rescue = find_rescue(lease, held(lease)))
+    std::tie(rescue->began, rescue->ended) = std::pair(began, ended);
+  changed_.notify();
+}
+
+void LostLeases::note_start(const std::string& lease, Generation generation, Time up_at) {
+  if (Rescue* const rescue = find_rescue(lease, generation)) rescue->up_at = up_at;
 }
 
 // An offer or a definition shows that an ordinary grant has been heard of.
@@ -308,7 +329,8 @@ Task<> LostLeases::begin_rescue(Estates::Lost lost, Generation generation, Rescu
       .ends_definition = stage == Rescue::Stage::kUngranted || lost.item.defined == Defined::kNone,
       .power_cuts =
           static_cast<uint8_t>(std::min({lost.lease.power_cuts, lost.lease.hosts_lost, 127U}))};
-  const Rescue& rescue = rescues_[lease] = {lost, trial, stage};
+  const Rescue& rescue = rescues_[lease] = {
+      .found = lost, .trial = trial, .stage = stage, .found_at = scheduler_.now()};
   note(rescue);
   co_await write_trial(rescue);
 }
@@ -362,6 +384,16 @@ Task<> LostLeases::give_back(std::string lease) {
   rescue.stage = Rescue::Stage::kGivingBack;
   rescue.trial.given_back = true;
   rescue.trial.ends_definition = rescue.found.item.defined == Defined::kNone;
+  // A full will may have put the trial's slot to another use, and it could hold a receipt by now.
+  if (Item& item = rescue.found.item;
+      !item.was_defined && scheduler_.now() > rescue.found_at + disks_.timers().fence / 4 &&
+      scheduler_.defends("a-lent-slot-is-left-alone")) {
+    const auto has_the_slot = [&](const Item& now) {
+      return now.lease == lease && now.trial == item.trial;
+    };
+    const std::optional<Estates::Whole> will = co_await estates_.read_whole(rescue.found.estate);
+    if (!will || std::ranges::none_of(will->index.items, has_the_slot)) item.trial = kNoSlot;
+  }
   co_await write_trial(rescue);
   end_rescue(lease, rescue.trial.generation);
 }
@@ -466,13 +498,10 @@ Task<> LostLeases::catch_up(const std::string& lease) {
   }
 }
 
-// With no trial, it would stay listed for as long as it was open.
 void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
   Holding& holding = holdings_.at(lease);
   holding.image_disks = image_disks;
-  if (!is_at(lease, Rescue::Stage::kOpen)) return;
-  will_.add(lease, holding);
-  if (rescues_.at(lease).found.item.trial == kNoSlot) tasks_.spawn(settle_unasked(lease));
+  if (is_at(lease, Rescue::Stage::kOpen)) will_.add(lease, holding);
 }
 
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
@@ -487,7 +516,9 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
   if (holding != holdings_.end() && meant == holding->second.generation) {
     changed = true;
     if (rescues_.contains(lease)) {
+      const bool has_been_up = !change && rescues_.at(lease).has_been_up();
       changed = co_await settle(lease, std::move(change));
+      if (has_been_up) co_return {};  // Even if it has been released meanwhile.
     } else if (change) {
       changed = co_await will_.change(lease, holding->second.generation, std::move(*change));
     }

@@ -12,7 +12,7 @@ namespace tenure::wills {
 //
 // - A request can fail with its last write on one disk. So just before an exclusive grant of a lost
 //   lease comes a trial, which can be given back, and the receipt follows once the client has had
-//   time to disown the grant. Only an item with no room for a trial has its receipt first.
+//   time to disown the grant. If an item has no room for a trial, its taker's entry stands for one.
 // - A share writes neither, and nor does a tentative grant that is released unconfirmed.
 // - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
@@ -20,7 +20,10 @@ namespace tenure::wills {
 // - A lease leaves this host's will before any other host can be granted it.
 class LostLeases {
  public:
-  LostLeases(Disks& disks, Roster& roster, Membership& member);
+  // Those of the leases that a live host has to itself, or may just have won.
+  using FindTaken = std::function<Task<std::set<std::string>>(std::vector<std::string>)>;
+
+  LostLeases(Disks& disks, Roster& roster, Membership& member, FindTaken find_taken);
   // Call it first, with what the last daemon left.
   void start(const Holdings& kept);
 
@@ -64,6 +67,8 @@ class LostLeases {
   Task<> before_confirming(std::string lease);
   void confirm(const std::string& lease);
   bool note_taker(const std::string& lease, Taker taker);
+  void note_run(const std::string& lease, Time began, Time ended);
+  void note_start(const std::string& lease, Generation generation, Time up_at);
   bool is_relisting(const std::string& lease) const { return will_.is_relisting(lease); }
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
@@ -82,6 +87,13 @@ class LostLeases {
     // A successor does not know these. It hears again from a taker that has anything to say.
     Taker taker = Taker::kRuns;
     Time heard_by = kLongAgo;  // Its taker has had time for that by then.
+    Time found_at = kLongAgo;
+    // Its taker's command ran between the first two, and its rescuer says when the guest was up.
+    Time began = kNever;
+    Time ended = kNever;
+    Time up_at = kNever;
+
+    bool has_been_up() const { return began < up_at && up_at < ended; }
   };
 
   Task<> hurry_through_takeovers();
@@ -109,6 +121,7 @@ class LostLeases {
   Disks& disks_;
   Scheduler& scheduler_ = disks_.scheduler();
   Membership& member_;
+  const FindTaken find_taken_;
   Pen pen_{disks_, member_};
   Holdings holdings_;
   std::map<std::string, Rescue> rescues_;

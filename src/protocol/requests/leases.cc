@@ -2,6 +2,7 @@
 
 #include "base/in_quotes.h"
 #include "protocol/lost/lost_leases.h"
+#include "protocol/requests/status.h"
 
 namespace tenure {
 
@@ -30,8 +31,11 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   newest_terms_.keep_in(member.notebook());
   roster_ = &roster;
   member_ = &member;
-  if (disks_.layout().will_sectors > 0)
-    lost_ = std::make_unique<wills::LostLeases>(disks_, roster, member);
+  if (disks_.layout().will_sectors > 0) {
+    lost_ = std::make_unique<wills::LostLeases>(
+        disks_, roster, member,
+        std::bind_front(find_taken, std::ref(disks_), std::ref(roster), std::ref(areas)));
+  }
   if (!member.resumed()) start_wills();
   const auto wake_all = [this] {
     for (auto& [name, lease] : leases_) lease.changed.notify();

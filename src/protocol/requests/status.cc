@@ -9,6 +9,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kSlowRead = 250ms;
+constexpr Duration kLookAgainAfter = 1s;
 constexpr size_t kFewRings = 8;
 
 // No record shows a holder, but a grant here would still wait: see DrainDuties::undrained.
@@ -136,6 +137,23 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   const std::vector<HostId> ids = co_await hosts_concerned(disks, roster, areas, leases, false);
   co_await read_leases(disks, roster, areas, leases, ids, status);
   co_return true;
+}
+
+Task<std::set<std::string>> find_taken(Disks& disks, Roster& roster, Areas& areas,
+                                       std::vector<std::string> leases) {
+  ClusterStatus status;
+  while (!co_await read_hosts_and_leases(disks, roster, areas, leases, {.only_holders = true},
+                                         status) ||
+         !status.problem.empty()) {
+    status = {};
+    co_await disks.scheduler().sleep(kLookAgainAfter);
+  }
+  std::set<std::string> taken;
+  for (const LeaseStatus& lease : status.leases) {
+    if (lease.holder || !std::ranges::all_of(lease.claimants, &Holder::shared))
+      taken.insert(lease.lease);
+  }
+  co_return taken;
 }
 
 }  // namespace tenure

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,5 +13,10 @@ namespace tenure {
 Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status);
+
+// Those of the leases that a live host has to itself, or may just have won. It reads until it is
+// sure.
+Task<std::set<std::string>> find_taken(Disks& disks, Roster& roster, Areas& areas,
+                                       std::vector<std::string> leases);
 
 }  // namespace tenure

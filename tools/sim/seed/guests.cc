@@ -63,7 +63,8 @@ void Guests::acquire(Boot& boot, Ask ask) {
   if (ask.presents != 0) ++guest.changes[place].takers;
   ask.done = [this, &boot, &guest, ask, intrudes, place](const AcquireResult& result) {
     if (ask.presents != 0) --guest.changes[place].takers;
-    if (intrudes && result.outcome == AcquireResult::Outcome::kUnavailable) note_trial(boot, guest);
+    if (intrudes && !ask.starts_guest && result.outcome == AcquireResult::Outcome::kUnavailable)
+      note_trial(boot, ask.lease);
     const bool is_rescue = result.outcome == AcquireResult::Outcome::kGranted &&
                            context_.ledger.grants[ask.lease][result.generation].is_rescue;
     if (intrudes) --guest.intruders;
@@ -100,9 +101,9 @@ void Guests::note_grant(Boot& boot, const Ask& ask, Generation generation) {
 void Guests::forget(Boot& boot, const std::string& name) {
   Guest& guest = guests_[name];
   ++guest.intruders;
-  const auto done = [&boot, &guest](const AcquireResult& result) {
+  const auto done = [this, &boot, &guest, name](const AcquireResult& result) {
     using enum AcquireResult::Outcome;
-    if (result.outcome == kGranted || result.outcome == kUnavailable) note_trial(boot, guest);
+    if (result.outcome == kGranted || result.outcome == kUnavailable) note_trial(boot, name);
     --guest.intruders;
     guest.should_run = false;
   };
@@ -110,8 +111,17 @@ void Guests::forget(Boot& boot, const std::string& name) {
       {.lease = name, .hold = 0s, .election = true, .if_lost = kAnyGeneration, .done = done});
 }
 
-void Guests::note_trial(const Boot& boot, Guest& guest) {
-  if (!guest.changes.empty()) guest.changes.back().triers.emplace_back(boot.host(), boot.number());
+void Guests::note_trial(Boot& boot, const std::string& name) {
+  std::vector<Change>& changes = guests_[name].changes;
+  if (changes.empty()) return;
+  const std::pair trier(boot.host(), boot.number());
+  changes.back().triers.insert(trier);
+  // No rescue has that generation, so this only waits until the host has taken back any trial.
+  boot.clients().call_lost<void>(
+      [name](LostCalls& calls, auto answer) { calls.give_back(name, 1, answer); },
+      [&changes, trier, place = changes.size() - 1](const Answered<>& done) {
+        if (done) changes[place].triers.extract(trier);
+      });
 }
 
 bool Guests::may_have_ended(const Change& change) {

@@ -20,8 +20,9 @@ class Guests {
     Defined defined = Defined::kNone;
     Instant confirmed = kForever;
     int takers = 0;  // Requests for an offer that followed it, and have had no answer.
-    // Hosts and boots whose trial may have followed it. One that dies leaves no definition (Z22).
-    std::vector<std::pair<HostNumber, uint32_t>> triers;
+    // Hosts and boots that have yet to take back the trial of an ordinary request. One that dies
+    // first leaves no definition (Z22).
+    std::multiset<std::pair<HostNumber, uint32_t>> triers;
   };
   struct Guest {
     std::vector<Change> changes;  // A definition's priority is its place here.
@@ -38,7 +39,7 @@ class Guests {
   Boot* holder_of(const std::string& name);
   void acquire(Boot& boot, Ask ask);
   void note_grant(Boot& boot, const Ask& ask, Generation generation);
-  static void note_trial(const Boot& boot, Guest& guest);
+  void note_trial(Boot& boot, const std::string& name);
   bool was_stopped(const std::string& name);
   bool may_have_ended(const Change& change);
   void check(const std::string& name, Instant asked, Defined defined, int32_t number);

@@ -52,7 +52,7 @@ TEST(Starts, OneByHandThatFailsLeavesTheGuestLost) {
   EXPECT_EQ(cluster.names(kWitness), Names{});
 }
 
-// Z22, for libvirt.
+// R420.
 TEST(Starts, OneWhoseHostDiesAtAnyStepLeavesTheDefinition) {
   for (const Point point : every_step(18)) {
     Start cluster;
