@@ -124,7 +124,10 @@ class Chaos:
         """Returns each guest's host, once each that is not stopped runs there and nowhere else."""
         def is_calm():
             nonlocal copies
-            copies = self.copies()
+            try:
+                copies = self.copies()
+            except ConnectionError:  # A daemon has yet to restart.
+                return False
             return all([copy[1:] for copy in copies[name]] == wanted[name]
                        and count_qemus(self.hosts, name) == len(wanted[name]) for name in wanted)
 

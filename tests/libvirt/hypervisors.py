@@ -179,7 +179,8 @@ class Hypervisor:
         return f"{self.name}:\n" + "".join(log.read_text() for log in logs)
 
     def _inside(self):
-        return "nsenter", "--mount", "--target", self.file("/run/libvirtd.pid").read_text()
+        nbdfuse = self.file(f"{self._images[0].path}.pid").read_text().strip()
+        return "nsenter", "--mount", "--target", nbdfuse
 
     def shell(self, script):
         subprocess.run([*self._inside(), "sh", "-ec", script], check=True)

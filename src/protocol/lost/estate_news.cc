@@ -202,7 +202,8 @@ void EstateNews::sum_up() {
   tenure::Estates all{.token = 1 + reminders_};
   for (const auto& [id, size] : sizes) {
     Head::Count count = size.lost;
-    uint64_t news = 0;
+    // A rescuer can die before it has counted.
+    uint64_t news = size.dead_rescuers;
     if (const auto found = summaries_.find(id); found != summaries_.end() &&
                                                 found->second.counted != 0 &&
                                                 found->second.size.ended >= size.ended) {
@@ -211,7 +212,7 @@ void EstateNews::sum_up() {
       const bool is_old =
           known > summary.verdicts || estates_.clock() > summary.counted + kLookAnywayEvery.count();
       count = is_old ? summary.size.open : summary.size.lost;
-      news = summary.size.last_trial + (count.leases > summary.size.lost.leases ? known : 0);
+      news += summary.size.last_trial + (count.leases > summary.size.lost.leases ? known : 0);
     }
     if (count.leases == 0) continue;
     const Estate& estate = all.estates.emplace_back(id, count.leases, count.defined,

@@ -133,6 +133,7 @@ Task<> Estates::read_heads(std::vector<HostId> ids) {
       known.cleared.clear();
       known.receipts.clear();
     }
+    if (then.ended > known.ended) known.rescuers.clear();
     const std::shared_ptr<View> old = std::exchange(known.view, nullptr);
     std::tie(known.ended, known.strays, known.read_at) =
         std::tuple(then.ended, then.strays, reading.started());
@@ -253,6 +254,10 @@ std::map<HostId, Estates::Size> Estates::sizes() const {
     const bool has_own = view->has_ended && head.listed.leases > head.inherited.leases;
     sizes[id] = {known.ended, 0, view->count(), view->count(),
                  has_own ? head.writer : head.forebear};
+    for (const auto& [rescuer, epoch] : known.rescuers) {
+      if (reader_.ended(rescuer) >= epoch && scheduler_.defends("a-rescuers-death-is-news"))
+        ++sizes[id].dead_rescuers;
+    }
   }
   return sizes;
 }

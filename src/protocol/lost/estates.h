@@ -54,8 +54,9 @@ class Estates {
     Epoch ended = 0;
     Generation last_trial = 0;  // The newest rescue that has failed.
     Head::Count lost;
-    Head::Count open;       // Those that are being rescued too.
-    std::string host_name;  // Of the last host to leave any.
+    Head::Count open;            // Those that are being rescued too.
+    std::string host_name;       // Of the last host to leave any.
+    uint64_t dead_rescuers = 0;  // Of those whose trials this host has seen open.
   };
   // Of those that are not empty, as they were last read.
   std::map<HostId, Size> sizes() const;
@@ -93,6 +94,7 @@ class Estates {
     // They grow in a burst and then stay, so the nodes of a set would each pin a page.
     std::vector<Names::Hash> cleared;                   // Names that need no receipt here.
     std::vector<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
+    std::vector<std::pair<HostId, Epoch>> rescuers;     // Their trials have hidden an item.
     std::unique_ptr<Batcher<bool>> index_reads;
     std::vector<Item> wanted_slots;
     std::unique_ptr<Batcher<Slots>> slot_reads;

@@ -99,7 +99,12 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
     if (std::optional<LostLease> lease = judge(id, item, slots.get())) {
       item.defined = lease->defined;
       checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});
+      continue;
     }
+    const Trial open = last_trial(*slots, space, item).value();
+    auto& rescuers = known_.at(id).rescuers;
+    if (std::ranges::count(rescuers, std::pair(open.id, open.epoch)) == 0)
+      rescuers.emplace_back(open.id, open.epoch);
   }
   co_return checked;
 }

@@ -294,6 +294,24 @@ TEST(Estates, EveryWatcherHearsOfADeathBeforeItsLeasesCanMove) {
   for (const EstateWatcher& watcher : watchers) ASSERT_THAT(watcher.estates(), IsEmpty());
 }
 
+// R427.
+TEST(Estates, TellOfARescuerThatDiedBeforeItCouldCount) {
+  Orphaned cluster;
+  const EstateWatcher watcher(cluster, kWitness);
+  const Story::Call& rescue = cluster.start_rescue(kRival, cluster.lost);
+  ASSERT_TRUE(cluster.world.run_until([&] { return rescue.granted(); }, 1min, 1ms));
+  cluster.kill_host(kRival);
+  cluster.wait(1s);
+  ASSERT_THAT(cluster.names(kWitness), IsEmpty());
+  uint64_t token = 0;
+  while (cluster.names(kWitness).empty()) {
+    token = watcher.estates().empty() ? 0 : watcher.estates().at(0).token;
+    cluster.wait(100ms);
+  }
+  cluster.wait(2s);
+  EXPECT_NE(watcher.estates().at(0).token, token);
+}
+
 TEST(Estates, OneComesBackIfItsRescueFailsOrItsRescuerDies) {
   Orphaned cluster;
   const EstateWatcher watcher(cluster, kWitness);
