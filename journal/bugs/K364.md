@@ -15,8 +15,8 @@ Linux leaves huge pages out of `MemAvailable`.
 
 ## Fix
 
-Free huge pages count as room, and guests may fill their whole pool. A libvirt guest that uses none is not started unless it fits outside them.
+Free huge pages of any size count as room, and guests may fill their whole pool. A libvirt guest that uses none is not started unless it fits outside them.
 
 ## Cost
 
-Nothing says whether a guest without libvirt uses huge pages, so it is taken to. `/proc/meminfo` counts only the free pages of the default size: a host with another pool needs `memory` under `[ha]`.
+Nothing says whether a guest without libvirt uses huge pages, so it is taken to: see [R426](R426.md).

@@ -11,6 +11,7 @@
 #include "ha/program.h"
 #include "ha/wording.h"
 #include "libvirt/comeback/metadata.h"
+#include "platform/small_files.h"
 
 namespace tenure::ha {
 namespace {
@@ -31,9 +32,17 @@ uint64_t meminfo_count(std::string_view key) {
 
 uint64_t meminfo(std::string_view key) { return meminfo_count(key) << 10; }
 
+// /proc/meminfo has only those of the default size.
 uint64_t free_in_huge_pages() {
-  return less(meminfo_count("HugePages_Free:"), meminfo_count("HugePages_Rsvd:")) *
-         meminfo("Hugepagesize:");
+  const uint64_t usual = meminfo("Hugepagesize:");
+  uint64_t bytes = less(meminfo_count("HugePages_Free:"), meminfo_count("HugePages_Rsvd:")) * usual;
+  for (const std::filesystem::path& pool : entries_of("/sys/kernel/mm/hugepages")) {
+    const std::string name = pool.filename();  // As in hugepages-2048kB.
+    const uint64_t size = std::stoull(name.substr(name.find('-') + 1)) << 10;
+    if (size != usual)
+      bytes += less(count_in(pool / "free_hugepages"), count_in(pool / "resv_hugepages")) * size;
+  }
+  return bytes;
 }
 
 bool uses_huge_pages(const std::string& xml) {
