@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from libvirtd_files import Guard, LostClient, definitions_at, guest_lease
+from libvirtd_files import Guard, Libvirtd, LostClient, definitions_at, guest_lease
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guests import libvirtd  # noqa: F401
 from test_libvirt_library import library_path  # noqa: F401
@@ -179,6 +179,22 @@ def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
     vm.qemu.tell("")
     vm.qemu.save()
     vm.await_published("first")
+
+
+def test_an_unguarded_libvirtd_waits_for_as_long_as_the_disks_stall(cluster, library_path):
+    cluster.format("--timers", "patient")
+    host, _ = cluster.join("alpha", "beta")
+    vm = Guest(Libvirtd(host, library_path))
+    (vm.libvirtd.root / "run/libvirtd.pid").write_text(str(os.getpid()))
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        hook = pool.submit(vm.libvirtd.hook, "vm", "reconnect")
+        early = wait([hook], 35).done  # A client gives a call up after 30 s.
+        for server in cluster.servers.values():
+            server.send_signal(signal.SIGCONT)
+    assert not early and vm.state() == "changing"
+    eventually(lambda: len(cluster.detached_hooks()) <= 1)
 
 
 def test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark(vm):

@@ -268,12 +268,53 @@ def test_a_live_revert_is_refused_if_the_guest_could_not_start_again(hosts, file
     assert refusal(memory) != ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K115")
 def test_so_is_one_to_a_base_that_another_guest_reads(hosts, filer, path):
     for name in "vm", "other":
         filer.start(name, disk(path, "<readonly/>"), key(name))
     writes_it = snapshot(disk(path), key("vm"), state="running")
-    assert Guard(hosts[0], "revert", "vm", xml=writes_it).refusal
+    assert 'in use by guest "other"' in Guard(hosts[0], "revert", "vm", xml=writes_it).refusal
+
+
+def test_or_another_host_unless_the_base_gets_a_new_overlay(hosts, filer, path):
+    def refusal(extra=""):
+        xml = snapshot(disk(path), key("vm"), state="running", extra=extra)
+        return Guard(hosts[0], "revert", "vm", xml=xml).refusal
+
+    filer.start("vm", disk(path, "<readonly/>"), key("vm"))
+    assert refusal() is None
+    shares = [lease["name"] for lease in hosts[0].status()["leases"] if lease["readers"]]
+    hosts[1].hold(*(f"--shared={name}" for name in shares), "--wait", "30")
+    assert "in use by host beta" in refusal()
+    assert refusal("<disks><disk name='vda' snapshot='external'/></disks>") is None
+
+
+class ShutOff(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ShutOff, reason="R423")
+def test_a_revert_keeps_the_leases_between_its_two_qemus(hosts, filer, path):
+    old = filer.start("vm", disk(path), key("vm"))
+    call = Guard(hosts[0], "revert", "vm", xml=snapshot(disk(path), key("vm"), state="running"))
+    assert call.refusal is None
+    old.process.kill()
+    if hosts[1].gets("guests/vm", wait=PATIENCE):
+        raise ShutOff
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["old", "new"])
+def test_a_tpm_is_set_up_under_its_guests_lease_throughout(hosts, filer, preloaded, path, is_new):
+    filer.mount(path.parent)
+    state = path.parent / f"swtpm/{uuid_of('vm')}/tpm2"
+    state.mkdir(parents=True)
+    if not is_new:
+        (state / ".lock").touch()
+    own = f"__LIBVIRT__GUESTS__/{uuid_of('vm')}"
+    preloaded.do(f"setup, said = spawn('/bin/sh', '-c', 'echo; exec sleep 600', '--tpm-state',"
+                 f" '{state}'); said.readline()")
+    assert not hosts[1].gets(own, wait=2)
+    preloaded.do("os.kill(setup, 9)")
+    assert hosts[1].gets(own, wait=PATIENCE)
 
 
 def test_an_untested_release_of_libvirt_is_refused_and_its_guests_stay(hosts, filer, volume):

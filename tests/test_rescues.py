@@ -4,9 +4,10 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from libvirtd_files import Libvirtd, definitions_at, guest_lease
+from libvirtd_files import Guard, Libvirtd, definitions_at, guest_lease
 from small_cluster import PATIENCE, Host, eventually, running
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import PAST_A_START, finish, lose, lost
@@ -229,6 +230,35 @@ def test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu(cluster, tmp_path,
         process.kill()
         process.wait()
     assert len(generations) == 1
+
+
+def test_an_old_copy_of_a_guest_has_no_say_over_its_rescue(cluster, python, tmp_path, library_path):
+    host = lose(cluster, tmp_path, guest_lease("vm"))
+    libvirtd = Libvirtd(host, library_path)
+    libvirtd.configure(locking=False)  # So it has no lease, as if that had moved on.
+    libvirtd.start("vm").save("paused")
+    libvirtd.configure()
+    rescuer = python(host, "print(client.rescue(client.lost()[0], wait=30)); input()")
+    assert rescuer.stdout.readline()
+    assert libvirtd.hook("vm", "started").returncode == 0
+    assert Guard(host, "change", "vm", xml="disks ").refusal is None
+    assert libvirtd.hook("vm", "stopped").returncode == 0
+    rescuer.kill()
+    assert eventually(lambda: lost(host))[guest_lease("vm")]["definition"] == "ready"
+
+
+def test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it(cluster, tmp_path, library_path):
+    host = lose(cluster, tmp_path, guest_lease("vm"))
+    libvirtd = Libvirtd(host, library_path)
+    libvirtd.start("vm")
+    host.daemon.kill()
+    host.daemon.wait()
+    with ThreadPoolExecutor() as pool:
+        hook = pool.submit(libvirtd.hook, "vm", "started")
+        wait([hook], timeout=1)
+        host.start_daemon()
+    assert hook.result().returncode == 0
+    assert "ready" not in definitions_at(host.socket).values()
 
 
 def test_a_handover_on_one_host_passes_no_definition(cluster, python):

@@ -19,4 +19,4 @@ The wrapper is gone: [`qemu-img`'s own opens take the leases](../guarding-writes
 
 ## Cost
 
-A revert can still fail after the old QEMU has ended: if another host takes a lease in between, or another guest reads a base that the new QEMU must write.
+A revert can still fail after the old QEMU has ended: see [K115](K115.md) and [R423](R423.md).

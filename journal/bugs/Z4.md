@@ -19,4 +19,4 @@ The state's lease is asked for before `swtpm_setup` runs.
 
 ## Cost
 
-libvirt says only that it could not run that program, and syslog has the reason. It can still hang if the lease is taken in the moment between the two requests.
+libvirt says only that it could not run that program, and syslog has the reason. [K115](K115.md) closed the moment between the two requests.

@@ -362,8 +362,10 @@ Snapshot read_snapshot(const std::string& snapshot) {
   pugi::xml_document document;
   document.load_string(snapshot.c_str());
   const std::string state = text_at(document, "domainsnapshot/state");
-  return {.runs = state == "running" || state == "paused",
-          .has_memory_file = !text_at(document, "domainsnapshot/memory/@file").empty()};
+  return {
+      .runs = state == "running" || state == "paused",
+      .has_memory_file = !text_at(document, "domainsnapshot/memory/@file").empty(),
+      .overlaid = attributes_at(document, "domainsnapshot/disks/disk[@snapshot='external']/@name")};
 }
 
 Pool read_pool(const std::string& xml) {

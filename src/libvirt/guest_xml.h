@@ -116,6 +116,7 @@ Result<Device> read_device(const std::string& xml, Gain gain, const std::filesys
 struct Snapshot {
   bool runs = false;  // A revert to it starts a QEMU.
   bool has_memory_file = false;
+  std::vector<std::string> overlaid;  // The targets of the disks that a revert gives a new overlay.
 };
 Snapshot read_snapshot(const std::string& snapshot);
 

@@ -154,7 +154,7 @@ int on_started(const std::string& name) {
   if (!guest || !guest->is_arriving()) {
     const Result<> vetted =
         guest ? check_vetted(libvirtd, *guest) : failure("the guest's status cannot be read");
-    const Result<> noted = vetted.and_then([&] { return note_start(libvirtd, name); });
+    const Result<> noted = vetted.and_then([&] { return note_start(libvirtd, *guest); });
     if (!noted) {
       std::cerr << "Tenure: " << noted.error() << '\n';
       return 1;

@@ -15,6 +15,8 @@ constexpr const char* kLock = "lock";
 
 std::string note_of_this_call() { return fmt::format("open-{}", getpid()); }
 
+std::string note_of_rescue(uint64_t generation) { return fmt::format("rescue-{}", generation); }
+
 void remove_note(const std::filesystem::path& note) {
   std::error_code missing;
   remove(note, missing);
@@ -49,6 +51,13 @@ uint64_t Changes::count() const { return lseek(lock_.get(), 0, SEEK_END); }
 
 bool Changes::is_running() const { return !notes_after("running").empty(); }
 
+Result<> Changes::note_rescue(uint64_t generation) { return add_note(note_of_rescue(generation)); }
+
+uint64_t Changes::rescue() const {
+  const std::vector<std::string> noted = notes_after("rescue-");
+  return noted.empty() ? 0 : std::strtoull(noted.front().c_str(), nullptr, 10);
+}
+
 void Changes::forget_unplug(const std::string& target) {
   remove_note(folder_ / ("unplug-" + target));
 }
@@ -58,6 +67,7 @@ std::vector<std::string> Changes::unplugs() const { return notes_after("unplug-"
 // A call that is open now may yet act on the next QEMU, so its note must stay.
 void Changes::forget_all() {
   remove_note(folder_ / "running");
+  remove_note(folder_ / note_of_rescue(rescue()));
   for (const std::string& target : unplugs()) forget_unplug(target);
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
   for (const std::string& call : notes_after("open-")) remove_note(folder_ / ("open-" + call));

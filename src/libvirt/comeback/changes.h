@@ -29,6 +29,9 @@ class Changes {
   // The guest has started, so the disks may have a definition of it.
   Result<> note_running() { return add_note("running"); }
   bool is_running() const;
+  // Its QEMU has taken the rescue of that generation.
+  Result<> note_rescue(uint64_t generation);
+  uint64_t rescue() const;  // 0 for none.
   // A disk, by its target, that the guest has been asked to give up. It may do so at any time.
   Result<> note_unplug(const std::string& target) { return add_note("unplug-" + target); }
   void forget_unplug(const std::string& target);

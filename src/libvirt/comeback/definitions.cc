@@ -60,6 +60,37 @@ Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const 
   return Definition{std::move(**facts), std::move(xml)};
 }
 
+// A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
+// rescue that waits for another QEMU. `own` is as in Changes::rescue.
+Expected<> check_is_no_old_copy(Client& client, const std::string& lease, uint64_t own,
+                                const Canceller* canceller = nullptr) {
+  const auto is_anothers = [&](const OpenRescue& rescue) {
+    return rescue.name == lease && !rescue.taken && rescue.generation != own;
+  };
+  return client.open_rescues(canceller).and_then([&](const auto& open) -> Expected<> {
+    if (std::ranges::none_of(open, is_anothers)) return {};
+    return tl::make_unexpected(Error{ErrorCode::kOutdated, "it has run elsewhere since"});
+  });
+}
+
+// A lease that this host does not hold has no definition here.
+Result<> unless_unheld(const Expected<>& outcome) {
+  if (outcome || outcome.error().code == ErrorCode::kOutdated) return {};
+  return failure("{}", outcome.error().message);
+}
+
+Expected<> mark(const Libvirtd& libvirtd, const Changes& changes, const std::string& name) {
+  const std::optional<GuestStatus> guest = libvirtd.status(name);
+  if (!guest || !changes.is_running()) return {};
+  await_daemon(Proxy(guest->pid));
+  const std::string lease = guest_lease(*guest);
+  return Client::connect().and_then([&](Client client) {
+    return check_is_no_old_copy(client, lease, changes.rescue()).and_then([&] {
+      return client.mark_changing(lease, 0);
+    });
+  });
+}
+
 class Publisher {
  public:
   Publisher(const Libvirtd& libvirtd, const std::string& name)
@@ -83,7 +114,10 @@ class Publisher {
  private:
   // For when libvirtd may change the guest's disks with no mark.
   Result<> withdraw(const std::string& why) {
-    const Result<> marked = mark_as_changing(libvirtd_, changes_, name_);
+    Expected<> answer = mark(libvirtd_, changes_, name_);
+    while (!answer && answer.error().code == ErrorCode::kTimeout)
+      answer = mark(libvirtd_, changes_, name_);
+    const Result<> marked = unless_unheld(answer);
     return marked ? failure("{}", why) : marked;
   }
 
@@ -133,7 +167,9 @@ class Publisher {
     if (is_superseded(guest)) return Result<>();
     if (Result<> noted = changes_.note_running(); !noted) return noted;
     const std::string lease = guest_lease(guest);
-    const Expected<> done = wanted ? client->define(lease, 0, *wanted) : client->undefine(lease, 0);
+    const Expected<> done = check_is_no_old_copy(*client, lease, changes_.rescue()).and_then([&] {
+      return wanted ? client->define(lease, 0, *wanted) : client->undefine(lease, 0);
+    });
     if (done) return definition.map([](const auto&) {});
     if (done.error().code == ErrorCode::kRefused) return failure("{}", done.error().message);
     return std::nullopt;
@@ -160,17 +196,14 @@ class Publisher {
   int failures_ = 0;
 };
 
-// A lease that this host does not hold has no definition here.
-Result<> unless_unheld(const Expected<>& outcome) {
-  if (outcome || outcome.error().code == ErrorCode::kOutdated) return {};
-  return failure("{}", outcome.error().message);
-}
-
-Result<> undefine(const std::string& lease) {
+Result<> undefine(const std::string& lease, uint64_t rescue) {
   const Canceller impatience(
       [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
-  return unless_unheld(Client::connect().and_then(
-      [&](Client client) { return client.undefine(lease, 0, &impatience); }));
+  return unless_unheld(Client::connect().and_then([&](Client client) {
+    return check_is_no_old_copy(client, lease, rescue, &impatience).and_then([&] {
+      return client.undefine(lease, 0, &impatience);
+    });
+  }));
 }
 
 // The generation of the guest's open rescue on this host, or 0.
@@ -182,9 +215,10 @@ Result<uint64_t> open_rescue_of(const GuestStatus& guest) {
 }
 
 // Whether a lost guest was started by hand, and so perhaps from another definition.
-bool may_differ_from_lost(const Libvirtd& libvirtd, const std::string& name) {
-  const std::optional<GuestStatus> guest = libvirtd.status(name);
-  return guest && guest->rescue == 0 && open_rescue_of(*guest).value_or(0) != 0;
+bool may_differ_from_lost(const GuestStatus& guest) {
+  if (guest.rescue != 0) return false;
+  const Result<uint64_t> open = open_rescue_of(guest);
+  return !open || *open != 0;
 }
 
 }  // namespace
@@ -199,11 +233,7 @@ Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) 
 
 Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
                           const std::string& name) {
-  const std::optional<GuestStatus> guest = libvirtd.status(name);
-  if (!guest || !changes.is_running()) return {};
-  await_daemon(Proxy(guest->pid));
-  return unless_unheld(Client::connect().and_then(
-      [&](Client client) { return client.mark_changing(guest_lease(*guest), 0); }));
+  return unless_unheld(mark(libvirtd, changes, name));
 }
 
 Result<> check_rescue_is_open(const GuestStatus& guest) {
@@ -216,11 +246,12 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
 
 // A guest that is being rescued has its old definition. A call that began too early to mark that
 // will run as soon as the start has ended.
-Result<> note_start(const Libvirtd& libvirtd, const std::string& guest) {
-  Changes changes(libvirtd, guest);
-  return changes.note_running().and_then([&] {
-    const bool may_be_stale = changes.is_any_unended() || may_differ_from_lost(libvirtd, guest);
-    return may_be_stale ? mark_as_changing(libvirtd, changes, guest) : Result<>();
+Result<> note_start(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  Changes changes(libvirtd, guest.name);
+  const Result<> noted = guest.rescue != 0 ? changes.note_rescue(guest.rescue) : Result<>();
+  return noted.and_then([&] { return changes.note_running(); }).and_then([&] {
+    const bool may_be_stale = changes.is_any_unended() || may_differ_from_lost(guest);
+    return may_be_stale ? mark_as_changing(libvirtd, changes, guest.name) : Result<>();
   });
 }
 
@@ -229,16 +260,17 @@ Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition) {
   Changes changes(libvirtd, guest);
   const bool ran = changes.is_running();
+  const uint64_t rescue = changes.rescue();
   changes.forget_all();
   const std::string reason = libvirtd.reason_for_end(guest);
   if (!ran || reason == "failed" || reason == "crashed") return {};
-  return undefine(guest_lease(read_definition(definition, libvirtd.pools())));
+  return undefine(guest_lease(read_definition(definition, libvirtd.pools())), rescue);
 }
 
 Result<> note_power_off(const Libvirtd& libvirtd, const std::string& name) {
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   return guest && (guest->state == "running" || guest->stays_paused())
-             ? undefine(guest_lease(*guest))
+             ? undefine(guest_lease(*guest), Changes(libvirtd, name).rescue())
              : Result<>();
 }
 

@@ -27,7 +27,7 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
 
 // For libvirt's hooks. The second returns once a guest that was stopped on purpose cannot come
 // back, or after a few seconds if the disks do not answer.
-Result<> note_start(const Libvirtd& libvirtd, const std::string& guest);
+Result<> note_start(const Libvirtd& libvirtd, const GuestStatus& guest);
 Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition);
 // The same, for a guest that has stopped running without libvirtd or the daemon knowing.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/in_quotes.h"
 #include "libvirt/arrays.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
@@ -12,15 +13,57 @@
 namespace tenure::libvirt {
 namespace {
 
+const Holding* find(const std::vector<Holding>& holdings, const LeaseRequest& lease) {
+  const auto held = std::ranges::find(holdings, lease.name, &Holding::name);
+  return held != holdings.end() ? &*held : nullptr;
+}
+
+Result<> check_no_other_reader(const GuestStatus& guest, const LeaseRequest& lease) {
+  const auto read_by = [&](const std::string& reader) {
+    return failure("the guest would then write {}, which is in use by {}",
+                   in_quotes(lease.image.empty() ? lease.name : lease.image), reader);
+  };
+  const std::optional<Status> seen = look_up(lease.name, default_socket_path());
+  if (!seen || !seen->problem.empty() || seen->leases.empty())
+    return failure("tenured cannot say who else shares {}", in_quotes(lease.name));
+  for (const LeaseHolder& reader : seen->leases.front().readers) {
+    if (reader.host_id != seen->host_id) return read_by("host " + reader.host_name);
+  }
+  for (const Libvirtd::Qemu& other : Libvirtd().qemus()) {
+    if (other.pid != guest.pid &&
+        find(Proxy(other.pid).list().value_or(std::vector<Holding>()), lease) != nullptr)
+      return read_by("guest " + in_quotes(other.guest));
+  }
+  return {};
+}
+
+// The new QEMU must have each image to itself that gets no new overlay.
+Result<> check_written_unread(const GuestStatus& now, GuestStatus then, const Snapshot& snapshot,
+                              const Settings& settings) {
+  std::erase_if(then.disks, [&](const GuestStatus::Disk& disk) {
+    return std::ranges::count(snapshot.overlaid, disk.target) != 0;
+  });
+  const auto holdings = Proxy(now.pid).list();
+  if (!holdings) return failure("{}", sentence_for(holdings.error()));
+  return leases_of(then, settings).and_then([&](const std::vector<LeaseRequest>& leases) {
+    Result<> unread;
+    for (const LeaseRequest& lease : leases) {
+      const Holding* const held = find(*holdings, lease);
+      if (unread && !lease.shared && (held == nullptr || held->shared))
+        unread = check_no_other_reader(now, lease);
+    }
+    return unread;
+  });
+}
+
 // The images of the snapshot that the guest does not have now.
 Result<> check_rest_unwritten(const GuestStatus& now, const GuestStatus& then,
                               const Settings& settings) {
   const auto holdings = Proxy(now.pid).list();
   if (!holdings) return failure("{}", sentence_for(holdings.error()));
   return leases_of(then, settings).and_then([&](std::vector<LeaseRequest> leases) {
-    std::erase_if(leases, [&](const LeaseRequest& lease) {
-      return std::ranges::count(*holdings, lease.name, &Holding::name) != 0;
-    });
+    std::erase_if(leases,
+                  [&](const LeaseRequest& lease) { return find(*holdings, lease) != nullptr; });
     return check_unwritten(std::move(leases));
   });
 }
@@ -44,7 +87,10 @@ Result<> check_may_revert(const std::string& guest, const std::string& snapshot,
     if (!sound) return failure("the guest could not start as it was then: {}", sound.error());
   }
   const std::optional<GuestStatus> now = libvirtd.status(guest);
-  return now ? check_rest_unwritten(*now, then, settings) : check_runs_nowhere(guest);
+  if (!now) return check_runs_nowhere(guest);
+  return check_rest_unwritten(*now, then, settings).and_then([&] {
+    return starts || target.runs ? check_written_unread(*now, then, target, settings) : Result<>();
+  });
 }
 
 }  // namespace tenure::libvirt

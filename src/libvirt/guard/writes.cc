@@ -118,11 +118,13 @@ Result<> hold_for_file(const std::string& path, const PermitRequest& request, pi
 
 }  // namespace
 
-// Only a renaming asks for a folder.
+// A renaming asks for a folder. So does the setting up of a TPM, whose folder may still be empty.
 Result<> hold_for_write(const PermitRequest& request, pid_t libvirtd) {
   std::error_code unseen;
   if (!fs::is_directory(request.subject, unseen))
     return hold_for_file(request.subject, request, libvirtd);
+  if (const std::string folder = request.subject + "/"; !guest_of_tpm_state(folder).empty())
+    return hold_for_file(folder, request, libvirtd);
   Result<> held;
   for (fs::recursive_directory_iterator next(request.subject, unseen), end;
        held && !unseen && next != end; next.increment(unseen)) {

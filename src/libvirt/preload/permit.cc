@@ -136,6 +136,8 @@ Permit::Permit(std::string_view kind, const std::string& subject, const std::str
   }
 }
 
+void Permit::pass_on() const { fcntl(channel_.get(), F_SETFD, 0); }
+
 // A program does one job, and may close a file in the middle of it. So it keeps its permits.
 Permit::~Permit() {
   const int error = errno;

@@ -40,6 +40,8 @@ class Permit {
 
   // Empty if the call may go ahead.
   const std::string& refusal() const { return refusal_; }
+  // For a process that is about to exec. The permit then lasts until that program ends.
+  void pass_on() const;
 
  private:
   FileDescriptor channel_;

@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "libvirt/permit_request.h"
@@ -46,14 +47,13 @@ bool gets_this_library(const std::string& program) {
          std::ranges::count(kManagersOfParts, name) == 0;
 }
 
-// swtpm_setup waits for ever if the swtpm that it starts is refused a TPM's state. So ask first.
-std::string refusal_of_tpm_state(char* const* words) {
+// Empty unless those are swtpm_setup's arguments.
+std::string tpm_state_in(char* const* words) {
   for (; words[0] != nullptr && words[1] != nullptr; ++words) {
     if (words[0] != "--tpm-state"sv) continue;
     const std::string state = words[1];
     const size_t scheme = state.find("://");
-    return Permit(kChange, scheme == std::string::npos ? state : state.substr(scheme + 3))
-        .refusal();
+    return scheme == std::string::npos ? state : state.substr(scheme + 3);
   }
   return "";
 }
@@ -63,8 +63,13 @@ std::string refusal_of_tpm_state(char* const* words) {
 int run(const char* program, char* const* words, char* const* environment) {
   if (!is_libvirtd() || !needs_permits() || !gets_this_library(program))
     return call("execve", program, words, environment);
-  if (const std::string refusal = refusal_of_tpm_state(words); !refusal.empty()) {
-    work().refusal = kRefusal + refusal;
+  // swtpm_setup waits for ever if the swtpm that it starts is refused the state. So it gets the
+  // lease first, and keeps it.
+  std::optional<Permit> permit;
+  if (const std::string state = tpm_state_in(words); !state.empty())
+    permit.emplace(kChange, state).pass_on();
+  if (permit && !permit->refusal().empty()) {
+    work().refusal = kRefusal + permit->refusal();
     errno = EBUSY;
     return -1;
   }
