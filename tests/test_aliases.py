@@ -109,12 +109,6 @@ def test_a_writer_gets_into_the_line_that_every_reader_sees(hosts, export):
     eventually(lambda: attempt(alpha, "--shared-image", other) == 75)
 
 
-class FalseLeader(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=FalseLeader,
-                   reason="T723: a name that was waited for is won before the image is tried")
 def test_a_candidate_that_lacks_its_image_is_never_shown_as_leader(hosts):
     alpha, beta = hosts
     reader = alpha.hold("--shared", "meta")
@@ -128,6 +122,15 @@ def test_a_candidate_that_lacks_its_image_is_never_shown_as_leader(hosts):
     watcher.send("watch", 2, "meta", 0, "")
     watcher.sync()
     reader.stdin.close()
-    if select.select([watcher.socket], [], [], PATIENCE)[0]:
-        assert b"beta:80" in watcher.socket.recv(1000)
-        raise FalseLeader
+    assert not select.select([watcher.socket], [], [], PATIENCE)[0]
+
+
+@pytest.mark.parametrize("export", EXPORTS)
+def test_an_images_generation_is_from_after_its_alias_was_won(hosts, export):
+    """Until then, a host that has only the alias can write."""
+    image, _ = spellings(export)
+    holder = hosts[0].start_tenure("run", "--image", image, "--", "sh", "-c",
+                                   "echo $TENURE_GENERATION; exec cat")
+    generation = int(holder.stdout.readline())
+    alias = eventually(lambda: hosts[0].status(lease_of(image))["leases"][0]["holder"])
+    assert generation > alias["generation"]

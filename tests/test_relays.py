@@ -107,7 +107,6 @@ def test_the_image_is_free_once_the_giver_has_closed_its_offer(cluster, python):
             raise BugShows
 
 
-@open_bug("T725: a name that was waited for has a generation from before its image was won")
 def test_a_waiter_for_a_name_follows_the_images_last_holder(cluster):
     cluster.format()
     [alpha] = cluster.join("alpha")
@@ -123,13 +122,13 @@ def test_a_waiter_for_a_name_follows_the_images_last_holder(cluster):
     writer = RawClient(alpha.socket)
     writer.acquire("so that its next grant is quick")
     reader.stdin.close()
-    # The image is taken and released once for each generation that the name is claimed with.
+    # If it is free, the image is taken and released for each generation of the name's claim.
     earlier = 0
     while (name := alpha.status("meta")["leases"][0])["state"] != "held":
         assert time.monotonic() < deadline + 2 * PATIENCE
-        if any(each["generation"] > earlier for each in name["claimants"]):
-            earlier = ask_for_the_image(writer)
+        is_claimed_anew = any(each["generation"] > earlier for each in name["claimants"])
+        if is_claimed_anew and (generation := ask_for_the_image(writer)):
+            earlier = generation
             writer.send("release", 2, [IMAGE], True)
-            assert earlier and writer.receive() == ["done", 2, None]
-    if int(waiter.stdout.readline()) < earlier:
-        raise BugShows
+            assert writer.receive() == ["done", 2, None]
+    assert int(waiter.stdout.readline()) > earlier > 0

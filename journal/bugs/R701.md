@@ -1,10 +1,9 @@
 # R701. A call for all or none can go unanswered for over 15 s after its wait
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/open_bugs/late_refusals_test.cc`
+- **Test:** `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/stories/late_refusals_test.cc`
 - **Found by:** a sweep of sickly seeds for [R700](R700.md)
-- **Known issue:** If most disks stall just after a call for all or none has won its leases, its refusal can come more than 15 s after its wait has ended.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ Three waits add up, with no bound on their sum: the last attempt, at least 12 s 
 
 ## Fix
 
-None has been tried. The three could share one deadline, but a receipt that lands after a refusal still ends a listing, so its wait must not get shorter.
+The receipts have a lone request's bound: unless a disk is slow, 12 s after the wait, once they have had 2 s. The releases get only what is left of 14 s, or a moment.
 
 ## Cost
 
-None.
+Such a refusal can come before other hosts see the leases free.

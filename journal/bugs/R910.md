@@ -1,10 +1,9 @@
 # R910. A dead host's offered share waits for an array that its image is not on
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/open_bugs/offered_shares_test.cc`
+- **Test:** `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc`
 - **Found by:** CI's seeds
-- **Known issue:** If a host dies while it offers a share whose holders named different image disks, the lease waits for every array that any of them named. One that is down holds it up. Give all holders of a lease the same image disks.
 
 ## How it showed
 
@@ -19,8 +18,8 @@ Seed 4356 at `8d9a47cb` looked alike. It passes now too, and was not traced.
 
 ## Fix
 
-Left to try: find room in an open offer for the disputed disks.
+A share's offer has no [tie](../tied-offers.md), so those bits list its undisputed disks. Zero, as 0.4.0 writes, still means that all are disputed.
 
 ## Cost
 
-None
+None.

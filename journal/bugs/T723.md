@@ -1,10 +1,9 @@
 # T723. A candidate that wins its name and then lacks its image is shown as leader for a moment
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_candidate_that_lacks_its_image_is_never_shown_as_leader` in `tests/test_aliases.py`
 - **Found by:** a tester of the fixes, who wrote none of the code
-- **Known issue:** A candidate with an image can be shown as leader for one ballot's time, though it never leads, if another holder took that image while it waited for the election. Give every candidate the same image.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ A call waits for the lease in its way by asking for it. So a name that was waite
 
 ## Fix
 
-Only watching the name would take the candidate out of its line, so others could starve it. Keeping the image while it waits would bring back [T660](T660.md). Neither was built. Left to try is a grant that shows as a claim until it is confirmed.
+That of [T725](T725.md): the name shows only as claimed until the image is held. Only watching the name would take the candidate out of its line, so others could starve it.
 
 ## Cost
 
-None.
+As there.

@@ -1,10 +1,9 @@
 # T725. An image's generations can fall if a request with a name and an image waits for the name
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_waiter_for_a_name_follows_the_images_last_holder` in `tests/test_relays.py`
+- **Test:** `test_a_waiter_for_a_name_follows_the_images_last_holder` in `tests/test_relays.py`; `test_an_images_generation_is_from_after_its_alias_was_won` in `tests/test_aliases.py`; `PausedWinner.GetsAGenerationFromAfterItsPause` in `tools/sim/stories/paused_winners_test.cc`
 - **Found by:** a tester of the fixes, who wrote none of the code
-- **Known issue:** A lease with a name and an image can get a lower generation than a brief holder of just that image before it. Ask for an image in one way on every host.
 
 ## How it showed
 
@@ -16,8 +15,12 @@ As in [T723](T723.md), the name is won first. Another holder can have the image 
 
 ## Fix
 
-Taking the name again after the image would lose it to the next in line each time. It was not built. Left to try is to raise a tentative grant's generation as it is confirmed.
+The request for the name stops once its ballot is won, and its claim stands while the image is tried. It then takes a new generation, and is granted. So it keeps its place in line.
+
+An image's identity had the same fault beside its aliases, so that comes last too.
+
+Taking the name again after the image would lose it to the next in line each time. Raising the generation of a grant would have changed what the will, the notes and watchers had been told.
 
 ## Cost
 
-None.
+One more write after a wait for a name. An image with an alias takes one more ballot.

@@ -62,6 +62,10 @@ struct AcquireRequest {
   // Its holder has yet to start a guest. If that is lost, the grant is a rescue of it.
   bool starts_guest = false;
   uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
+  // Called once the ballot is won. The lease shows only as claimed until the caller cancels or lets
+  // it go on, and its generation is from after that. If the claim cannot be kept up meanwhile, the
+  // request is refused. Not for a presenter.
+  std::function<void(std::function<void()> go_on)> on_winning;
 };
 
 struct Holder {

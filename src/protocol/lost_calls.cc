@@ -159,8 +159,10 @@ void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> 
     }
     co_return {};
   };
-  const Time until = std::max(wait_ends, scheduler_.now()) + kPatienceWithReceipts;
-  tasks_.spawn(answer(start, std::move(done), [this, until, usual = usual_patience()] {
+  const Time began = scheduler_.now();
+  const Time until = std::max(wait_ends, began) + kPatienceWithReceipts;
+  tasks_.spawn(answer(start, std::move(done), [=, this, usual = usual_patience()] {
+    if (leases_.are_wills_overdue(began, wait_ends)) return false;
     return usual() || (scheduler_.now() < until && scheduler_.defends("receipts-outlast-a-stall"));
   }));
 }

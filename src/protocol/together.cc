@@ -9,8 +9,10 @@ namespace {
 
 using Ending = AcquireResult::Outcome;
 
-// How long a refusal waits for other hosts to see that nothing was kept.
 constexpr Duration kReleasePatience = 3s;
+// A call that has outlasted its wait by this much leaves its releases only a moment.
+constexpr Duration kOverdue = 14s;
+constexpr Duration kLeastReleasePatience = 250ms;
 
 }  // namespace
 
@@ -91,6 +93,10 @@ void Together::cancel(RequestId request) {
   close(request);
 }
 
+Time Together::releases_due(Time now, Time wait_ends) {
+  return std::clamp(wait_ends + kOverdue, now + kLeastReleasePatience, now + kReleasePatience);
+}
+
 void Together::close(RequestId id) { open_leases_ -= calls_.extract(id).mapped()->parts.size(); }
 
 Task<> Together::serve(RequestId id, std::shared_ptr<Call> call,
@@ -105,7 +111,7 @@ Task<> Together::serve(RequestId id, std::shared_ptr<Call> call,
   if (refusal) {
     give_back(call, 0);
     co_await call->changed.until([&] { return call->releasing == 0; },
-                                 scheduler_.now() + kReleasePatience);
+                                 releases_due(scheduler_.now(), call->deadline));
   }
   if (call->cancelled) co_return;
   close(id);

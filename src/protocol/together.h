@@ -47,6 +47,9 @@ class Together {
   // Its callback will not run, and no lease will be left held. No effect once it has run.
   void cancel(RequestId request);
 
+  // Until when a refusal waits for other hosts to see that nothing was kept.
+  static Time releases_due(Time now, Time wait_ends);
+
   // The leases of all open calls.
   size_t open_leases() const { return open_leases_; }
 

@@ -16,8 +16,6 @@ namespace {
 using Ending = AcquireResult::Outcome;
 using Part = BundlePlan::Part;
 
-// How long a refusal waits for other hosts to see that nothing was kept.
-constexpr Duration kReleasePatience = 3s;
 constexpr Duration kLongestPause = 250ms;
 // No longer than it takes a client to open an image after its grant, which nothing can check.
 constexpr Duration kImagesAreFreshFor = 100ms;
@@ -99,8 +97,24 @@ struct BundleTaker::Call {
             is_known ? seen->second : tie_to_offer(first.lease, first.presents), first.user};
   }
 
+  // Whether the client writes under its generation, and others could get at the image by another.
+  bool comes_last(size_t place) const {
+    if (place >= plan.bundles.size() || plan.bundles[place].size() == 1) return false;
+    const AcquireRequest& companion = plan.parts[plan.bundles[place][1]].request;
+    return !is_identity(plan.parts[place].request.lease) || !companion.shared;
+  }
+
+  // The request for a part that comes last, and is waited for. See AcquireRequest::on_winning.
+  struct Claim {
+    size_t place = 0;
+    Together::RequestId id = 0;
+    std::function<void()> go_on;
+  };
+
   Order order;
   Time deadline;
+  std::optional<Claim> claim;
+  Refused claims_refusal;
   BundlePlan plan;
   std::map<size_t, Tie> ties;  // Of the companions' offers.
   std::set<size_t> to_relay;   // Those that it has won, until it has won the first lease too.
@@ -156,7 +170,7 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
   give_back_all(call);
   co_await name_the_image(call, *refusal);
   co_await call->changed.until([&] { return call->releasing == 0; },
-                               scheduler_.now() + kReleasePatience);
+                               Together::releases_due(scheduler_.now(), call->deadline));
   refusal->index = call->plan.parts[refusal->index].wanted_by;
   if (!call->cancelled) done(tl::make_unexpected(std::move(*refusal)));
 }
@@ -202,8 +216,7 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
   for (size_t place = 0; place < parts.size() - gates; ++place) {
     const AcquireRequest& request = parts[place].request;
     if (request.presents != 0) continue;
-    const bool is_a_name = !is_identity(request.lease) && call->plan.bundles[place].size() > 1;
-    (is_a_name ? names : images).push_back(place);
+    (!is_identity(request.lease) && call->comes_last(place) ? names : images).push_back(place);
   }
 
   // It keeps nothing while it waits: a part that it kept would show it as the image's holder, and
@@ -219,17 +232,47 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     // Two calls may each have won another part.
     if (has_waited) co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
     if (call->cancelled) co_return std::nullopt;
-    const std::vector<size_t> awaited{refusal->index};
-    refusal = co_await take_together(call, awaited, call->wait_left(scheduler_.now()));
+    refusal = co_await await_part(call, refusal->index);
     if (refusal || call->cancelled) co_return refusal;
   }
+}
+
+// One that comes last is only claimed, until take_together gets to it.
+Task<BundleTaker::Refused> BundleTaker::await_part(Shared call, size_t place) {
+  const Duration wait = call->wait_left(scheduler_.now());
+  const std::vector<size_t> places{place};
+  if (!call->comes_last(place)) co_return co_await take_together(call, places, wait);
+
+  AcquireRequest request = call->plan.parts[place].request;
+  request.tentative = true;
+  request.on_winning = [call](std::function<void()> go_on) {
+    call->claim->go_on = std::move(go_on);
+    call->changed.notify();
+  };
+  const auto decided = [call, place](Together::Outcome outcome) {
+    if (outcome) {
+      call->plan.parts[place].generation = outcome->front();
+    } else if (!call->claim->go_on) {  // Otherwise take_together asks again.
+      call->claims_refusal = {place, std::move(outcome.error().result)};
+    }
+    call->claim.reset();
+    call->changed.notify();
+  };
+  call->claims_refusal.reset();
+  call->claim = {place, together_.acquire({std::move(request)}, wait, decided)};
+  co_await call->changed.until([&] { return !call->claim || call->claim->go_on; });
+  co_return call->claims_refusal;
 }
 
 Task<BundleTaker::Refused> BundleTaker::take_together(Shared call, std::vector<size_t> places,
                                                       Duration wait) {
   std::vector<Part>& parts = call->plan.parts;
+  if (call->claim && std::ranges::count(places, call->claim->place) != 0) {
+    call->claim->go_on();
+    co_await call->changed.until([&] { return !call->claim; });
+  }
   std::erase_if(places, [&](size_t place) { return parts[place].generation != 0; });
-  if (places.empty()) co_return std::nullopt;
+  if (places.empty() || call->cancelled) co_return std::nullopt;
   std::vector<AcquireRequest> requests;
   for (const size_t place : places)
     requests.emplace_back(parts[place].request).tentative =
@@ -258,8 +301,12 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
     marks.resize(rivals.size(), place);
   }
 
+  std::vector<size_t> early = places;
+  std::erase_if(early, [&](size_t place) { return call->comes_last(place); });
+
   while (!places.empty()) {
-    Refused refusal = co_await take_together(call, places, 0s);
+    Refused refusal = co_await take_together(call, early, 0s);
+    if (!refusal) refusal = co_await take_together(call, places, 0s);
     if (refusal || call->cancelled) co_return refusal;
     for (const size_t gate : call->plan.gates) give_back(call, gate);
 
@@ -460,6 +507,8 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
 
 void BundleTaker::give_back(const Shared& call, size_t place) {
   Part& part = call->plan.parts[place];
+  if (call->claim && call->claim->place == place)
+    together_.cancel(std::exchange(call->claim, {})->id);
   const Generation held = std::exchange(part.generation, 0);
   if (held == 0) return;
   if (call->to_relay.erase(place) != 0)

@@ -39,6 +39,7 @@ class BundleTaker {
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
+  Task<Refused> await_part(Shared call, size_t place);
   Task<Refused> take_images(Shared call, std::vector<size_t> places);
   Task<Refused> take_together(Shared call, std::vector<size_t> places, Duration wait);
   Task<Refused> confirm(Shared call);

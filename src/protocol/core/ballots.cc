@@ -278,6 +278,12 @@ Task<> Ballots::raise_generation(Bid& bid) {
   co_await member_.mirror().await_the_rest(version);
 }
 
+Task<> Ballots::renew_generation(Bid& bid) {
+  if (bid.joins != 0 || !scheduler_.defends("paused-winner-renews-its-generation")) co_return;
+  bid.must_exceed = bid.generation;
+  co_await raise_generation(bid);
+}
+
 Task<std::optional<Outcome>> Ballots::foresee_drain(Bid& bid) {
   if (rivals_.showing(bid, {EntryState::kAwaitingDrain}).empty()) co_return std::nullopt;
   co_await rivals_.sift(bid);

@@ -19,6 +19,8 @@ class Ballots {
   // Carries the bid as far as it can go now. Its claim stays open after a kContended in which it
   // asked first, and for a while after a kUndrained unless it presents. Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
+  // For a bid that has won: takes a generation above every one that this host has seen since.
+  Task<> renew_generation(Bid& bid);
   // Checks what must be true of a bid that has won. If it is not, there must be no grant.
   [[nodiscard]] bool may_grant(const Bid& bid) const;
   // If another host has won and is waiting for a drain: the drain that this bid would wait for too.

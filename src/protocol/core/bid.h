@@ -111,6 +111,7 @@ struct Bid {
   Stage stage = Stage::kIdle;
   bool urgent = false;        // Its claim is a presenter's or a takeover's.
   bool lacks_wills = false;   // It has won, but this host cannot tell whether the lease is lost.
+  bool has_paused = false;    // It has called AcquireRequest::on_winning.
   bool queues = false;        // A claim that yields keeps its place in line.
   std::vector<Outcome> line;  // The waiters ahead of it when it last looked, the nearest first.
   size_t unread = 0;          // How many more may have been ahead of those.

@@ -1,6 +1,7 @@
 #include "protocol/layout/entry.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tenure {
 namespace {
@@ -22,8 +23,12 @@ constexpr int kTieShift = 41;
 // An offer and an abandoned entry stand in no queue, and have other uses for the ticket's place.
 uint64_t pack_ticket(const Entry& entry) {
   if (entry.is_open_offer()) {
+    // A share's offer has no tie, and lists its undisputed disks there.
+    const uint64_t tie = entry.is_share() && entry.disputed.any()
+                             ? (entry.image_disks & ~entry.disputed).to_ullong()
+                             : entry.tie;
     return (entry.offered_by & UINT32_MAX) | entry.drained.to_ullong() << 32 |
-           (entry.clean ? kClean : 0) | uint64_t{entry.tie} << kTieShift;
+           (entry.clean ? kClean : 0) | tie << kTieShift;
   }
   if (entry.is_abandoned()) return entry.undrained.to_ullong() | entry.connected.to_ullong() << 8;
   return entry.ticket & kTicketMask;
@@ -139,6 +144,7 @@ Generation decode_entries(SectorView sector, std::vector<Entry>& entries, const 
     unpack_ticket(ticket_and_disks & kTicketMask, entry);
     entry.image_disks = ticket_and_disks >> kTicketBits;
     if ((ticket_and_disks & kHasDispute) != 0) entry.disputed = entry.image_disks;
+    if (entry.is_share()) entry.disputed &= ~DiskSet(std::exchange(entry.tie, 0));
     entry.covers = static_cast<Covers>(ticket_and_disks >> kCoversShift);
     if (const auto either = fields.get<uint64_t>(); (flags & kHasTaken) != 0) {
       entry.taken = either;

@@ -56,8 +56,8 @@ struct Entry {
   Covers covers = Covers::kNothing;
   bool clean = false;  // Of an open offer, and stored beside `drained`: see Node::offer_clean.
   uint16_t tie = 0;    // The same: see Tie.
-  // As in NamedDisks. It is stored beside `pid`. If that place is in use, it reads back as all of
-  // `image_disks`, which can only add to a drain.
+  // As in NamedDisks. It is stored beside `pid`, or in place of a share's `tie`. If its place is in
+  // use, it reads back as all of `image_disks`, which can only add to a drain.
   DiskSet disputed;
 
   bool operator==(const Entry&) const = default;

@@ -67,6 +67,7 @@ class Leases {
   bool is_open() const { return member_ != nullptr; }
   // Null until then, and for good if the disks have no room for wills.
   wills::LostLeases* lost() const { return lost_.get(); }
+  bool are_wills_overdue(Time awaited_since, Time wait_ends) const;
   // Whether that grant is one that nobody has taken yet. Unset if it has ended. 0 stands for any.
   std::optional<bool> is_reserved(const std::string& name, Generation generation);
 
@@ -160,6 +161,7 @@ class Leases {
   bool turn_away(const Lease& lease, RequestId id);
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
   Task<Outcome> attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner);
+  Task<> pause(Bid& bid, RequestId id);
   Task<bool> make_room(Time deadline);
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
   void conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end);

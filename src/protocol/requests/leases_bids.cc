@@ -64,6 +64,7 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   if (lease.refusal) lease.refusal->stands = false;
   if (!is_pending(id)) co_return;
   advance(id, lease.parked.contains(id) ? Request::State::kParked : Request::State::kQueued);
+  if (!end && bid.has_paused) end = Outcome{Kind::kQueued, member_->as_holder(0)};
   if (end) conclude(bid, lease, id, *end);
 }
 
@@ -134,6 +135,10 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
   if (takeover && lost_) lost_->read_ahead(bid.lease);
   Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+  if (outcome.kind == Kind::kWon && is_pending(id) && requests_.at(id).asked.on_winning) {
+    takeover.reset();  // The caller's other ballots would wait for it.
+    co_await pause(bid, id);
+  }
   if (outcome.kind == Kind::kWon && lost_) {
     Tasks lapsing;
     if (takeover) lapsing.spawn(pacer_->right_of_way().let_lapse(takeover));
@@ -149,6 +154,14 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   }
   outcome.unconfirmed = contention_->may_be_outdated(bid, manner, outcome);
   co_return outcome;
+}
+
+Task<> Leases::pause(Bid& bid, RequestId id) {
+  bid.has_paused = true;
+  const auto on_winning = requests_.at(id).asked.on_winning;
+  co_await await_callback<bool>(scheduler_,
+                                [&](auto go_on) { on_winning(std::bind_front(go_on, true)); });
+  co_await ballots_->renew_generation(bid);
 }
 
 // Entries that stand for no grant must not keep one out. Places in line are given up, and spent

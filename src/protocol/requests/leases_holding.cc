@@ -39,7 +39,7 @@ void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
     const AcquireRequest& asked = requests_.at(id).asked;
     if (!asked.shared || asked.presents != 0 || id > lease.claim_covers) break;
     const DiskSet disks = image_disks_of(id);
-    if (id != winner && (disks & ~bid.image_disks).none() &&
+    if (id != winner && !asked.on_winning && (disks & ~bid.image_disks).none() &&
         (written | NamedDisks{disks}) == written)
       readers.push_back(id);
   }

@@ -163,6 +163,13 @@ Task<> Leases::send_refusal(RequestId id, Refusal refusal) {
   if (requests_.contains(id)) withdraw(id)(explain(outcome, asked, silence));
 }
 
+// Earlier steps may have used up a call's patience, and quick disks need only a moment.
+bool Leases::are_wills_overdue(Time awaited_since, Time wait_ends) const {
+  const Time now = scheduler_.now();
+  return awaited_since < now - kLeastPatienceWithWills && disks_.slow().none() &&
+         now > wait_ends + kPatienceWithAudits;
+}
+
 std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Request& request = requests_.at(id);
   if (shut_) return unavailable(*shut_);
@@ -173,10 +180,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
                                     request.deadline + kPatienceWithAudits + kPatienceWithRivals);
   if (lease.awaits_wills_since != kNever && wills_due < now - kPatienceWithAudits)
     return unavailable(kNoWills);
-  // An earlier request may have used up that patience, and quick disks need only a moment.
-  if (lease.awaits_wills_since < now - kLeastPatienceWithWills && disks_.slow().none() &&
-      now > request.deadline + kPatienceWithAudits)
-    return unavailable(kNoWills);
+  if (are_wills_overdue(lease.awaits_wills_since, request.deadline)) return unavailable(kNoWills);
   if (is_being_granted(id)) return std::nullopt;
   if (const Result<> within = check_queues_for(request.asked); !within)
     return refused(within.error());

@@ -47,6 +47,7 @@ void Load::act_later(uint32_t run) {
 }
 
 Ask Load::make_ask(const std::string& lease) {
+  constexpr uint64_t kPausingOneIn = 19;
   const Duration fence = world_.setup().timers.fence;
   Ask ask{.lease = lease, .election = is_election(lease), .names_disk = random_.chance(0.85)};
   if (random_.chance(waiting_)) {
@@ -57,6 +58,8 @@ Ask Load::make_ask(const std::string& lease) {
   ask.shared = sharing_ > 0 && !ask.election && random_.chance(sharing_);
   if (watching_ && !ask.shared && random_.chance(0.8)) ask.value = fresh_value(random_);
   if (rare_ && random_.chance(0.3)) ask.more_disks = random_.below(1U << world_.setup().disks);
+  if (world_.setup().seed % kPausingOneIn == 0 && random_.chance(0.5))
+    ask.pause = random_.any_scale(1ms, 100ms);
   return ask;
 }
 

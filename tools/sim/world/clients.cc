@@ -58,6 +58,12 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
   } else if (ask.names_disk) {
     request.image_disks = DiskSet(ask.more_disks).set(judge::image_disk(ask.lease, arrays_.size()));
   }
+  if (ask.pause && ask.presents == 0) {
+    request.on_winning = [this, pause = *ask.pause](const std::function<void()>& go_on) {
+      context_.reach("sim: a winner pauses");
+      daemon_->process().after(pause, go_on);
+    };
+  }
   return request;
 }
 

@@ -1,4 +1,4 @@
-// R910. An open offer has no room to say which of its image disks are disputed.
+// An open offer of a share still says which of its image disks are disputed.
 
 #include "sim/stories/stage.h"
 
