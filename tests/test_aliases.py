@@ -9,6 +9,7 @@ from test_bundles import attempt, await_waiter, offer
 
 # A call's leases are ordered by their digests, so one image would not meet each order.
 EXPORTS = [f"vm{n}" for n in range(4)]
+FILE = 2  # As in Location::Kind.
 
 
 def lease_of(identity):
@@ -134,3 +135,18 @@ def test_an_images_generation_is_from_after_its_alias_was_won(hosts, export):
     generation = int(holder.stdout.readline())
     alias = eventually(lambda: hosts[0].status(lease_of(image))["leases"][0]["holder"])
     assert generation > alias["generation"]
+
+
+@pytest.mark.parametrize("kind", ["nfs4", "ceph"])
+def test_a_file_is_refused_if_only_its_alias_is_known(hosts, kind):
+    """The library of 0.4.0 sends no handle."""
+    client = RawClient(hosts[0].socket)
+
+    def error_with(*handle):
+        file = [0, FILE, "/pool/vm", 0, 0, "/pool/vm", 17, "filer:/pool", "/pool", kind, ""]
+        client.send("acquire", 1, [["", [], 0, False, "", "/pool/vm"]], PATIENCE * 10**6, False, [],
+                    [[*file, *handle]])
+        return client.receive()[3][0][2]
+
+    assert "Link the program" in str(error_with())
+    assert error_with("0123") is None

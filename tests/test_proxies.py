@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
@@ -20,3 +21,37 @@ def test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants(cluster, ho
     os.kill(child, signal.SIGKILL)
     assert hosts[1].gets("vm", wait=PATIENCE)
     assert program.poll() is None
+
+
+# Its child has a mark of its own, as one that has connected or has a lease does.
+LAUNCHER = """
+import os, resource, signal, subprocess, sys
+for _ in range(int(sys.argv[1])):
+    child = subprocess.Popen(["cat"])
+    resource.prlimit(child.pid, 10, ((1 << 41) + child.pid,) * 2)
+os.kill(os.getpid(), signal.SIGSTOP)
+print(os.getpid(), child.pid, flush=True)
+signal.pause()
+"""
+
+
+def start_manager(cluster, host, *guest, wrapper=()):
+    return cluster.start(*wrapper, cluster.bin_dir.parent / "tests/proxy_manager", "plain", *guest,
+                         env=host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                         stderr=subprocess.PIPE)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_so_it_does_for_one_that_was_marked_before_it(cluster, hosts, restarts):
+    program = start_manager(cluster, hosts[0], sys.executable, "-c", LAUNCHER, 1)
+    guest, child = map(cluster.adopt, program.stdout.readline().split())
+    assert not restarts or hosts[0].tenure("restart").returncode == 0
+    os.kill(guest, signal.SIGKILL)
+    assert not hosts[1].gets("vm", wait=2 * WRONG_RELEASE_SHOWS)
+    os.kill(child, signal.SIGKILL)
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_a_guest_with_too_many_of_those_is_refused(cluster, hosts):
+    program = start_manager(cluster, hosts[0], sys.executable, "-c", LAUNCHER, 16)
+    assert "before it starts them" in program.communicate(timeout=PATIENCE)[1]

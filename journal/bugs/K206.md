@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py`
+- **Test:** `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py`; `test_a_file_is_refused_if_only_its_alias_is_known` in `tests/test_aliases.py`
 - **Found by:** a tester of the clients, who wrote none of the code
 
 ## How it showed
@@ -24,7 +24,7 @@ The identity is what the file system gives, and the old one stays as an alias, w
 | The file system's ID and the inode | Servers are often all set to `fsid=0`, and number inodes alike. Unrelated images would keep each other out. |
 | NFS's handle, which has the inode's generation too | A server may give one for each version of NFS, and FUSE may number inodes by host. Two hosts that use one path would then both write, where they did not before. |
 
-So it is the handle, or the inode where there is none, and the path beside it. A program that is still linked with release 0.4's library sends no handle, and has only the path's lease on NFS and CephFS.
+So it is the handle, or the inode where there is none, and the path beside it. A program that is still linked with release 0.4's library sends no handle, so it is refused a new grant of a file on NFS or CephFS, with the remedy.
 
 The tests have made-up tables of mounts over a local file system. No real NFS or Ceph server has given a handle yet.
 

@@ -1,10 +1,9 @@
 # T727. An image stays busy for a moment after its offer is closed, if a presenter was cut short
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py`
 - **Found by:** a tester of the fixes, who wrote none of the code
-- **Known issue:** After a presenter was interrupted, its host keeps the image for about a second after the giver has closed the offer. Ask with a wait.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ A host that [relays](T680.md) an offer looks at the giver's only once a second.
 
 ## Fix
 
-Left to try is for the giver's close to wait until no relay shows.
+The giver's close returns only once no relay shows. It waits for at most 15 s: a host that is frozen or dead keeps a relay as it keeps any lease, until its verdict.
 
 ## Cost
 
-None.
+Closing an image's offer takes one more read.

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <iostream>
 #include <string_view>
 
 #include "tenure/client.h"
@@ -18,8 +19,8 @@ int main(int count, char** words) {
   const pid_t guest = fork();
   if (guest == 0) _exit(execvp(words[2], words + 2));
   waitpid(guest, nullptr, WUNTRACED);
-  const bool held =
-      tenure::Proxy(guest).hold({{.name = "vm"}}, std::chrono::seconds(30)).has_value();
+  const auto held = tenure::Proxy(guest).hold({{.name = "vm"}}, std::chrono::seconds(30));
+  if (!held) std::cerr << held.error().message << '\n';
   kill(guest, held ? SIGCONT : SIGKILL);
   waitpid(guest, nullptr, 0);
   return held ? pause() : 1;

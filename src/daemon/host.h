@@ -68,6 +68,7 @@ class Host {
   void cancel(Node::RequestId request);
   Together& together() { return together_; }
   ImageFinder& image_finder() { return image_finder_; }
+  Relays& relays() { return relays_; }
   BundleTaker& bundle_taker() { return bundle_taker_; }
   Result<> release(const std::string& lease, ImageWrites writes, std::function<void()> done) {
     return node_.release(lease, writes,

@@ -209,8 +209,7 @@ std::pair<std::string, std::string> split_source(const std::string& source) {
 
 // It outlasts links and renames, which cannot leave a share. Empty if the client found no handle.
 std::string identity_on_server(const Location& location, const fs::path& folder) {
-  const std::string kind = location.mount.kind;
-  if (kind.starts_with("nfs") || kind == "ceph")
+  if (gives_handles(location.mount))
     return location.handle.empty() ? "" : "handle " + location.handle;
   const fs::path inside = folder.relative_path();
   return fmt::format("share {} inode {}", inside.empty() ? "" : inside.begin()->native(),
@@ -301,6 +300,10 @@ std::optional<fs::path> follow_first_link(const fs::path& path) {
 }
 
 }  // namespace
+
+bool gives_handles(const Mount& mount) {
+  return mount.kind.starts_with("nfs") || mount.kind == "ceph";
+}
 
 std::vector<Storage::Array> arrays_of(const std::string& path, const fs::path& root) {
   constexpr int kMostLinks = 40;

@@ -69,4 +69,7 @@ bool overlap(const std::string& one, const std::string& other, const std::filesy
 // Its folder in sysfs. Empty if it is no block device.
 std::filesystem::path folder_of_device(const std::string& path, const std::filesystem::path& root);
 
+// Whether its files go by Location::handle.
+bool gives_handles(const Mount& mount);
+
 }  // namespace tenure

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cmath>
 #include <cstring>
@@ -101,6 +102,10 @@ bool pass_to_descendants(pid_t pid, const Result<std::optional<Mark>>& old, cons
 }
 
 }  // namespace
+
+bool is_inside_any(std::span<const Mark> marks, const Mark& mark) {
+  return std::ranges::any_of(marks, [&](const Mark& outer) { return outer.contains(mark); });
+}
 
 void give_own_mark(pid_t pid) {
   // A process can fork just before it is marked.

@@ -11,6 +11,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/result.h"
 
@@ -23,6 +24,8 @@ struct Mark {
   bool contains(const Mark& other) const { return low <= other.low && other.high <= high; }
   bool operator==(const Mark&) const = default;
 };
+
+bool is_inside_any(std::span<const Mark> marks, const Mark& mark);
 
 // Gives this process a mark of its own. Later calls change nothing.
 Result<> mark_this_process();

@@ -52,7 +52,7 @@ Result<> Census::inspect(pid_t pid) {
     return {};
   }
   for (const Search& search : running_) {
-    if (!search.mark.contains(**mark)) continue;
+    if (!is_inside_any(search.marks, **mark)) continue;
     auto process = Process::open(loop_.io(), pid);
     if (!process) return failure("{}", process.error());
     // The second look shows that the number was not reused before it was opened.

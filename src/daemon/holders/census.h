@@ -18,7 +18,7 @@ namespace tenure {
 class Census {
  public:
   struct Search {
-    wire::Mark mark;
+    std::vector<wire::Mark> marks;  // Any of them counts.
     std::function<void(std::unique_ptr<Process>)> found;
     // If nothing was found, no process bears the mark, and none ever will.
     std::function<void()> done;

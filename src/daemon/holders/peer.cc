@@ -77,7 +77,7 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
       look_again_(peers.loop_.io(), [this] {
         peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); }));
       }) {
-  if (id.mark_high != 0) mark_ = {id.mark_low, id.mark_high};
+  if (id.mark_high != 0) marks_ = {{id.mark_low, id.mark_high}};
   if (!process_) return;
   process_->on_exit([this] {
     wait_status_ = process_->wait_status();
@@ -112,6 +112,40 @@ void Peer::enclose() {
     moving_ = false;
     for (auto& moved : std::exchange(moved_, {})) peers_.turns_.add(std::move(moved));
   });
+}
+
+Result<> Peer::add_descendants_marks() {
+  constexpr size_t kMostProcesses = 4096;
+  constexpr size_t kMostMarks = 16;  // Each of its leases' notes has them all.
+  if (marks_.empty()) return {};
+  std::vector<wire::Mark> marks = marks_;
+  std::vector<pid_t> tree{pid()};
+  for (size_t next = 0; next < tree.size(); ++next) {
+    const Result<std::optional<wire::Mark>> mark = wire::read_mark(tree[next]);
+    if (!mark) return failure("{}", mark.error());
+    if (*mark && !is_inside_any(marks, **mark)) marks.push_back(**mark);
+    const auto children = procfs::children(tree[next], SIZE_MAX);
+    if (children) tree.insert(tree.end(), children->begin(), children->end());
+    if (!children || tree.size() > kMostProcesses || marks.size() > kMostMarks) {
+      return failure(
+          "process {} has more descendants than can be followed: take its leases before it starts "
+          "them",
+          pid());
+    }
+  }
+  marks_ = std::move(marks);
+  return {};
+}
+
+std::string_view Peer::noted_marks() const {
+  return {reinterpret_cast<const char*>(marks_.data()), marks_.size() * sizeof(wire::Mark)};
+}
+
+void Peer::restore_marks(std::string_view noted) {
+  // They are only ever added to, so the longest note is the latest.
+  if (noted.size() <= noted_marks().size()) return;
+  marks_.resize(noted.size() / sizeof(wire::Mark));
+  noted.copy(reinterpret_cast<char*>(marks_.data()), noted_marks().size());
 }
 
 void Peer::once_enclosed(std::function<void()> then) {
@@ -168,7 +202,7 @@ void Peer::on_all_gone(std::function<void()> gone, Images images) {
 // The cgroup comes first, because a process can leave it and keep the mark, but not come back.
 void Peer::await_empty_cgroup() {
   if (!enclosure_.empty()) return look_again_.set(host_now() + 200ms);
-  mark_ ? look_for_survivors() : std::exchange(gone_, {})();
+  !marks_.empty() ? look_for_survivors() : std::exchange(gone_, {})();
 }
 
 // Watching one survivor is enough: nothing can be released before it exits.
@@ -184,7 +218,7 @@ void Peer::look_for_survivors() {
     if (!survivor_ && bystanders_.empty()) return std::exchange(gone_, {})();
     images.empty() ? await_survivor() : judge_survivors(images);
   };
-  peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
+  peers_.census_.search({marks_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
 // A bystander may still have been handed a descriptor, so the images must be closed too.
@@ -227,7 +261,7 @@ void Peer::find_descendant(const Test& test, const std::vector<BlockDevice>& ima
   const auto member = std::make_shared<pid_t>(-1);
   const auto note = [test, member](pid_t pid) { return test(pid) && (*member = pid) != 0; };
   enclosure_.any_member(note, [this, counts, member, answer = std::move(answer)](bool in_cgroup) {
-    if (in_cgroup || !mark_) return answer(in_cgroup ? *member : 0);
+    if (in_cgroup || marks_.empty()) return answer(in_cgroup ? *member : 0);
     const auto marked = std::make_shared<std::vector<pid_t>>();
     const auto judge = [this, counts, marked, answer] {
       peers_.threads_.run(
@@ -239,7 +273,7 @@ void Peer::find_descendant(const Test& test, const std::vector<BlockDevice>& ima
           });
     };
     peers_.census_.search(
-        {*mark_, [marked](std::unique_ptr<Process> found) { marked->push_back(found->pid()); },
+        {marks_, [marked](std::unique_ptr<Process> found) { marked->push_back(found->pid()); },
          lifetime_.guard(judge)});
   });
 }
@@ -316,7 +350,7 @@ void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()>
 void Peer::kill_all() {
   if (process_) kill(*process_);
   enclosure_.kill();
-  if (mark_) kill_descendants(kKillRounds);
+  if (!marks_.empty()) kill_descendants(kKillRounds);
 }
 
 // A process may fork just before it is killed, so this repeats until it finds none.
@@ -331,7 +365,7 @@ void Peer::kill_descendants(int rounds) {
   const auto done = [this, any, rounds] {
     if (*any && rounds > 1) kill_descendants(rounds - 1);
   };
-  peers_.census_.search({*mark_, lifetime_.guard(found), lifetime_.guard(done)});
+  peers_.census_.search({marks_, lifetime_.guard(found), lifetime_.guard(done)});
 }
 
 void Peer::kill(Process& process) {

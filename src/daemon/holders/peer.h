@@ -50,6 +50,11 @@ class Peer {
   // Runs `then`, perhaps at once, when that move is over. What the process starts earlier and then
   // orphans stays outside, so it must not hear of a grant before.
   void once_enclosed(std::function<void()> then);
+  // For one that has no cgroup. A descendant that was marked before it lies outside its mark, so
+  // that one's mark counts too from now on.
+  Result<> add_descendants_marks();
+  std::string_view noted_marks() const;
+  void restore_marks(std::string_view noted);
   // As in StalePages.
   void drop_stale_pages(std::function<void()> done);
 
@@ -119,7 +124,7 @@ class Peer {
   Charge connection_{user_, Users::kConnections};
   std::unique_ptr<Process> process_;
   std::optional<int> wait_status_;
-  std::optional<wire::Mark> mark_;
+  std::vector<wire::Mark> marks_;  // Its own comes first.
   networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;
   bool enclosed_ = false;

@@ -131,15 +131,14 @@ std::optional<ino_t> pid_namespace(pid_t pid) {
   return space.st_ino;
 }
 
-std::optional<std::set<pid_t>> children(pid_t pid) {
-  constexpr size_t kMostThreads = 256;
+std::optional<std::set<pid_t>> children(pid_t pid, size_t most_threads) {
   constexpr size_t kMostChildren = 4096;
   std::set<pid_t> found;
   size_t threads = 0;
   std::error_code error;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
        thread != end; thread.increment(error)) {
-    if (++threads > kMostThreads) return std::nullopt;
+    if (++threads > most_threads) return std::nullopt;
     std::ifstream list(thread->path() / "children");
     for (pid_t child = 0; list >> child;) {
       if (found.size() == kMostChildren) return std::nullopt;

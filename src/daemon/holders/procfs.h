@@ -41,7 +41,7 @@ std::optional<uid_t> effective_user(pid_t pid);
 std::optional<ino_t> pid_namespace(pid_t pid);
 
 // Unset if the process has so many threads or children that listing them would take long.
-std::optional<std::set<pid_t>> children(pid_t pid);
+std::optional<std::set<pid_t>> children(pid_t pid, size_t most_threads = 256);
 
 // These are empty if the file has gone or is forbidden. After any other error they throw
 // std::system_error, so that a lack of descriptors or memory is never taken for an answer.

@@ -12,9 +12,19 @@ namespace {
 
 using Naming = WantedLease::Naming;
 
+bool lacks_its_handle(const Location& file) {
+  return file.kind == Location::Kind::kFile && gives_handles(file.mount) && file.handle.empty();
+}
+
 // The lease that the client hears of.
 Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Found& image) {
   AcquireRequest request = lease.request;
+  // A presenter goes on with a grant that there is already.
+  if (lacks_its_handle(lease.location) && request.presents == 0) {
+    return failure(
+        "this program sent no handle for that file, so a hard link or a rename could give it a "
+        "second writer. Link the program with this release's library, and start it again");
+  }
   if (lease.naming == Naming::kLease) return request;
   // An array that is seen to have the image counts, whatever else the request or the map names.
   if (image.disks && request.image_disks != DiskSet())

@@ -139,7 +139,11 @@ Task<> Bundles::drop_taken_offers() {
 bool Bundles::close_offer(const std::string& name, Generation generation,
                           std::function<void()> done) {
   if (!bundles_.contains(name)) return host_.close_offer(name, generation, std::move(done));
-  const auto step_done = after(2, std::move(done));
+  std::vector<std::string> offered;
+  for (const auto& offer : offers_beside(name)) offered.push_back(offer.first);
+  const auto step_done =
+      after(2, std::bind_front(&Relays::await_end, &host_.relays(), std::move(offered),
+                               tie_to_offer(first_of(name), generation), std::move(done)));
   if (!host_.close_offer(first_of(name), generation, step_done))
     host_.await_written(first_of(name), step_done);
   end_if_unused(name, step_done);

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Notebook::Kind kKind = Notebook::Kind::kBundle;
 constexpr Duration kLookEvery = 1s;
+// A client gives up on the daemon after 30 s.
+constexpr Duration kGiversPatience = 15s;
 
 // A client's bundles have keys that start with random bytes.
 std::string key_of(const std::string& lease, Generation won) {
@@ -48,9 +50,9 @@ std::vector<Kept> Relays::resume() {
 }
 
 Task<> Relays::keep_open(std::string lease, Generation won, Origin origin) {
+  const std::vector<std::string> leases{origin.first};
   for (;; co_await scheduler_.sleep(kLookEvery)) {
-    const ClusterStatus status = co_await await_callback<ClusterStatus>(
-        scheduler_, [&](auto done) { node_.status({origin.first}, done, {.only_holders = true}); });
+    const ClusterStatus status = co_await look_at(leases);
     if (!status.problem.empty() || status.leases.empty()) continue;
     const LeaseStatus& first = status.leases.front();
     if (first.holder ? first.holder->generation != origin.generation : first.claimants.empty())
@@ -58,6 +60,24 @@ Task<> Relays::keep_open(std::string lease, Generation won, Origin origin) {
   }
   node_.close_offer(lease, won, [] {});
   forget(lease, won);
+}
+
+void Relays::await_end(std::vector<std::string> leases, Tie tie, std::function<void()> done) {
+  leases.empty() ? done() : tasks_.spawn(watch(std::move(leases), tie, std::move(done)));
+}
+
+Task<> Relays::watch(std::vector<std::string> leases, Tie tie, std::function<void()> done) {
+  for (const Time deadline = scheduler_.now() + kGiversPatience; scheduler_.now() < deadline;
+       co_await scheduler_.sleep(kLookEvery / 4)) {
+    const ClusterStatus status = co_await look_at(leases);
+    if (std::ranges::count(status.leases, std::optional(tie), &LeaseStatus::tie) == 0) break;
+  }
+  done();
+}
+
+Task<ClusterStatus> Relays::look_at(std::vector<std::string> leases) {
+  co_return co_await await_callback<ClusterStatus>(
+      scheduler_, [&](auto done) { node_.status(leases, done, {.only_holders = true}); });
 }
 
 }  // namespace tenure

@@ -26,11 +26,17 @@ class Relays {
   void forget(const std::string& lease, Generation won);
   void relay(const std::string& lease, Generation won, const Origin& origin);
 
+  // For a giver that has closed its offers. `done` runs once no host relays any of those
+  // companions, or after a while if one does not answer.
+  void await_end(std::vector<std::string> leases, Tie tie, std::function<void()> done);
+
   // Relays what the last daemon had noted, and returns the grants and offers that it has taken up.
   std::vector<Kept> resume();
 
  private:
   Task<> keep_open(std::string lease, Generation won, Origin origin);
+  Task<> watch(std::vector<std::string> leases, Tie tie, std::function<void()> done);
+  Task<ClusterStatus> look_at(std::vector<std::string> leases);
 
   Scheduler& scheduler_;
   Node& node_;

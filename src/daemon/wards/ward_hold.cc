@@ -69,6 +69,12 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
   }
   const size_t wanted = hold.fresh.size() + hold.presented.size();
   if (const Result<> room = host_.check_room(wanted); !room) return fail(refuse("", room.error()));
+  // A lease that it has already must stay usable.
+  const auto is_new = [this](const std::string& name) { return !leases_.contains(name); };
+  if (std::ranges::any_of(hold.names, is_new)) {
+    if (const Result<> followed = peer_->add_descendants_marks(); !followed)
+      return fail(refuse("", followed.error()));
+  }
 
   hold.answer = std::move(answer);
   hold_ = std::move(hold);

@@ -26,7 +26,7 @@ void Ward::note(const std::string& name) {
                        lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
                        lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated,
                        lease.taken_by, lease.was_offer, lease.guarded.kind, lease.guarded.device,
-                       lease.guarded.value);
+                       lease.guarded.value, peer_->noted_marks());
 }
 
 void Ward::note_release(const std::string& name, Generation generation) {
@@ -45,10 +45,12 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   bool names_disks = false;
   DiskSet image_disks;
   bool closing = false;
+  std::string_view marks;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
            closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
            lease.outdated, lease.taken_by, lease.was_offer, lease.guarded.kind,
-           lease.guarded.device, lease.guarded.value);
+           lease.guarded.device, lease.guarded.value, marks);
+  peer_->restore_marks(marks);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
   if (!lease.offered) log_grant(name, true);
