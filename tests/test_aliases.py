@@ -6,6 +6,7 @@ import select
 import pytest
 from small_cluster import PATIENCE, RawClient, eventually
 from test_bundles import attempt, await_waiter, offer
+from test_lost import lose
 
 # A call's leases are ordered by their digests, so one image would not meet each order.
 EXPORTS = [f"vm{n}" for n in range(4)]
@@ -150,3 +151,21 @@ def test_a_file_is_refused_if_only_its_alias_is_known(hosts, kind):
 
     assert "Link the program" in str(error_with())
     assert error_with("0123") is None
+
+
+class GenerationFalls(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=GenerationFalls,
+                   reason="R120: a rescue has its generation before its taker has the image")
+def test_a_rescued_names_generation_follows_its_images_last_holder(cluster, python, tmp_path):
+    program = python(lose(cluster, tmp_path, "db"), """
+        client.rescue(client.lost()[0], wait=30)
+        for name in "", "db":
+            with client.acquire(name, image="rbd://pool/db", wait=30) as lease:
+                print(lease.generation)
+        """)
+    earlier, later = map(int, program.communicate(timeout=3 * PATIENCE)[0].split())
+    if later < earlier:
+        raise GenerationFalls

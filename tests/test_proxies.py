@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
+from test_users import ALICE, needs_root
 
 
 @pytest.mark.parametrize("manager", ["plain", "client"])
@@ -55,3 +56,10 @@ def test_so_it_does_for_one_that_was_marked_before_it(cluster, hosts, restarts):
 def test_a_guest_with_too_many_of_those_is_refused(cluster, hosts):
     program = start_manager(cluster, hosts[0], sys.executable, "-c", LAUNCHER, 16)
     assert "before it starts them" in program.communicate(timeout=PATIENCE)[1]
+
+
+@needs_root
+def test_so_is_one_that_cannot_be_marked(cluster, hosts):
+    program = start_manager(cluster, hosts[0], "setpriv", f"--reuid={ALICE}", "sh", "-c",
+                            "kill -STOP $$", wrapper=["setpriv", "--bounding-set=-sys_resource"])
+    assert "CAP_SYS_RESOURCE" in program.communicate(timeout=PATIENCE)[1]

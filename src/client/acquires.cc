@@ -28,15 +28,46 @@ void drop_stale_cache(std::string_view image) {
   if (image.starts_with("/dev/")) drop_cache_of_device(image);
 }
 
+// The places of the grants that may stand for images.
+std::vector<uint32_t> granted_paths(const wire::Decisions& reply, const wire::Packed& leases) {
+  std::vector<uint32_t> places;
+  for (const auto& [index, generation, error] : reply.decisions) {
+    if (!error && index < leases.size() &&
+        (leases.name(index).starts_with('/') || !leases.image(index).empty()))
+      places.push_back(index);
+  }
+  return places;
+}
+
+// Readies the granted images for use, unless one has moved. It then returns where all are now.
+std::optional<std::vector<wire::Located>> look_again(const wire::Decisions& reply,
+                                                     const wire::Packed& leases,
+                                                     const std::vector<wire::Located>& earlier) {
+  for (const uint32_t index : granted_paths(reply, leases)) {
+    if (has_moved(leases, index, earlier)) return locate_images(leases);
+    drop_stale_cache(leases.name(index));
+    drop_stale_cache(leases.image(index));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Expected<wire::Id> Acquires::start(std::shared_ptr<const wire::Packed> leases, microseconds wait,
                                    bool together, Caller caller, OnDecisions on_decisions) {
+  std::vector<wire::Located> images = lookups_.run([&] { return locate_images(*leases); });
+  return send(std::move(leases), std::move(images), wait, together, caller,
+              std::move(on_decisions));
+}
+
+Expected<wire::Id> Acquires::send(std::shared_ptr<const wire::Packed> leases,
+                                  std::vector<wire::Located> images, microseconds wait,
+                                  bool together, Caller caller, OnDecisions on_decisions) {
   const wire::Id id = conversation_.next_id();
   const size_t count = leases->size();
   const auto open = std::make_shared<Open>(
       Open{leases, std::vector<bool>(count), count, lease_time(), caller, std::move(on_decisions)});
-  open->images = locate_images(*leases);
+  open->images = std::move(images);
   open->wait = std::clamp(wait, kNoWait, kWaitForever);
   open->together = together;
   open->first_id = id;
@@ -102,19 +133,36 @@ bool Acquires::confirming() const {
 }
 
 Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
-  const Open& open = *open_.at(id);
+  Open& open = *open_.at(id);
   if (auto* decisions = std::get_if<wire::Decisions>(&reply)) {
-    const auto is_for_another_image = [&](const wire::Decision& decision) {
-      return is_grant(decision) && decision.index < open.leases->size() &&
-             has_moved(*open.leases, decision.index, open.images);
-    };
-    if (std::ranges::any_of(decisions->decisions, is_for_another_image)) return ask_again(id);
-    return deliver_if_fresh(*decisions, open.asked);
+    if (open.caller != kAnyCaller && !granted_paths(*decisions, *open.leases).empty()) {
+      ++open.confirming;
+      open.unchecked.push_back(std::move(*decisions));
+      return {};
+    }
+    auto moved = look_again(*decisions, *open.leases, open.images);
+    return moved ? ask_again(id, std::move(*moved)) : deliver_if_fresh(*decisions, open.asked);
   }
   const Error* error = Conversation::error_in(reply);
   if (error == nullptr) return Conversation::wrong_kind();
   if (open.confirming > 0) disown(id, open);
   return fail_the_rest(id, *error);
+}
+
+bool Acquires::has_paths_to_check(wire::Id id) const {
+  const auto open = open_.find(id_now(id));
+  return open != open_.end() && !open->second->unchecked.empty();
+}
+
+Result<> Acquires::check_paths(wire::Id id) {
+  id = id_now(id);
+  const std::shared_ptr<Open> open = open_.at(id);
+  wire::Decisions reply = std::move(open->unchecked.front());
+  open->unchecked.pop_front();
+  auto moved = lookups_.run([&] { return look_again(reply, *open->leases, open->images); });
+  --open->confirming;
+  if (!open_.contains(id)) return {};  // It has failed meanwhile, and its grants are disowned.
+  return moved ? ask_again(id, std::move(*moved)) : deliver_if_fresh(reply, open->asked);
 }
 
 Result<> Acquires::fail_the_rest(wire::Id id, const Error& error) {
@@ -128,7 +176,7 @@ Result<> Acquires::fail_the_rest(wire::Id id, const Error& error) {
 
 // The last holder has put another image at a path, and the caller would write to that one. So all
 // that it has yet to hear of is given back, and asked for by where the paths lead now.
-Result<> Acquires::ask_again(wire::Id id) {
+Result<> Acquires::ask_again(wire::Id id, std::vector<wire::Located> images) {
   constexpr size_t kMostLateAttempts = 8;
   const std::shared_ptr<Open> old = open_.at(id);
   disown(id, *old);
@@ -140,15 +188,18 @@ Result<> Acquires::ask_again(wire::Id id) {
 
   const auto leases = std::make_shared<wire::Packed>(old->undecided);
   std::vector<uint32_t> places;
+  std::erase_if(images, [&](const wire::Located& image) { return old->decided[image.index]; });
+  auto image = images.begin();
   for (uint32_t index = 0; index < old->decided.size(); ++index) {
     if (old->decided[index]) continue;
+    if (image != images.end() && image->index == index) (image++)->index = places.size();
     leases->add(*old->leases, index);
     places.push_back(old->places.empty() ? index : old->places[index]);
   }
   // A wait that is used up is still a wait, so that it ends as a timeout and not as busy.
   const Expected<wire::Id> next =
-      start(leases, std::max(left, std::min(old->wait, microseconds(1))), old->together,
-            old->caller, old->on_decisions);
+      send(leases, std::move(images), std::max(left, std::min(old->wait, microseconds(1))),
+           old->together, old->caller, old->on_decisions);
   if (!next) return fail_the_rest(id, next.error());
   forget(id);
   Open& open = *open_.at(*next);
@@ -202,8 +253,6 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
               leases.name(index),
               {generation, asked.shared, asked.presents, open->caller, {reply.id, index}}))
         ended.offers.emplace_back(leases.name(index));
-      drop_stale_cache(leases.name(index));
-      drop_stale_cache(leases.image(index));
     }
     if (error && error->lease.empty()) error->lease = leases.name(index);
     if (!open->places.empty()) index = open->places[index];

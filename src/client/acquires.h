@@ -1,10 +1,12 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 
 #include "client/conversation.h"
 #include "client/holdings.h"
+#include "client/lookups.h"
 #include "tenure/async_client.h"
 
 namespace tenure {
@@ -15,14 +17,17 @@ class Acquires {
   // Each decision is sound, and its lease has had no other.
   using OnDecisions = std::function<void(std::span<wire::Decision>)>;
 
-  Acquires(Conversation& conversation, Holdings& holdings)
-      : conversation_(conversation), holdings_(holdings) {}
+  Acquires(Conversation& conversation, Holdings& holdings, const Lookups& lookups)
+      : conversation_(conversation), holdings_(holdings), lookups_(lookups) {}
 
   Expected<wire::Id> start(std::shared_ptr<const wire::Packed> leases,
                            std::chrono::microseconds wait, bool together, Caller caller,
                            OnDecisions on_decisions);
   // For every later request: see wire::Acquire::guest.
   void name_guest(std::string lease) { guest_ = std::move(lease); }
+  // A grant's path is looked up again. If a thread is the caller, that falls to it and no other.
+  bool has_paths_to_check(wire::Id id) const;
+  Result<> check_paths(wire::Id id);
   // These two return whether that was an open acquire.
   bool cancel(wire::Id id);
   bool abandon(wire::Id id);
@@ -39,6 +44,7 @@ class Acquires {
     Caller caller = kAnyCaller;
     OnDecisions on_decisions;
     size_t confirming = 0;  // Replies whose grants are held back until they are confirmed.
+    std::list<wire::Decisions> unchecked;  // Those of them that wait for check_paths.
     std::vector<wire::Located> images;
     std::chrono::microseconds wait{};
     bool together = false;
@@ -50,7 +56,10 @@ class Acquires {
 
   wire::Id id_now(wire::Id first_id) const;
   void forget(wire::Id id);
-  Result<> ask_again(wire::Id id);
+  Expected<wire::Id> send(std::shared_ptr<const wire::Packed> leases,
+                          std::vector<wire::Located> images, std::chrono::microseconds wait,
+                          bool together, Caller caller, OnDecisions on_decisions);
+  Result<> ask_again(wire::Id id, std::vector<wire::Located> images);
   Result<> fail_the_rest(wire::Id id, const Error& error);
   void disown(wire::Id id, const Open& open);
   Result<> on_reply(wire::Id id, wire::Reply& reply);
@@ -60,6 +69,7 @@ class Acquires {
   Conversation& conversation_;
   Holdings& holdings_;
   std::string guest_;
+  const Lookups& lookups_;
   std::map<wire::Id, std::shared_ptr<Open>> open_;
   std::map<wire::Id, wire::Id> asked_again_;  // The latest ID, by the first.
 };

@@ -31,8 +31,9 @@ Expected<wire::Id> start(Acquires& acquires, const std::vector<LeaseRequest>& le
   return acquires.start(list, wait, together, kAnyCaller, std::move(on_decisions));
 }
 
-Expected<> ask_status(Conversation& conversation, std::vector<std::string> asked, bool only_images,
-                      bool only_holders, AsyncClient::OnStatus done) {
+Expected<> ask_status(Conversation& conversation, const Lookups& lookups,
+                      std::vector<std::string> asked, bool only_images, bool only_holders,
+                      AsyncClient::OnStatus done) {
   if (auto counted = check_count(asked.size(), 0); !counted) return counted;
   const DistinctNames distinct(std::move(asked));
   const std::vector<std::string>& names = distinct.names();
@@ -40,9 +41,8 @@ Expected<> ask_status(Conversation& conversation, std::vector<std::string> asked
     done(std::move(answer).map(
         [&](wire::StatusReply&& reply) { return distinct.spread(std::move(reply.status)); }));
   };
-  wire::AskStatus request{
-      0,           names, only_images ? locate_paths(names) : locate_names(names),
-      only_images, 0,     only_holders};
+  const auto locate = [&] { return only_images ? locate_paths(names) : locate_names(names); };
+  wire::AskStatus request{0, names, lookups.run(locate), only_images, 0, only_holders};
   return conversation.ask<wire::StatusReply>(std::move(request), on_answer).map([](auto) {});
 }
 
@@ -154,16 +154,19 @@ Expected<> AsyncClient::refresh(OnDone done) {
 }
 
 Expected<> AsyncClient::status(std::vector<std::string> leases, OnStatus done) {
-  return ask_status(impl_->conversation, std::move(leases), false, false, std::move(done));
+  return ask_status(impl_->conversation, impl_->lookups, std::move(leases), false, false,
+                    std::move(done));
 }
 
 Expected<> AsyncClient::who_holds(std::vector<std::string> leases, OnStatus done) {
-  return ask_status(impl_->conversation, std::move(leases), false, true, std::move(done));
+  return ask_status(impl_->conversation, impl_->lookups, std::move(leases), false, true,
+                    std::move(done));
 }
 
 Expected<> AsyncClient::status_of_images(std::vector<std::string> paths, OnStatus done) {
   return check_count(paths.size()).and_then([&] {
-    return ask_status(impl_->conversation, std::move(paths), true, true, std::move(done));
+    return ask_status(impl_->conversation, impl_->lookups, std::move(paths), true, true,
+                      std::move(done));
   });
 }
 

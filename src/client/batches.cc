@@ -9,6 +9,19 @@ namespace {
 using Turn = SharedConnection::Turn;
 using SharedList = std::shared_ptr<const wire::Packed>;
 
+Expected<> await_decisions(Turn& turn, wire::Id id, const size_t& undecided, Client::Wait wait) {
+  Acquires& acquires = turn.core().acquires;
+  for (const Client::Wait began = lease_time(); undecided > 0;) {
+    Expected<> news =
+        turn.wait([&] { return undecided == 0 || acquires.has_paths_to_check(id); },
+                  SharedConnection::patience_for(std::max(wait, kNoWait) - (lease_time() - began)));
+    if (!news || undecided == 0) return news;
+    if (const Result<> sound = acquires.check_paths(id); !sound)
+      return fail(ErrorCode::kDisconnected, "{}", sound.error());
+  }
+  return {};
+}
+
 // Returns once each lease has had its decision. After an error, no more will come.
 Expected<> acquire(Client& client, const SharedList& leases, Client::Wait wait, bool together,
                    const Canceller* canceller,
@@ -25,7 +38,7 @@ Expected<> acquire(Client& client, const SharedList& leases, Client::Wait wait, 
           // Also for an exception: the callback points into this frame.
           const auto abandon = [&turn](const wire::Id* open) { turn->abandon(*open); };
           const std::unique_ptr<const wire::Id, decltype(abandon)> open(&id, abandon);
-          return turn.wait([&] { return undecided == 0; }, SharedConnection::patience_for(wait));
+          return await_decisions(turn, id, undecided, wait);
         });
   });
 }

@@ -43,13 +43,14 @@ class AsyncClient::Impl {
     };
     wire::Watch request{0, std::move(election), seen ? seen->generation : 0,
                         seen ? seen->value : "", once};
-    request.images = locate_names({request.lease});
+    request.images = lookups.run([&] { return locate_names({request.lease}); });
     return conversation.ask<wire::LeaderReply>(std::move(request), on_answer);
   }
 
   Conversation conversation;
   Holdings holdings;
-  Acquires acquires{conversation, holdings};
+  Lookups lookups;
+  Acquires acquires{conversation, holdings, lookups};
 
  private:
   pid_t opened_by_ = getpid();

@@ -23,6 +23,10 @@ tl::unexpected<Error> cancelled() { return fail(ErrorCode::kCancelled, "the call
 
 }  // namespace
 
+SharedConnection::SharedConnection(AsyncClient connection) : connection_(std::move(connection)) {
+  Turn(*this, nullptr).core().lookups.let_go_of(mutex_);
+}
+
 Expected<> SharedConnection::check(const Canceller* canceller) const {
   // A child's release would free a lease that its parent still writes under.
   if (getpid() != owner_)

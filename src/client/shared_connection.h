@@ -58,7 +58,7 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
     std::chrono::microseconds asked_to_give_up_ = lease_time();
   };
 
-  explicit SharedConnection(AsyncClient connection) : connection_(std::move(connection)) {}
+  explicit SharedConnection(AsyncClient connection);
 
   static SharedConnection& of(Client& client) { return *client.connection_; }
 

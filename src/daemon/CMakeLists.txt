@@ -1,7 +1,7 @@
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
   holders/cgroupfs.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
-  holders/image_devices.cc holders/kernel_writes.cc
+  holders/image_devices.cc holders/image_writers.cc holders/kernel_writes.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
@@ -22,7 +22,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
   sessions/session_images.cc sessions/session_notes.cc sessions/session_offspring.cc
-  sessions/session_release.cc sessions/session_reports.cc
+  sessions/session_release.cc sessions/session_reports.cc sessions/session_writers.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
   wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc
   wards/departure.cc)

@@ -107,18 +107,26 @@ bool is_inside_any(std::span<const Mark> marks, const Mark& mark) {
   return std::ranges::any_of(marks, [&](const Mark& outer) { return outer.contains(mark); });
 }
 
-void give_own_mark(pid_t pid) {
+Result<> give_own_mark(pid_t pid) {
   // A process can fork just before it is marked.
   constexpr int kMostRounds = 10;
   const Result<std::optional<Mark>> old = read_mark(pid);
-  if (!old) return;
+  if (!old) return failure("{}", old.error());
   const bool is_inherited =
       old == read_mark(parent_of(pid)) || (pid != getpid() && old == read_mark(getpid()));
-  if (*old && !is_inherited) return;
+  if (*old && !is_inherited) return {};
   Mark mark = pick_inside(old->value_or(kAllMarks));
   if (!*old) mark.high = mark.low + kGivenWidth;
-  if (!set_mark(pid, mark)) return;
+  if (!set_mark(pid, mark)) {
+    if (*old || errno == ESRCH) return {};
+    return failure(
+        "cannot set RLIMIT_LOCKS of process {}, so its children would not keep its leases: {}. "
+        "Give this program CAP_SYS_RESOURCE, or take the leases before that process changes its "
+        "user",
+        pid, std::strerror(errno));
+  }
   for (int round = 0; round < kMostRounds && pass_to_descendants(pid, old, mark);) ++round;
+  return {};
 }
 
 bool has_a_clients_mark(pid_t pid) {

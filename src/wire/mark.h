@@ -31,8 +31,9 @@ bool is_inside_any(std::span<const Mark> marks, const Mark& mark);
 Result<> mark_this_process();
 
 // The same for another process and its descendants, if it has no mark, or that of its parent or of
-// this process. Without CAP_SYS_RESOURCE, another user's process stays as it is.
-void give_own_mark(pid_t pid);
+// this process. Without CAP_SYS_RESOURCE, another user's process stays as it is, and this fails if
+// it has none.
+Result<> give_own_mark(pid_t pid);
 // Whether it would have a mark without that call.
 bool has_a_clients_mark(pid_t pid);
 

@@ -307,6 +307,14 @@ void Peer::on_offspring_ended(const Offspring& offspring, const std::vector<Bloc
   });
 }
 
+void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
+                               ImageWriters::Report report) {
+  query.holder = pid();
+  if (!marks_.empty()) query.mark = marks_.front();
+  ImageWriters& writers = query.file != 0 ? peers_.files_writers_ : peers_.devices_writers_;
+  writers.await(query, std::move(owner), std::move(report));
+}
+
 wire::Written Peer::written_as_a_guest() const {
   const Duration age = procfs::duration_of(procfs::ticks_since_boot() - id_.seen + 1);
   const uint64_t came_us = (read_clock(CLOCK_REALTIME) - age).count();

@@ -13,6 +13,7 @@
 #include "daemon/holders/census.h"
 #include "daemon/holders/cgroups.h"
 #include "daemon/holders/holder_id.h"
+#include "daemon/holders/image_writers.h"
 #include "daemon/holders/kernel_writes.h"
 #include "daemon/holders/lost_writes.h"
 #include "daemon/holders/mount_waits.h"
@@ -79,6 +80,9 @@ class Peer {
   // that it has to wait for.
   void on_offspring_ended(const Offspring& offspring, const std::vector<BlockDevice>& images,
                           std::function<void()> ended, std::function<void(pid_t)> found);
+  // As in ImageWriters. It fills in the holder.
+  void await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
+                           ImageWriters::Report report);
   bool has_other_connections() const { return enclosure_.is_shared(); }
   // What is known of the writes of a holder that has said nothing.
   wire::Written written_unseen() const { return {.since_us = since_us_}; }
@@ -181,6 +185,8 @@ class Peers {
   // Each queue that waits for a stalled device keeps one.
   IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};
   std::map<uint64_t, KernelWrites> shared_writes_;  // By image disks.
+  ImageWriters devices_writers_{loop_, writers_threads_};
+  ImageWriters files_writers_{loop_, writers_threads_};  // Any user can slow this one.
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
   MountWaits mount_waits_;

@@ -126,7 +126,12 @@ void Session::on_holder_gone() {
   std::vector<Numbered> free;
   for (const auto& [lease, grant] : held_) {
     if (grant.claim) {
-      abandon_when_unmounted(lease, grant);
+      after_other_writers(
+          lease, grant, [] {},
+          [this, which = Numbered(lease, grant.number)] {
+            if (const auto held = find_grant(which.first, which.second); held != held_.end())
+              abandon_when_unmounted(held->first, held->second);
+          });
     } else {
       free.emplace_back(lease, grant.number);
     }

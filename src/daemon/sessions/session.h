@@ -77,11 +77,13 @@ class Session {
     bool has_value = false;  // Now or earlier.
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
+    uint64_t file = 0;  // The same, as in ImageWriters.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
-    bool offering = false;                        // It is then to be offered, and not released.
-    Offspring offspring;                          // Its `given_up` is set once they are waited for.
+    bool offering = false;        // It is then to be offered, and not released.
+    bool is_vouched_for = false;  // The client has said that nothing writes under it any more.
+    Offspring offspring;          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
   };
   using Grants = std::multimap<std::string, Grant>;
@@ -200,6 +202,12 @@ class Session {
                          const EndGrant& end, const std::function<void()>& step_done);
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
+  void after_other_writers(const std::string& lease, const Grant& grant,
+                           const std::function<void()>& found, const std::function<void()>& ended);
+  void end_after_writers(const std::string& lease, Grant& grant,
+                         const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
+                         const std::shared_ptr<wire::Done>& reply,
+                         const std::function<void()>& done);
   void resume_releases();
   static std::function<void()> with_closings(const Grant& grant, std::function<void()> done);
   Grant& add_grant(std::string lease, Grant grant);
@@ -232,7 +240,8 @@ class Session {
   wire::Id last_heard_ = 0;
   bool ended_ = false;  // No request can come.
   bool flushing_ = false;
-  std::string guest_;  // As in the last wire::Acquire.
+  std::string guest_;               // As in the last wire::Acquire.
+  bool has_run_a_command_ = false;  // It cannot speak for what that has left behind.
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;
   // Each share is a grant of its own, and the oldest comes first.

@@ -7,6 +7,9 @@ namespace tenure {
 void Session::handle(wire::Publish& request) {
   const wire::Id id = request.id;
   if (refuse_if_expired(id)) return;
+  if (const Grant* const grant = oldest_in_use(request.lease);
+      grant != nullptr && id <= resent_ && id < grant->request)
+    return refuse_if_failed(id, failure("the grant that it was meant for has ended"));
   const auto done = answer_after(1, std::make_shared<wire::Done>(id));
   const LeaseRequest lease{.name = request.lease, .value = request.value};
   const auto note_value = [&] {

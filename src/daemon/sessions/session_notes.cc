@@ -51,7 +51,7 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
                        grant.ending, grant.offering, grant.has_value, grant.image_disks,
                        claim.since, claim.device, grant.offspring.granted.ticks,
                        grant.offspring.granted.pid, grant.offspring.given_up.ticks,
-                       grant.offspring.given_up.pid, grant.image);
+                       grant.offspring.given_up.pid, grant.image, grant.file, grant.is_vouched_for);
   if (!noted_) note_client();
 }
 
@@ -96,7 +96,8 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
-             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image);
+             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image, grant.file,
+             grant.is_vouched_for);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});

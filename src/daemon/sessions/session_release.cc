@@ -42,8 +42,8 @@ void Session::handle(wire::Release& request) {
     if (outlived) return end_unvouched(lease, grant, done);
     const bool waits =
         grant.has_image && (writes == ImageWrites::kAborted || (wrote && !grant.shared));
-    end_after_kernel(lease, grant, waits ? std::optional(scope) : std::nullopt, writes, reply,
-                     done);
+    end_after_writers(lease, grant, waits ? std::optional(scope) : std::nullopt, writes, reply,
+                      done);
   };
   std::vector<Numbered> with_children;
   const std::vector<Grant*> picked = pick_to_end(request.leases, request.origins);
@@ -55,6 +55,7 @@ void Session::handle(wire::Release& request) {
       grant->ending = true;
       with_children.emplace_back(lease, grant->number);
     } else if (grant->claim) {
+      grant->is_vouched_for = request.writes_ended && !has_run_a_command_;
       end(lease, *grant, false, step_done);
     } else {
       release_now(lease, *take_out(lease, grant->number), writes, *reply, step_done);
@@ -107,7 +108,7 @@ void Session::handle(wire::Offer& request) {
     Grant& grant = *picked[place];
     const bool wrote = request.written && grant.has_image && !grant.shared;
     if (grant.claim) {
-      grant.offering = true;
+      grant.offering = grant.is_vouched_for = true;
       end_after_kernel(lease, grant, wrote ? std::optional(scope) : std::nullopt,
                        ImageWrites::kEnded, reply, step_done);
     } else {
@@ -162,6 +163,7 @@ void Session::handle(wire::Flush& request) {
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
+  has_run_a_command_ = true;
   note_takers(Taker::kEnded);
   for (const auto& [lease, grant] : held_) lost_.note_run(bundles_.first_of(lease), request);
   // The release waits for its mounts, and says so in the status.
@@ -275,9 +277,9 @@ void Session::resume_releases() {
 void Session::end_unvouched(const std::string& lease, Grant& grant,
                             const std::function<void()>& done) {
   const Scope scope{.may_run = true};
-  end_after_kernel(lease, grant,
-                   grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
-                   ImageWrites::kAborted, std::make_shared<wire::Done>(), done);
+  end_after_writers(lease, grant,
+                    grant.has_image || !grant.claim ? std::optional(scope) : std::nullopt,
+                    ImageWrites::kAborted, std::make_shared<wire::Done>(), done);
 }
 
 // A caller does not say which share it means, so the oldest ends. If the client has yet to hear of

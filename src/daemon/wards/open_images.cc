@@ -46,12 +46,14 @@ std::vector<OpenImage> images_open_in(pid_t pid) {
         !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
       continue;
     std::error_code closed;
+    struct stat mode{};
     images.push_back(
         {.path = read_symlink(link, closed),
          .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
          .inode = file.stx_ino,
          .mount = file.stx_mnt_id,
-         .may_write = has_writers_lock(procfs::text_of(process / "fdinfo" / link.filename()))});
+         .may_write = has_writers_lock(procfs::text_of(process / "fdinfo" / link.filename())),
+         .is_writable = lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0});
   }
   return images;
 }

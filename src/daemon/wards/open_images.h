@@ -19,8 +19,9 @@ struct OpenImage {
   std::string path;
   dev_t device = 0;  // 0 for a file.
   uint64_t inode = 0;
-  uint64_t mount = 0;  // Its ID.
-  bool may_write = false;
+  uint64_t mount = 0;        // Its ID.
+  bool may_write = false;    // By QEMU's lock.
+  bool is_writable = false;  // By how it was opened.
 
   bool is_at(const Location& image) const;
 };

@@ -27,7 +27,7 @@ struct Ask {
   Generation if_lost = 0;
   bool starts_guest = false;
   std::optional<Duration> pause;  // Once it has won: see AcquireRequest::on_winning.
-  bool only_grants = false;  // Whether the history leaves out a refusal.
+  bool only_grants = false;       // Whether the history leaves out a refusal.
   judge::Line line = 0;
   std::function<void(const AcquireResult&)> done;  // Runs in the clients' process.
 };

@@ -1,0 +1,137 @@
+#include "daemon/holders/image_writers.h"
+
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+#include <set>
+
+#include "daemon/holders/image_devices.h"
+#include "daemon/holders/procfs.h"
+#include "daemon/wards/open_images.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLookAgainAfter = 1s;
+
+// One query's part in a walk of /proc.
+struct Search {
+  bool is_open() const { return writer == 0 && (devices || query.file != 0); }
+
+  // No user can slow the search for a device that it may not open.
+  bool concerns(pid_t pid, uid_t user) {
+    if (!is_open() || pid == query.holder || harmless.contains(user)) return false;
+    if (user == 0 || !devices || devices->may_be_opened_by(pid) != false) return true;
+    harmless.insert(user);
+    return false;
+  }
+
+  bool is_for(const OpenImage& open) const {
+    if (!open.is_writable) return false;
+    return devices ? devices->all().contains(open.device)
+                   : ImageWriters::digest_of(open.inode, open.path) == query.file;
+  }
+
+  const ImageWriters::Query& query;
+  std::optional<ImageDevices> devices;
+  std::set<uid_t> harmless;
+  pid_t writer = 0;
+};
+
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> all;
+  for (const std::filesystem::path& entry : procfs::listing_of("/proc")) {
+    const std::string name = entry.filename();
+    pid_t pid = 0;
+    std::from_chars(name.data(), name.data() + name.size(), pid);
+    if (pid > 0 && pid != getpid()) all.push_back(pid);
+  }
+  return all;
+}
+
+bool is_beside_another_client(pid_t pid, const std::optional<wire::Mark>& holders) {
+  return std::ranges::any_of(all_processes(), [&, group = getpgid(pid)](pid_t other) {
+    if (getpgid(other) != group) return false;
+    const std::optional<wire::Mark> mark = wire::read_mark(other).value_or(std::nullopt);
+    return mark && mark != holders;
+  });
+}
+
+void inspect(pid_t pid, std::vector<Search>& searches) {
+  const std::optional<uid_t> user = procfs::effective_user(pid);
+  std::optional<Birth> birth;
+  std::optional<std::vector<OpenImage>> images;
+  for (Search& search : searches) {
+    if (!user || !search.concerns(pid, *user)) continue;
+    if (!birth) birth = {procfs::started(pid).value_or(0), pid};
+    if (!search.query.granted.is_before(*birth)) continue;
+    if (!images) images = images_open_in(pid);
+    if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
+        !is_beside_another_client(pid, search.query.mark))
+      search.writer = pid;
+  }
+}
+
+// A writer for each query, or 0. Unset if /proc could not be read.
+std::optional<std::vector<pid_t>> find(const std::vector<ImageWriters::Query>& queries) try {
+  std::vector<Search> searches;
+  for (const ImageWriters::Query& query : queries) {
+    std::optional<ImageDevices> devices = ImageDevices::of({query.device});
+    if (devices && devices->are_closed()) devices.reset();
+    searches.push_back({query, std::move(devices)});
+  }
+  // A writer may fork and exit during the first pass.
+  std::set<pid_t> seen;
+  for (int pass = 0; pass < 2 && std::ranges::any_of(searches, &Search::is_open); ++pass) {
+    for (const pid_t pid : all_processes()) {
+      if (seen.insert(pid).second) inspect(pid, searches);
+    }
+  }
+  std::vector<pid_t> writers;
+  std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
+  return writers;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+uint64_t ImageWriters::digest_of(uint64_t inode, const std::string& path) {
+  const std::string name = std::filesystem::path(path).filename();
+  return XXH3_64bits_withSeed(name.data(), name.size(), inode) | 1;
+}
+
+void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) {
+  next_.push_back({query, std::move(owner), std::move(report)});
+  if (running_.empty()) next_search_.set(kLongAgo);
+}
+
+void ImageWriters::search() {
+  running_ = std::exchange(next_, {});
+  std::vector<Query> queries;
+  std::ranges::transform(running_, std::back_inserter(queries), &Waiter::query);
+  const auto end = lifetime_.guard(std::bind_front(&ImageWriters::end_search, this));
+  threads_.run(IoThreads::Turn::kLater, [end, queries = std::move(queries)] {
+    return [end = end, writers = find(queries)]() mutable { end(writers); };
+  });
+}
+
+void ImageWriters::end_search(const std::optional<std::vector<pid_t>>& writers) {
+  std::vector<Waiter> unfinished;
+  for (size_t place = 0; place < running_.size(); ++place) {
+    Waiter& waiter = running_[place];
+    if (waiter.owner.expired()) continue;
+    const pid_t writer = writers ? (*writers)[place] : waiter.told;
+    if (std::exchange(waiter.told, writer) != writer) waiter.report(writer);
+    if (writer != 0) unfinished.push_back(std::move(waiter));
+  }
+  running_.clear();
+  const Time due = next_.empty() ? host_now() + kLookAgainAfter : kLongAgo;
+  std::ranges::move(unfinished, std::back_inserter(next_));
+  if (!next_.empty()) next_search_.set(due);
+}
+
+}  // namespace tenure

@@ -1,0 +1,61 @@
+#pragma once
+
+// Finds the processes that may write for a holder although nothing links them to it: a service's
+// worker, or a descendant that a login has taken away. Only a lease that names its image shows any.
+//
+// Such a *writer* began after the grant, and has the image open for writing. An older process may
+// keep it open for good. One in a process group with another client may be waiting for the lease.
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "daemon/holders/offspring.h"
+#include "images/location.h"
+#include "platform/event_loop.h"
+#include "platform/io_threads.h"
+#include "platform/lifetime.h"
+#include "wire/mark.h"
+
+namespace tenure {
+
+class ImageWriters {
+ public:
+  struct Query {
+    BlockDevice device;
+    uint64_t file = 0;  // From digest_of.
+    Birth granted;
+    pid_t holder = 0;
+    std::optional<wire::Mark> mark;  // The holder's.
+  };
+  // Hears of each writer that is waited for, and then of process 0.
+  using Report = std::function<void(pid_t)>;
+
+  ImageWriters(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {}
+
+  // Stands for a file in every mount namespace. It is never 0.
+  static uint64_t digest_of(uint64_t inode, const std::string& path);
+
+  // `report` never runs from inside this call, nor once `owner` has expired.
+  void await(Query query, std::weak_ptr<void> owner, Report report);
+
+ private:
+  struct Waiter {
+    Query query;
+    std::weak_ptr<void> owner;
+    Report report;
+    pid_t told = -1;
+  };
+
+  void search();
+  void end_search(const std::optional<std::vector<pid_t>>& writers);
+
+  EventLoop& loop_;
+  IoThreads& threads_;
+  std::vector<Waiter> next_;
+  std::vector<Waiter> running_;
+  Alarm next_search_{loop_.io(), [this] { search(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,50 @@
+// Grants that end only once no other process has their image open: see ImageWriters.
+
+#include "daemon/sessions/session.h"
+
+namespace tenure {
+
+// `found` runs, once, if there is a writer to wait for. `ended` may run at once.
+void Session::after_other_writers(const std::string& lease, const Grant& grant,
+                                  const std::function<void()>& found,
+                                  const std::function<void()>& ended) {
+  if (grant.shared || grant.is_vouched_for || (grant.image.serial == 0 && grant.file == 0))
+    return ended();
+  const auto report = [this, lease, generation = grant.generation, found, ended,
+                       any = std::make_shared<bool>()](pid_t writer) {
+    if (writer == 0) return ended();
+    bundles_.keep_until(lease, generation, fmt::format("process {} to close its image", writer));
+    if (std::exchange(*any, true)) return;
+    loop_.scheduler().log(LogLevel::kInfo,
+                          "client {} has let go, and process {} keeps its image open", peer_->pid(),
+                          writer);
+    host_.notebook().commit();
+    found();
+  };
+  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted}, lifetime_.watch(),
+                             report);
+}
+
+// They may run for days, so the client has its answer as soon as one is found. Nobody has then
+// vouched for their writes.
+void Session::end_after_writers(const std::string& lease, Grant& grant,
+                                const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
+                                const std::shared_ptr<wire::Done>& reply,
+                                const std::function<void()>& done) {
+  grant.ending = true;
+  note_grant(lease, grant);
+  const auto outlived = std::make_shared<bool>(false);
+  const auto found = [outlived, done] {
+    *outlived = true;
+    done();
+  };
+  after_other_writers(lease, grant, found, [=, this, number = grant.number] {
+    const std::function<void()> rest = *outlived ? [] {} : done;
+    const auto held = find_grant(lease, number);
+    if (held == held_.end()) return rest();
+    if (!*outlived) return end_after_kernel(lease, held->second, scope, writes, reply, rest);
+    end_after_kernel(lease, held->second, {{.may_run = true}}, ImageWrites::kAborted, reply, rest);
+  });
+}
+
+}  // namespace tenure

@@ -1,0 +1,100 @@
+"""A lease that names its image waits for a younger process that has that open for writing."""
+
+import subprocess
+import sys
+
+import pytest
+from small_cluster import PATIENCE, eventually
+from test_bundles import attempt
+from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
+from test_image_paths import hosts, pool  # noqa: F401
+
+# flake8: noqa: F811
+
+OPEN = f"{DROP_MARK}; import sys; image = open(*sys.argv[1:3]); print(flush=True); sys.stdin.read()"
+
+
+def start_worker(cluster, image, mode="r+"):
+    """As a service does."""
+    worker = cluster.start(sys.executable, "-c", OPEN, image, mode, start_new_session=True,
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert worker.stdout.readline()
+    return worker
+
+
+def is_free(host, image):
+    return attempt(host, "--image", image, "--wait", str(PATIENCE - 5)) == 0
+
+
+def check_kept_until(end, hosts, image):
+    eventually(lambda: "to close its image" in hosts[0].tenure("who", "--image", image).stdout)
+    assert attempt(hosts[1], "--image", image) == 75
+    end()
+    assert is_free(hosts[1], image)
+
+
+def start_holder(python, host, image, ending):
+    holder = python(host, f"""
+        lease = client.acquire(image=sys.argv[1], wait=60)
+        print(); input()
+        {ending}
+        print(); input()
+        """, image)
+    assert holder.stdout.readline()
+    return holder
+
+
+@pytest.mark.parametrize("ending", ["os._exit(1)", "lease.release(aborted=True)"])
+def test_a_services_worker_keeps_the_image(cluster, hosts, pool, python, ending):
+    holder = start_holder(python, hosts[0], pool / "current", ending)
+    worker = start_worker(cluster, pool / "old")
+    print(file=holder.stdin, flush=True)
+    assert holder.stdout.readline() == ("" if "exit" in ending else "\n")
+    assert hosts[0].tenure("restart").returncode == 0
+    check_kept_until(worker.kill, hosts, pool / "old")
+
+
+def test_so_it_does_after_a_command_that_succeeded(cluster, hosts, pool):
+    holder = hosts[0].hold("--image", pool / "old")
+    worker = start_worker(cluster, pool / "old")
+    holder.stdin.close()
+    assert holder.wait(PATIENCE) == 0
+    check_kept_until(worker.kill, hosts, pool / "old")
+
+
+@needs_cgroups
+def test_so_does_a_descendant_that_has_shed_every_link(cluster, hosts, pool, python, scope):
+    holder = python(hosts[0], """
+        import subprocess
+        client.acquire(image=sys.argv[-2], wait=60)
+        subprocess.run(sys.argv[1:])
+        """, "sh", "-c", f'echo $$ >{scope}/cgroup.procs && exec setsid "$@"', "-", sys.executable,
+                    "-c", OPEN, pool / "old", "r+")
+    assert holder.stdout.readline()
+    holder.kill()
+    check_kept_until(holder.stdin.close, hosts, pool / "old")
+
+
+def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool):
+    image = pool / "old"
+    start_worker(cluster, image)
+    holder = hosts[0].hold("--image", image)
+    start_worker(cluster, image, "r")
+    start_worker(cluster, pool / "new")
+    waiter = cluster.start("sh", "-c", 'exec 3>>"$1"; "$0" run --image "$1" --wait 60 -- true; exit',
+                           cluster.bin_dir / "tenure", image, env=hosts[0].environment,
+                           start_new_session=True, stderr=subprocess.PIPE)
+    assert waiter.stderr.readline()
+    holder.stdin.close()
+    assert waiter.wait(PATIENCE) == 0
+
+
+def test_nor_does_a_worker_after_a_call_of_release(hosts, pool, python):
+    """It may keep the image open from one grant to the next."""
+    holder = start_holder(python, hosts[0], pool / "old", (
+        "import subprocess; "
+        "worker = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=open(sys.argv[1], 'a')); "
+        "lease.release()"))
+    print(file=holder.stdin, flush=True)
+    assert holder.stdout.readline()
+    assert is_free(hosts[1], pool / "old")
