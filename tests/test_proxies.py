@@ -55,7 +55,8 @@ def test_so_it_does_for_one_that_was_marked_before_it(cluster, hosts, restarts):
 
 def test_a_guest_with_too_many_of_those_is_refused(cluster, hosts):
     program = start_manager(cluster, hosts[0], sys.executable, "-c", LAUNCHER, 16)
-    assert "before it starts them" in program.communicate(timeout=PATIENCE)[1]
+    assert program.wait(PATIENCE) == 1
+    assert "before it starts them" in program.stderr.readline()
 
 
 @needs_root

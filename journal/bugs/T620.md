@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py`
+- **Test:** `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants`, `test_so_is_one_that_cannot_be_marked` in `tests/test_proxies.py`
 - **Found by:** a tester of the clients, who wrote none of the code
 
 ## How it showed
@@ -16,6 +16,8 @@ The daemon only reads the mark of a process that it holds leases for. Nothing bu
 ## Fix
 
 Before it asks for a lease, `Proxy` gives the process and its descendants a mark, unless it has one of its own.
+
+A manager with no `CAP_SYS_RESOURCE` cannot mark another user's process, and is refused. Only a guest that runs already is adopted all the same, as it would otherwise have no lease.
 
 `tenure adopt` then took that mark for a sign of `tenure run`, and called a guest with no lease protected. So such a mark has a width of its own.
 

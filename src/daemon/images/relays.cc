@@ -67,10 +67,14 @@ void Relays::await_end(std::vector<std::string> leases, Tie tie, std::function<v
 }
 
 Task<> Relays::watch(std::vector<std::string> leases, Tie tie, std::function<void()> done) {
+  // An offer that is being closed shows neither its tie nor its holder.
+  const auto is_relayed = [tie](const LeaseStatus& lease) {
+    return lease.tie == tie || (lease.state == LeaseStatus::State::kEnding && !lease.holder);
+  };
   for (const Time deadline = scheduler_.now() + kGiversPatience; scheduler_.now() < deadline;
        co_await scheduler_.sleep(kLookEvery / 4)) {
     const ClusterStatus status = co_await look_at(leases);
-    if (std::ranges::count(status.leases, std::optional(tie), &LeaseStatus::tie) == 0) break;
+    if (std::ranges::none_of(status.leases, is_relayed)) break;
   }
   done();
 }
