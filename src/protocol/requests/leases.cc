@@ -50,8 +50,21 @@ void Leases::shut(std::string reason) {
   for (auto& [id, request] : requests_) request.changed.notify();
 }
 
+// A lease that stayed in the will would be listed as lost. So the time that the will takes does not
+// count, for as long as this host can ride out a stall.
 Task<bool> Leases::await_idle(Time deadline) {
-  return idle_.until([this] { return leases_.empty(); }, deadline);
+  constexpr Duration kTimeToDisarm = 3s;  // With a sign-off that no disk answers.
+  const auto is_behind = [this](const auto& lease) { return lost_->is_behind(lease.first); };
+  const Duration patience = deadline - scheduler_.now();
+  const auto last = [&, most = scheduler_.now() + disks_.timers().fence] {
+    return std::min(most, member_->expiry() - kTimeToDisarm);
+  };
+  while (lost_ && std::ranges::any_of(leases_, is_behind) && scheduler_.now() < last() &&
+         scheduler_.defends("leave-waits-for-the-will")) {
+    co_await idle_.wait(scheduler_.now() + 100ms);
+    deadline = std::min(scheduler_.now() + patience, last());
+  }
+  co_return co_await idle_.until([this] { return leases_.empty(); }, deadline);
 }
 
 Leases::Lease& Leases::find_or_add(const std::string& name) {
