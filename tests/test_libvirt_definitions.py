@@ -145,6 +145,17 @@ def test_a_guest_that_came_paused_has_none_until_it_runs(vm):
     eventually(lambda: definitions_at(vm.host.socket).get("other") == "ready")
 
 
+def test_it_has_a_transient_disks_base_in_the_place_of_its_overlay(vm):
+    vm.becomes("second", devices="<disk type='file'><driver type='qcow2'/><transient/>"
+               "<source file='/base.TRANSIENT-vm'/><backingStore type='file'><format type='raw'/>"
+               "<source file='/base'/><backingStore/></backingStore></disk>")
+    vm.change("settings ").end()
+    vm.await_published("second")
+    with contextlib.closing(LostClient(vm.host.socket)) as client:
+        assert ('<driver type="raw"/><transient/><source file="/base"/><backingStore/></disk>'
+                in str(client.ask_about(client.READ, guest_lease("vm"))))
+
+
 def test_it_is_published_while_memory_still_arrives(vm):
     vm.qemu.save("running", "migration in", reason="post-copy")
     vm.becomes("second")

@@ -86,6 +86,7 @@ struct GuestStatus {
   // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.
   bool arrives_with_storage() const { return is_arriving() && (job_flags & 0xc0) != 0; }
   bool is_being_saved() const { return job == "save"; }
+  bool is_being_dumped() const { return job == "dump"; }
   bool is_leaving() const { return job == "migration out"; }
 };
 

@@ -303,6 +303,7 @@ int on_prepare(const std::string& definition) {
     std::cerr << kDriversRefusal << "Tenure: " << unused.error() << '\n';
     return 1;
   }
+  remove_lost_overlays(Libvirtd(), definition);
   const std::optional<std::string> disk = io_uring_disk(definition);
   if (!disk || io_rings::visible()) return 0;
   std::cerr << "Tenure: disk " << in_quotes(*disk)

@@ -59,6 +59,13 @@ auto patient_if_leaving(pid_t pid, const auto& call) {
   return call();
 }
 
+// A guest that is stopped for a dump goes nowhere, and must come back if its host dies meanwhile.
+Expected<> offer_at_pause(pid_t pid) {
+  const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
+  if (guest && guest->is_being_dumped()) return {};
+  return patient_if_leaving(pid, [pid] { return Proxy(pid).offer_all(); });
+}
+
 // A guest can run on an open offer: QEMU resumes by itself when a migration breaks, and a resume
 // does not ask for the lease of a block copy's target. That offer's drain came before the guest's
 // latest writes, so it must not serve for the pause or the migration that asks for this list.
@@ -148,7 +155,7 @@ int libvirt::release_resources(int sock, int pid, uint32_t flags, int res_count,
   if (flags == SANLK_REL_ALL) return finish(release_all(proxy));
   if (flags != 0) return unsupported("sanlock_release with flags other than SANLK_REL_ALL");
   // In a pause the count is inquire's, and need not fit the resources.
-  if (pausing) return finish(patient_if_leaving(pid, [&] { return proxy.offer_all(); }));
+  if (pausing) return finish(offer_at_pause(pid));
 
   if (!all_there(res_count, res_args)) return refuse("a resource is missing");
   const std::optional<NamedImage> named = take_named_image(res_count, res_args);

@@ -325,3 +325,23 @@ def test_one_that_writes_a_local_file_has_no_definition(defined_site):
     alpha.file("/var/lib/data").chmod(0o666)
     alpha.virsh("attach-device", "vm", xml=file_disk("/var/lib/data", "sda"))
     await_definition(alpha, None)
+
+
+@with_automatic_leases
+def test_a_dump_keeps_no_guest_from_coming_back(defined_site):
+    site = defined_site
+    alpha = site.hosts[0]
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    alpha.shell("mkdir /run/small; mount -t tmpfs -o size=64k small /run/small")
+    for options in [], ["--memory-only"], ["--memory-only", "--live"]:
+        alpha.virsh("dump", "vm", "/run/core", *options)
+        alpha.refusal("dump", "vm", "/run/small/core", *options)
+        site.boot.await_writes(alpha)
+    os.mkfifo(alpha.file("/run/pipe"))
+    with ThreadPoolExecutor() as pool, open(alpha.file("/run/pipe"), "r+b", buffering=0):
+        pool.submit(alpha.attempt, "dump", "vm", "/run/pipe", "--memory-only")
+        wait_until(lambda: alpha.state("vm") == "paused", "the dump")
+        turns(site.boot)  # An offer would open meanwhile.
+        kill(site, alpha)
+    site.boot.await_writes(await_comeback(site))

@@ -180,6 +180,18 @@ def test_a_start_that_would_set_up_that_tpm_again_is_refused(site):
     start(site, alpha, xml)
 
 
+@with_automatic_leases
+def test_a_guest_with_a_transient_disk_comes_back_on_a_new_overlay(defined_site, pool):
+    site = defined_site
+    site.hosts[0].virsh("create", xml=ON_POOL.replace("</disk>", "<transient/></disk>"))
+    await_definition(site.hosts[0], "ready")
+    kill(site, site.hosts[0])
+    rescuer = await_comeback(site)
+    wait_until(lambda: rescuer.state("vm") == "running", "its start to end")
+    assert "vm.base.TRANSIENT-vm" in rescuer.virsh("domblklist", "vm")
+    assert names_in(pool) == ["vm.base", "vm.base.TRANSIENT-vm"]
+
+
 def test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back(defined_site):
     site = defined_site
     mount_everywhere(site, "/var/lib/libvirt/swtpm")

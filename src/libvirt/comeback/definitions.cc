@@ -57,7 +57,7 @@ Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const 
   if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
     return failure("{}", shared.error());
   (*facts)->image_disks = arrays_needed_by(guest, settings);
-  return Definition{std::move(**facts), std::move(xml)};
+  return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
 }
 
 // A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
@@ -242,6 +242,16 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
   if (!open) return failure("{}", open.error());
   if (*open == guest.rescue) return {};
   return failure("the <rescue> in its metadata has ended, so this definition may be stale");
+}
+
+void remove_lost_overlays(const Libvirtd& libvirtd, const std::string& definition) {
+  const std::vector<std::string> overlays = transient_overlays_of(definition);
+  if (overlays.empty() ||
+      open_rescue_of(read_definition(definition, libvirtd.pools())).value_or(0) == 0)
+    return;
+  // libvirt reports one that stays.
+  for (std::error_code stays; const std::string& overlay : overlays)
+    std::filesystem::remove(overlay, stays);
 }
 
 // A guest that is being rescued has its old definition. A call that began too early to mark that

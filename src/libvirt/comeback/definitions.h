@@ -37,4 +37,8 @@ Result<> note_power_off(const Libvirtd& libvirtd, const std::string& guest);
 // changed or stopped. While the rescue is open, no other host can have had it.
 Result<> check_rescue_is_open(const GuestStatus& guest);
 
+// Before a start. If that is a rescue, no QEMU has the overlays of the guest's <transient/> disks
+// any more, and libvirt would not start it while they are there.
+void remove_lost_overlays(const Libvirtd& libvirtd, const std::string& definition);
+
 }  // namespace tenure::libvirt

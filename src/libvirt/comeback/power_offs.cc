@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "libvirt/comeback/definitions.h"
+#include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
 #include "libvirt/programs.h"
 #include "platform/small_files.h"
@@ -71,6 +72,15 @@ bool has_made_no_offer(const GuestStatus& guest) {
   return !holdings || std::ranges::any_of(*holdings, is_kept);
 }
 
+// QEMU can resume by itself, and libvirt then takes nothing back.
+bool runs_on_an_offer(const GuestStatus& guest) {
+  if (guest.state != "running" || (!guest.job.empty() && guest.job != "none")) return false;
+  const auto is_offered = [&](const Holding& held) {
+    return held.name == guest_lease(guest) && held.offered;
+  };
+  return std::ranges::any_of(Proxy(guest.pid).list().value_or(std::vector<Holding>()), is_offered);
+}
+
 // Follows the guests' processors.
 class StandIn {
  public:
@@ -86,6 +96,8 @@ class StandIn {
   struct Seen {
     std::string parked;
     int still_looks = 0;
+    int running_looks = 0;
+    bool was_on_offer = false;
     bool is_withdrawn = false;
   };
 
@@ -93,6 +105,8 @@ class StandIn {
     const std::string now = parked_at(qemu);
     const bool is_still = std::exchange(seen.parked, now) == now && !now.empty();
     seen.still_looks = is_still ? seen.still_looks + 1 : 0;
+    seen.running_looks = is_still ? 0 : seen.running_looks + 1;
+    look_for_an_offer(qemu, seen);
     const bool is_due =
         seen.is_withdrawn ? !is_still : seen.still_looks % kLooksPerQuestion == kStillLooks;
     const std::optional<GuestStatus> guest = is_due ? libvirtd_.status(qemu.guest) : std::nullopt;
@@ -105,6 +119,17 @@ class StandIn {
     } else if (!seen.is_withdrawn) {
       withdraw(qemu, seen);
     }
+  }
+
+  // It takes two looks, since a pause makes its offer just before libvirtd saves the new state.
+  void look_for_an_offer(const Qemu& qemu, Seen& seen) const {
+    const bool is_second = std::exchange(seen.was_on_offer, false) && seen.running_looks > 0;
+    if (!is_second && seen.running_looks % kLooksPerQuestion != 1) return;
+    const std::optional<GuestStatus> guest = libvirtd_.status(qemu.guest);
+    if (!guest || !runs_on_an_offer(*guest)) return;
+    seen.was_on_offer = !is_second;
+    const Expected<> kept = is_second ? Proxy(qemu.pid).take_back(kWaitForResume) : Expected<>();
+    if (!kept) report(qemu.guest, "runs on an offer", kept.error().message);
   }
 
   // After a failure, the guest is soon due again.

@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 #include <pugixml.hpp>
+#include <sstream>
 
 #include "base/in_quotes.h"
 #include "libvirt/comeback/metadata.h"
@@ -50,6 +51,37 @@ bool has_nvme_disk(const std::string& definition) {
   pugi::xml_document document;
   document.load_string(definition.c_str());
   return !document.select_nodes("domain/devices/disk[@type = 'nvme' and not(readonly)]").empty();
+}
+
+std::string without_transient_overlays(std::string definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str(), pugi::parse_default | pugi::parse_ws_pcdata);
+  const pugi::xpath_node_set disks = document.select_nodes(
+      "domain/devices/disk[transient and contains(source/@file, '.TRANSIENT-')]");
+  if (disks.empty()) return definition;
+  for (const pugi::xpath_node& found : disks) {
+    pugi::xml_node disk = found.node();
+    const pugi::xml_node base = disk.child("backingStore");
+    disk.attribute("type") = base.attribute("type").value();
+    disk.child("driver").attribute("type") = base.child("format").attribute("type").value();
+    disk.remove_child("source");
+    for (const char* const part : {"source", "backingStore"}) disk.append_move(base.child(part));
+    disk.remove_child(base);
+  }
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw | pugi::format_no_declaration);
+  return text.str();
+}
+
+std::vector<std::string> transient_overlays_of(const std::string& definition) {
+  pugi::xml_document document;
+  document.load_string(definition.c_str());
+  std::vector<std::string> paths;
+  for (const auto& base : document.select_nodes("domain/devices/disk[transient]/source/@file")) {
+    paths.push_back(fmt::format("{}.TRANSIENT-{}", base.attribute().value(),
+                                document.child("domain").child_value("name")));
+  }
+  return paths;
 }
 
 // A copy and an active commit wait for their pivot, which is a call.

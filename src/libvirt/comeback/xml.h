@@ -21,6 +21,11 @@ std::vector<std::string> tpm_states_in(const std::string& definition);
 // Whether it writes a drive that QEMU reaches by its PCI address.
 bool has_nvme_disk(const std::string& definition);
 
+// libvirt gives a <transient/> disk a new overlay at each start. The first takes those out of a
+// running guest's definition. The second says where a start from a definition will make them.
+std::string without_transient_overlays(std::string definition);
+std::vector<std::string> transient_overlays_of(const std::string& definition);
+
 struct DiskActivity {
   std::map<std::string, std::string> aliases;  // Of every disk, by its target.
   bool has_unsettled_job = false;  // A block job may change a disk's images with no further call.

@@ -1,0 +1,59 @@
+"""Pauses that nobody asked for. Such a guest must still come back if its host dies."""
+
+import pytest
+from libvirtd_files import guest_lease
+from small_cluster import eventually
+from test_libvirt_definitions import vm  # noqa: F401
+from test_libvirt_guests import driver, libvirtd  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_lost import lost
+
+# flake8: noqa: F811
+
+
+@pytest.fixture
+def hosts(cluster):
+    cluster.format("--timers", "fast")
+    return cluster.join("alpha", "beta")
+
+
+def own_lease(vm):
+    return vm.host.status(guest_lease("vm"))["leases"][0]
+
+
+def is_listed_after_death(hosts, tmp_path):
+    alpha, beta = hosts
+    (tmp_path / "witness").write_text("witness")
+    alpha.hold("witness", "--definition", tmp_path / "witness", "--wait", "30")
+    alpha.daemon.kill()
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    return guest_lease("vm") in lost(beta)
+
+
+def test_a_guest_that_is_stopped_for_a_dump_stays_listed(hosts, vm, driver, tmp_path):
+    vm.qemu.save("running", "dump")
+    driver(vm.qemu).pause()
+    # An offer would have opened before this later one.
+    driver(vm.libvirtd.start("other")).pause()
+    eventually(lambda: vm.host.status(guest_lease("other"))["leases"][0]["state"] == "offered")
+    assert is_listed_after_death(hosts, tmp_path)
+
+
+def test_one_that_resumes_by_itself_gets_its_leases_back(vm, driver):
+    before = own_lease(vm)["holder"]["generation"]
+    driver(vm.qemu).pause()
+    eventually(lambda: (now := own_lease(vm))["state"] == "held"
+               and now["holder"]["generation"] > before)
+
+
+class Unlisted(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Unlisted, reason="R428")
+def test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives(hosts, vm, driver, tmp_path):
+    vm.qemu.save("paused", "migration out", reason="migration")
+    driver(vm.qemu).pause()
+    eventually(lambda: own_lease(vm)["state"] == "offered")
+    if not is_listed_after_death(hosts, tmp_path):
+        raise Unlisted
