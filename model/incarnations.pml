@@ -22,6 +22,7 @@
  * without new_verdict_clears_drains breaks drained_first
  * without inherit_from_all breaks drained_first HOSTS=3 COPIES=0
  * without own_drains_after_the_blind breaks drained_first HOSTS=3 COPIES=0
+ * without drain_before_posting breaks drained_first
  * without lost_for_good breaks no_verdict_on_a_runner
  *
  * reach epoch_repeated
@@ -33,7 +34,7 @@
 
 mtype = { verdict_names_the_blind, every_incarnation, successor_on_a_majority,
           drains_of_one_verdict, new_verdict_clears_drains, inherit_from_all,
-          own_drains_after_the_blind, lost_for_good };
+          own_drains_after_the_blind, drain_before_posting, lost_for_good };
 mtype = { one_runner, no_verdict_on_a_runner, drained_first };
 mtype = { epoch_repeated, runner_outranked, runner_restored, outranked_host_judged };
 
@@ -61,6 +62,7 @@ byte blind;              /* These five are sets of incarnations. */
 byte covers[HOSTS + 1];  /* Whose leases its filter has. */
 byte after_the_blind;
 byte stranded;           /* Some host has posted that they have had heirs. */
+byte outwaited;          /* The same, that they have ended and been drained for. */
 byte late;               /* Their writes may still land. */
 
 /* What the last look found. */
@@ -87,7 +89,7 @@ inline swap_disks(a, b) {
 /* Roster::read and StrayRecords::look_at. Between equal ranks the salts decide, and here the
  * earlier incarnation wins, which is the worse case. */
 inline look() {
-  notice = 0; newest = 0; shown = 0; succeeded = stranded; judged = 0;
+  notice = 0; newest = 0; shown = 0; succeeded = stranded; judged = outwaited;
   for (i : 0 .. DISKS - 1) {
     j = (has(read, i) -> disk[i].record : 0);
     when(has(read, i), raise(notice, disk[i].notice));
@@ -163,6 +165,8 @@ proctype joiner(byte read; byte written) {
   do
   :: STEP(TRUSTED, check_a_ballot(); when(joined < HOSTS && IS_FREE, join()))
   :: STEP(TRUSTED, look(); stranded = stranded | (succeeded & shown & blind))
+  :: STEP(TRUSTED && runner == 0 && (late == 0 || !with(drain_before_posting)),
+       look(); outwaited = outwaited | (shown & ~ended))
   od
 }
 

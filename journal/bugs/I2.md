@@ -1,15 +1,24 @@
 # I2. Status cannot list the leases of a stray record
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `RepeatedEpochs.LetStatusFromTheDisksShowTheLiveHostsLease` in `tools/sim/open_bugs/stray_records_test.cc`
+- **Test:** `StraysInStatus.ShowTheirLeasesIfTheyRun`, `StraysInStatus.AreOutOfTheWayOnceAHostHasOutwaitedThem`, `StraysInStatus.StayInTheWayUntilEveryDiskHasDrained` in `tools/sim/stories/strays_in_status_test.cc`
 - **Found by:** the work on incarnations
-- **Known issue:** After a restore, the disks can disagree on who has a host ID. Status from the disks is then `unavailable` for that host's leases and for the whole list, until the ID is used again. A new daemon waits about 5 s for those leases if the host runs, and a fence time if not. Ask a host that has joined, or start one with the ID that the message names.
 
 ## How it showed
 
-In [H15](H15.md)'s story, the host that joined blind now runs on, while the board keeps the other host's verdict. In [H35](H35.md)'s, every host that knew of the heir goes down before the restore.
+In [H15](H15.md)'s story, the host that joined blind runs on, while the board keeps the other host's verdict. Status from the disks was then `unavailable`, until the ID was used again.
 
 ## Cause
 
-One look cannot tell whether a stray's host runs. A daemon watches it, but posts nothing: a new verdict would take the drains of the ID's real holder off the board.
+One look cannot tell whether a stray's host runs. A daemon watched it, but posted nothing: a new verdict would take the drains of the ID's real holder off the board.
+
+## Fix
+
+Status from the disks watches a stray as a daemon does, and lists its leases once it has seen it renew.
+A daemon that has outwaited a stray checks every disk's drain, and then posts it as stranded, as for one that has had an heir. The board's drains are then true of it too.
+
+## Cost
+
+Such a status takes 3 s. It is still `unavailable`, after 8 s, while nobody can know the answer: from a stray's death until some daemon has outwaited it and every disk has drained.
+The board names one stranded holder for each ID.

@@ -18,6 +18,7 @@ constexpr Duration kTimeToVouch = 5s;
 
 // An epoch is claimed only once the one before it is retired.
 bool is_retired(const Group& group, HostId id, Epoch epoch) {
+  if (group.revived.contains(id)) return epoch < group.revived.at(id).epoch;
   return epoch <= group.notice(id).retired || epoch < group.door(id);
 }
 
@@ -144,6 +145,7 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
   ClusterStatus found;
   lacks_vouchers_ = false;
   Group* const group = snapshot.groups.empty() ? nullptr : &snapshot.groups.front();
+  if (group != nullptr) watch_strays(*group);
   if (group == nullptr) {
     found.problem = "no disk that answers has a Tenure header";
   } else if (auto hosts = list_hosts(*group)) {
@@ -215,8 +217,32 @@ Task<Status> Observer::look_until_sure(std::vector<std::string> leases) {
     if (lacks_vouchers_ &&
         scheduler_.now() < began + kTimeToVouch + from_seconds(status.timers->renew_s))
       continue;
+    if (!status.problem.empty() && status.timers && may_revive_a_stray(status)) continue;
     if (std::ranges::none_of(status.hosts, may_yet_renew)) co_return status;
   }
+}
+
+void Observer::watch_strays(Group& group) {
+  auto earlier = std::exchange(strays_, {});
+  const Time now = scheduler_.now();
+  for (HostId id = 1; id <= group.cluster.layout.open_ids(); ++id) {
+    for (const Record& record : strays_of(group, id)) {
+      const Incarnation host = record.stamp.incarnation();
+      Stray& stray = earlier.try_emplace({id, host}, Stray{.since = now}).first->second;
+      if (const Stamp renewal = group.pulse(id, host).stamp; renewal > stray.renewal)
+        stray = {renewal, now, stray.rises + 1};
+      if (stray.rises >= kRisesOfARunningHost) group.revived[id] = host;
+      strays_[{id, host}] = stray;
+    }
+  }
+}
+
+bool Observer::may_revive_a_stray(const Status& status) const {
+  return std::ranges::any_of(strays_, [&](const auto& one) {
+    return one.second.rises < kRisesOfARunningHost &&
+           !is_late(to_seconds(scheduler_.now() - one.second.since),
+                    slow_renew_s(status.timers->renew_s, status.timers->expiry_s));
+  });
 }
 
 Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {

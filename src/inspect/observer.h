@@ -23,7 +23,8 @@ class Observer {
   Task<Status> look(std::vector<std::string> leases);
   // Until a host has renewed between two looks, all may have stopped long ago, and are unknown. So
   // this looks again until one renews, or all are late. While a disk is away, it also waits a
-  // little for their word on the others.
+  // little for their word on the others. If a stray is in the way, it finds out whether that
+  // renews.
   Task<Status> look_until_sure(std::vector<std::string> leases);
 
  private:
@@ -32,7 +33,14 @@ class Observer {
     Time since;
     bool has_risen = false;
   };
+  struct Stray {
+    Stamp renewal;
+    Time since;
+    int rises = 0;
+  };
 
+  void watch_strays(Group& group);
+  bool may_revive_a_stray(const Status& status) const;
   Result<std::vector<HostStatus>> list_hosts(const Group& group);
   void hear_vouchers(const Group& group);
   Duration silence_of(HostId id, const Record& record, const Pulse& pulse);
@@ -44,6 +52,7 @@ class Observer {
   ClusterId cluster_ = 0;
   std::optional<GenerationClock> clock_;
   std::map<HostId, Sighting> sightings_;
+  std::map<std::pair<HostId, Incarnation>, Stray> strays_;
   bool seen_a_renewal_ = false;
   DiskSet vouched_;  // Since look_until_sure began.
   bool lacks_vouchers_ = false;

@@ -15,12 +15,18 @@ constexpr int kRoundsToSettle = 2;
 // How much of an area is read when no copy of its record can say.
 constexpr uint32_t kGuessedAreaSectors = 64;
 
-Pulse newest_pulse(const DiskCopy& copy, const Cluster& cluster, HostId id) {
+bool is_by(SectorView sector, std::optional<Incarnation> only) {
+  return !only || stamp_of(sector).incarnation() == only;
+}
+
+Pulse newest_pulse(const DiskCopy& copy, const Cluster& cluster, HostId id,
+                   std::optional<Incarnation> only) {
   Pulse newest;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
     const SectorNo sector = cluster.layout.pulse(id, slot);
     const auto bytes = copy.sector(sector);
-    if (bytes && is_intact(*bytes, cluster.id, sector) && stamp_of(*bytes) > newest.stamp)
+    if (bytes && is_intact(*bytes, cluster.id, sector) && is_by(*bytes, only) &&
+        stamp_of(*bytes) > newest.stamp)
       newest = decode_pulse(*bytes);
   }
   return newest;
@@ -86,6 +92,17 @@ std::optional<SectorView> Group::newest(SectorNo sector) const {
   return std::ranges::max(copies, {}, stamp_of);
 }
 
+std::optional<Incarnation> Group::holder(HostId id) const {
+  return revived.contains(id) ? std::optional(revived.at(id)) : std::nullopt;
+}
+
+std::optional<SectorView> Group::newest(SectorNo sector, HostId id) const {
+  std::vector<SectorView> copies = intact(sector);
+  std::erase_if(copies, [&](SectorView copy) { return !is_by(copy, holder(id)); });
+  if (copies.empty()) return std::nullopt;
+  return std::ranges::max(copies, {}, stamp_of);
+}
+
 bool Group::is_damaged(SectorNo sector) const {
   return std::ranges::any_of(members, [&](const Member& member) {
     const auto copy = member.copy->sector(sector);
@@ -95,14 +112,14 @@ bool Group::is_damaged(SectorNo sector) const {
 }
 
 std::optional<Record> Group::record(HostId id) const {
-  const auto sector = newest(cluster.layout.record(id));
+  const auto sector = newest(cluster.layout.record(id), id);
   return sector ? std::optional(decode_record(*sector)) : std::nullopt;
 }
 
-Pulse Group::pulse(HostId id) const {
+Pulse Group::pulse(HostId id, std::optional<Incarnation> only) const {
   Pulse newest;
   for (const Member& member : members) {
-    const Pulse found = newest_pulse(*member.copy, cluster, id);
+    const Pulse found = newest_pulse(*member.copy, cluster, id, only);
     if (found.stamp > newest.stamp) newest = found;
   }
   return newest;
@@ -112,7 +129,7 @@ DiskSet Group::vouched_by(HostId id) const {
   const Stamp newest = pulse(id).stamp;
   DiskSet places;
   for (const Member& member : members) {
-    const Pulse found = newest_pulse(*member.copy, cluster, id);
+    const Pulse found = newest_pulse(*member.copy, cluster, id, holder(id));
     if (found.stamp == newest && found.vouches) places.set(member.copy->label().place);
   }
   return places;
@@ -123,7 +140,7 @@ bool Group::lacks_renewals(const DiskCopy& copy, HostId id) const {
   const SectorNo first = cluster.layout.pulse(id, 0);
   if (const auto bytes = copy.sector(first); !bytes || !is_intact(*bytes, cluster.id, first))
     return false;
-  const Pulse here = newest_pulse(copy, cluster, id);
+  const Pulse here = newest_pulse(copy, cluster, id, holder(id));
   const Pulse newest = pulse(id);
   const Pulse since = here.stamp.incarnation() == newest.stamp.incarnation() ? here : Pulse();
   const uint64_t behind = newest.stamp.count() - since.stamp.count();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "inspect/disk_copy.h"
@@ -28,11 +29,14 @@ class Group {
   // Of every disk that has the sector with a good checksum.
   std::vector<SectorView> intact(SectorNo sector) const;
   std::optional<SectorView> newest(SectorNo sector) const;
+  // The same for a sector that only the ID's holder writes.
+  std::optional<SectorView> newest(SectorNo sector, HostId id) const;
   // Whether some disk has it unreadable, or with a bad checksum and not just blank.
   bool is_damaged(SectorNo sector) const;
   std::optional<Record> record(HostId id) const;
   // The newest in the ID's ring, on any disk.
-  Pulse pulse(HostId id) const;
+  Pulse pulse(HostId id) const { return pulse(id, holder(id)); }
+  Pulse pulse(HostId id, std::optional<Incarnation> only) const;
   // The places where that very pulse vouches for its disk.
   DiskSet vouched_by(HostId id) const;
   // Whether that disk lacks more than the last renewal of a host that has no verdict.
@@ -50,8 +54,11 @@ class Group {
   // The places at whose addresses anything answers. Unless every disk is listed, only members
   // count.
   DiskSet reached;
+  // Strays that are known to run. Other holders' sectors do not count, even with higher stamps.
+  std::map<HostId, Incarnation> revived;
 
  private:
+  std::optional<Incarnation> holder(HostId id) const;
   bool copies_differ(HostId id) const;
 };
 

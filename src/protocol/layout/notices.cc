@@ -16,8 +16,9 @@ constexpr uint8_t kNamesEveryHost = 0x40;
 
 bool Notice::has_verdict_on(const Record& record) const {
   const Incarnation host = record.stamp.incarnation();
-  return has_verdict_on(host) && (host.is_blind() || named == host.salt || !names_every_host ||
-                                  host.epoch == 0 || record.left);
+  return has_verdict_on(host) &&
+         (host.is_blind() || named == host.salt || !names_every_host ||
+          (stranded.salt == host.salt && host.salt != 0) || host.epoch == 0 || record.left);
 }
 
 Notice Notice::next_verdict(Epoch epoch) const {

@@ -23,7 +23,8 @@ struct Notice {
   uint32_t named = 0;
   // Counts the verdicts that have followed the first, with no new epoch to retire.
   uint8_t round = 0;
-  // A blind holder that has had an heir, and whose record some disk still has.
+  // A holder that no verdict names, and whose record some disk still has. It has had an heir, or it
+  // has ended and every disk has drained since.
   struct Stranded {
     uint8_t count = 0;  // Of such holders, so that a merge keeps the last.
     uint32_t salt = 0;

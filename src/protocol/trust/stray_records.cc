@@ -10,8 +10,6 @@ namespace tenure {
 namespace {
 
 constexpr int kLooksPerRenewal = 8;
-// A dead host's pulse rises too: at the first look, and if another disk answers or a write is late.
-constexpr int kRisesOfARunningHost = 4;
 constexpr std::array kStatesOfAHolder{EntryState::kClaiming, EntryState::kHeld,
                                       EntryState::kClaimingShare, EntryState::kSharing};
 
@@ -91,12 +89,24 @@ void StrayRecords::look_at(const Reading& reading, HostId id) {
 
 // Nobody rewrites a free ID's record, and a later reader may lack the disks that show the heir.
 void StrayRecords::post_if_stranded(HostId id, Incarnation host) {
-  const Notice& notice = roster_.board()[id];
-  if (!succeeded_.contains({id, host}) || notice.has_verdict_on(host) ||
-      !posted_.insert({id, host}).second || !scheduler_.defends("a-stranded-record-is-posted"))
+  if (succeeded_.contains({id, host}) && !roster_.board()[id].has_verdict_on(host))
+    post_as_stranded(id, host);
+}
+
+// Readers take the ID's drains for a stranded host's too, so every disk must have drained for it.
+Task<> StrayRecords::post_once_drained(HostId id, Record record) {
+  const Time ended_by = scheduler_.now();
+  const auto has_drained = [&] { return disks_.drain_since(ended_by, disks_.all()).none(); };
+  if (scheduler_.defends("a-stray-is-posted-once-drained"))
+    co_await disks_.changed().until(has_drained);
+  if (!roster_.board()[id].has_verdict_on(record)) post_as_stranded(id, record.stamp.incarnation());
+}
+
+void StrayRecords::post_as_stranded(HostId id, Incarnation host) {
+  if (!posted_.insert({id, host}).second || !scheduler_.defends("a-stranded-record-is-posted"))
     return;
   scheduler_.reached("strays: posted a stranded record");
-  const auto count = static_cast<uint8_t>(notice.stranded.count + 1);
+  const auto count = static_cast<uint8_t>(roster_.board()[id].stranded.count + 1);
   roster_.board().post(id, {.stranded = {count, host.salt}});
 }
 
@@ -127,6 +137,7 @@ void StrayRecords::add(HostId id, const Record& record) {
   if (scheduler_.defends("a-strays-generations-count")) floor_ = std::max(floor_, record.highest);
   if (record.left) stray.ended_by = std::min(stray.ended_by, now);
   if (const Notice& notice = roster_.board()[id]; notice.has_verdict_on(stray.record)) {
+    if (stray.ended_by == kNever && stray.pulse_seen < now) changed_ = now;
     stray.ended_by = std::min(stray.ended_by, roster_.board().retired_at(id));
     stray.drained |= notice.drained;
   }
@@ -179,6 +190,7 @@ void StrayRecords::watch(const Reading& reading, HostId id, Stray& stray) {
   if (!is_conclusive(disks_, reading, heard)) return;
   scheduler_.reached("strays: saw a ring stand still");
   stray.ended_by = changed_ = scheduler_.now();
+  tasks_.spawn(post_once_drained(id, stray.record));
   roster_.changed().notify();
 }
 

@@ -10,6 +10,9 @@ namespace tenure {
 
 class Roster;
 
+// A dead host's pulse rises too: at the first look, and if another disk answers or a write is late.
+inline constexpr int kRisesOfARunningHost = 4;
+
 // If a majority has such a `later` record, the host of `earlier` has ended, and has an heir.
 bool succeeds(const Record& later, const Record& earlier);
 // Whether its host may have any of those leases, or any at all if none is named.
@@ -74,6 +77,8 @@ class StrayRecords {
   bool is_known_to_have_ended(HostId id) const;
   void add(HostId id, const Record& record);
   void post_if_stranded(HostId id, Incarnation host);
+  Task<> post_once_drained(HostId id, Record record);
+  void post_as_stranded(HostId id, Incarnation host);
   DiskSet drain(const Stray& stray, DiskSet wanted);
   Task<> keep_watching();
   void watch(const Reading& reading, HostId id, Stray& stray);
