@@ -1,5 +1,7 @@
 #include "protocol/admin/reset_orders.h"
 
+#include <set>
+
 #include "base/in_quotes.h"
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
@@ -159,6 +161,33 @@ Chore<> report(OrderWatch::Outcome outcome, const std::string& host) {
              "did not obey, so it keeps its leases until a fence time after it stops renewing");
 }
 
+// A read of one disk seldom or never goes to one that is much slower than another.
+bool favours_a_disk_that_a_peer_lacks(const Disks& disks, const Roster& roster) {
+  Duration least = 24h;
+  for (const size_t place : places_in(disks.answering()))
+    least = std::min(least, disks[place].latency());
+  const DiskSet favoured = disks.answering() & disks.where([&](size_t d) {
+    return disks[d].latency() <= 2 * least + 100us;
+  });
+  return favoured != disks.answering() && (favoured & ~roster.use_of_disks().not_by_all).none();
+}
+
+// In a large fleet only a few hosts know what the operator's host lacks, so they pass its order on.
+Task<> listen(Disks& disks, Roster& roster, From from) {
+  const SectorNo marks = disks.layout().marks();
+  const Reading reading = co_await read(disks, marks, {from, Lane::kHint});
+  std::set<ResetOrder> orders;
+  for (const size_t place : places_in(reading.intact(marks)))
+    orders.insert(decode_marks(reading.copy(place, marks)).order);
+  if (orders.empty()) co_return;
+  const ResetOrder newest = *orders.rbegin();
+  // Hosts that all saw fresh counts of comparisons would be too quick to replace the comparer.
+  roster.board().learn(Marks{.order = newest});
+  if (orders.size() == 1 || newest.lapses <= roster.clock().at(disks.scheduler().now())) co_return;
+  roster.board().absorb(reading);
+  roster.board().post(Marks{.order = newest});
+}
+
 }  // namespace
 
 Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
@@ -199,16 +228,14 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chron
 
 Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member) {
   Scheduler& scheduler = disks.scheduler();
-  const SectorNo marks = disks.layout().marks();
   for (Time looked = kLongAgo; !member.obeys_an_order();) {
     const Duration period =
         member.pulses().needs_a_slow_disk() ? kListenOnSlowDisksEvery : kListenEvery;
-    const Time due = std::max(looked, roster.board().marks_read()) + period;
+    const bool is_one_sided = favours_a_disk_that_a_peer_lacks(disks, roster);
+    const Time due =
+        std::max(looked, is_one_sided ? kLongAgo : roster.board().marks_read()) + period;
     if (scheduler.now() >= due) {
-      // Hosts that all saw fresh counts of comparisons would be too quick to replace the comparer.
-      const Reading reading = co_await read(disks, marks, {From::kOne, Lane::kHint});
-      if (const auto found = reading.newest(marks))
-        roster.board().learn(Marks{.order = decode_marks(*found).order});
+      co_await listen(disks, roster, is_one_sided ? From::kSettled : From::kOne);
       looked = scheduler.now();
     } else {
       co_await scheduler.sleep_until(std::min(due, scheduler.now() + 1s));

@@ -49,6 +49,28 @@ TEST(ResetOrders, SpareTheNextBootWithThatNameAndId) {
   EXPECT_TRUE(fleet.up(kHolder));
 }
 
+// T740.
+TEST(ResetOrders, AreHeardThoughTheirGiverLacksTheQuickestArray) {
+  for (Duration phase = 0s; phase < 3s; phase += 700ms) {
+    Fleet fleet;
+    fleet.slow({kA, kB}, {.latency = 20ms}, kForGood);
+    fleet.hide(kWitness, {kC});
+    fleet.wait(20s + phase);
+    const Instant ordered = fleet.now();
+    EXPECT_THAT(fleet.await_answer(fleet.order()), succeeded());
+    EXPECT_LE(fleet.now() - ordered, 10s);
+  }
+}
+
+TEST(ResetOrders, ArePassedOnToThatArrayIfTheOthersAreSlow) {
+  Fleet fleet({.hosts = 80, .hostility = kHostile});
+  fleet.slow({kA, kB}, {.latency = 400ms}, kForGood);
+  fleet.hide(kWitness, {kC});
+  fleet.wait(1min);
+  for (HostNumber host = 10; host < 14; ++host)
+    EXPECT_THAT(fleet.await_answer(fleet.order(host)), succeeded());
+}
+
 TEST(ResetOrders, AreObeyedBesideASlowArray) {
   for (const Duration latency : {700ms, 1400ms, 2500ms}) {
     for (Duration phase = 0s; phase < 3s; phase += 700ms) {
