@@ -111,6 +111,7 @@ void NbdDisk::on_alarm() {
   if (!anchor_) return open_anchor();
   if (connection_ == 0) return disconnect("the server does not answer");
   if (!carrier_) return open_carrier();
+  if (std::exchange(anchor_refused_, false)) return begin_proof();
   if (carrier_->ready() && carrier_->unanswered() < kMostCarrierProbes) return probe_carrier();
   drop_carrier();
   retry_soon();
@@ -158,6 +159,7 @@ void NbdDisk::check_wide_slots(size_t offset, size_t bytes) {
 void NbdDisk::announce_connection() {
   connection_ = ++last_connection_;
   error_.clear();
+  has_carried_ = false;
   open_carrier();
   if (listener_) listener_();
 }
@@ -186,8 +188,11 @@ void NbdDisk::open_carrier() {
   const auto ready = [this] {
     // A reader has no write that a new server could have lost.
     if (read_only_) return trust_carrier();
-    alarm_.set(loop_.now() + kProbeInterval);
-    probe_anchor();
+    // Nothing has been read yet that another server could contradict.
+    if (!has_carried_ && carrier_->size() == anchor_->size() &&
+        carrier_->block_bytes() == anchor_->block_bytes())
+      return trust_carrier();
+    begin_proof();
   };
   const auto stuck = [this] {
     if (trusted_) return abort();
@@ -201,7 +206,13 @@ void NbdDisk::drop_carrier() {
   carrier_.reset();
   ++carrier_number_;
   overtakings_ = 0;
-  trusted_ = false;
+  trusted_ = anchor_refused_ = false;
+}
+
+// After a handshake or an error reply, either of which shows that the path answers.
+void NbdDisk::begin_proof() {
+  alarm_.set(loop_.now() + kProbeInterval);
+  probe_anchor();
 }
 
 // The anchor is probed only over a path that has just answered. A probe sent into a cut would be
@@ -209,8 +220,8 @@ void NbdDisk::drop_carrier() {
 void NbdDisk::probe_carrier() {
   const auto unanswered = static_cast<int64_t>(carrier_->unanswered());
   alarm_.set(loop_.now() + std::min(kProbeInterval * (1 + 2 * unanswered), kLongestProbeInterval));
-  probe(*carrier_, [this, before = anchor_probes_] {
-    if (anchor_probes_ != before) return;
+  probe(*carrier_, [this, before = anchor_probes_](bool ok) {
+    if (!ok || anchor_probes_ != before) return;
     ++overtakings_ < kMostOvertakings ? probe_anchor() : disconnect(kAnchorLost);
   });
 }
@@ -218,21 +229,24 @@ void NbdDisk::probe_carrier() {
 void NbdDisk::probe_anchor() {
   ++anchor_probes_;
   if (anchor_->unanswered() >= kMostAnchorProbes) return disconnect(kAnchorLost);
-  probe(*anchor_, [this] { trust_carrier(); });
+  probe(*anchor_, [this](bool ok) {
+    anchor_refused_ = !ok;
+    if (ok) trust_carrier();
+  });
 }
 
 // Any sector will do, and always reading the same one would let a bad sector shut us out.
-void NbdDisk::probe(NbdLink& link, std::function<void()> answered) {
+void NbdDisk::probe(NbdLink& link, std::function<void(bool ok)> answered) {
   auto done = [this, carrier = carrier_number_,
                answered = std::move(answered)](Result<Buffer> read) {
-    if (read && carrier == carrier_number_ && !trusted_) answered();
+    if (carrier == carrier_number_ && !trusted_) answered(read.has_value());
   };
   link.send(
       in_slots({.first = loop_.random() % size_, .read_sectors = 1, .done = std::move(done)}));
 }
 
 void NbdDisk::trust_carrier() {
-  trusted_ = true;
+  trusted_ = has_carried_ = true;
   failures_ = 0;
   alarm_.set(kNever);
   for (NbdRequest& request : std::exchange(waiting_, {}))

@@ -15,7 +15,7 @@ namespace tenure {
 
 // A disk on two NBD connections. The anchor carries no requests and is never aborted, so while it
 // stands, the server is the process that we first met. The carrier takes the requests, and abort()
-// replaces it. A new carrier is trusted once the anchor answers a probe sent after it connected.
+// replaces it. A replacement is trusted once the anchor answers a probe sent after it connected.
 class NbdDisk final : public Disk {
  public:
   // `uris` lead to one server, with no name to resolve.
@@ -62,9 +62,10 @@ class NbdDisk final : public Disk {
 
   void open_carrier();
   void drop_carrier();
+  void begin_proof();
   void probe_carrier();
   void probe_anchor();
-  void probe(NbdLink& link, std::function<void()> answered);
+  void probe(NbdLink& link, std::function<void(bool ok)> answered);
   void trust_carrier();
 
   EventLoop& loop_;
@@ -88,6 +89,8 @@ class NbdDisk final : public Disk {
 
   uint64_t carrier_number_ = 0;
   bool trusted_ = false;
+  bool has_carried_ = false;  // Some carrier has been trusted beside this anchor.
+  bool anchor_refused_ = false;
   uint64_t anchor_probes_ = 0;
   unsigned overtakings_ = 0;  // Of the anchor's probes, by this carrier's, one after another.
   unsigned failures_ = 0;     // Since a carrier was last trusted.

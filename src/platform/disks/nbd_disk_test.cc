@@ -287,6 +287,34 @@ TEST_F(NbdDiskTest, AnAbortCostsASlowServerFewProbes) {
   EXPECT_LE(reads() - before, 6);
 }
 
+// R321. Each round trip comes out of the 3 s in which a host must renew after an outage.
+TEST_F(NbdDiskTest, AFirstRequestWaitsForNoProbe) {
+  start_server({"--filter=error", "memory", "64M", "error-pread-rate=1"});
+  open();
+  ASSERT_TRUE(connects_as(1));
+  start_write(0, sectors(1, 1));
+  EXPECT_TRUE(outcomes_become({true}));
+}
+
+TEST_F(NbdDiskTest, AfterErrorsOnlyTheIdleConnectionMustAnswer) {
+  connect({"--filter=log", "--filter=error", "memory", "64M", "error-rate=1",
+           "error-file=" + path("failing"), "logfile=" + path("log")});
+  std::ofstream(path("failing")) << "";
+  disk_->abort();
+  std::vector<std::string> refused;
+  ASSERT_TRUE(eventually([&] {
+    refused.clear();
+    std::ifstream log(path("log"));
+    for (std::string line; std::getline(log, line);) {
+      if (line.find("error=EIO") != line.npos)
+        refused.push_back(line.substr(line.find("connection="), sizeof "connection="));
+    }
+    return refused.size() >= 4;
+  }));
+  EXPECT_THAT(refused,
+              testing::Contains(refused.front()).Times(testing::Gt(refused.size() * 2 / 3)));
+}
+
 TEST_F(NbdDiskTest, AsksAgainAfterProbesFail) {
   connect({"--filter=error", "memory", "64M", "error-rate=1", "error-file=" + path("failing")});
   std::ofstream(path("failing")) << "";
