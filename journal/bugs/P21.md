@@ -21,4 +21,4 @@ Four spare slots must span 30 s, so no pause under 7.5 s will do. Instead a host
 ## Cost
 
 With a `drain` over 2 s, waits for unseen hosts are 10 s longer, and so is the failover of a host that dies within a drain of such errors. It still shows as silent during the pause.
-A fence time that `--fence` has fixed cannot grow, so there the pause still comes out of the margin.
+[R303](R303.md) does the same for `--fence`.

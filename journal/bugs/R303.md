@@ -1,10 +1,9 @@
 # R303. With `--fence` and a long `--drain`, a stall soon after two errors resets a host early
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/open_bugs/fixed_fences_test.cc`
+- **Test:** `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/stories/fixed_fences_test.cc`
 - **Found by:** a reader of the journal, who wrote none of the code
-- **Known issue:** A cluster with both `--fence` and a `--drain` over 2 s rides out a third less of a stall that follows write errors. Use `--ride-out` or a profile.
 
 ## How it showed
 
@@ -12,12 +11,12 @@
 
 ## Cause
 
-A host that has lost two slots pauses between pulses, and a fixed fence time cannot grow by that pause.
+A host that has lost two slots pauses between pulses, and a fence time that `--fence` had set did not grow by that pause.
 
 ## Fix
 
-None yet. Refusing the two options together would stop clusters that have them. Status could count the pause in what a host rides out.
+It grows as any other does. Refusing the two options together would have stopped clusters that have them.
 
 ## Cost
 
-None.
+Such a cluster pays what P21 costs the others. Its waits for unseen hosts are longer by a third of what it rides out, and so is the failover of a host that dies within a drain of write errors.

@@ -31,8 +31,8 @@ bool SpanChoice::is_slow_for_good() const {
 // By as much as its pulses may be further apart than usual.
 Span SpanChoice::lengthened(Duration pause) const {
   const Timers& timers = disks_.timers();
-  if (!timers.by_intent) return timers.span();
-  if (is_slow_for_good()) pause = std::max(pause, timers.slow_renew() - timers.renew);
+  if (timers.by_intent && is_slow_for_good())
+    pause = std::max(pause, timers.slow_renew() - timers.renew);
   const Span usual = timers.span_for(equipment());
   return {usual.expiry + pause, usual.fence + pause};
 }

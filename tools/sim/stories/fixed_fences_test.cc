@@ -1,4 +1,4 @@
-// R303. A fence time that `--fence` has fixed cannot grow by the pause between rationed pulses.
+// R303. Even a fence time that `--fence` has fixed grows by the pause between rationed pulses.
 
 #include "sim/stories/stage.h"
 
