@@ -156,6 +156,8 @@ constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
 constexpr size_t kOptionalFields<Status> = 1;
 template <>
+constexpr size_t kOptionalFields<Status::Disk> = 1;
+template <>
 constexpr size_t kOptionalFields<Status::Host> = 8;
 template <>
 constexpr size_t kOptionalFields<Status::Timing> = 2;
