@@ -103,48 +103,51 @@ Result<DiskSet> read_disk_numbers(const toml::node& node) {
   return disks;
 }
 
+// It goes on past a bad line, as a daemon that takes over may need the others.
+Result<> read_lines(const toml::table& section, const auto& read_line) {
+  Result<> all;
+  for (const auto& [key, value] : section) {
+    const std::string text(key.str());
+    const Result<> read = read_line(text, value);
+    if (read || !all) continue;
+    const auto line = key.source().begin.line;
+    all = std::ranges::count(config_keys(), text) > 0
+              ? failure(R"(has the key "{}" on line {}. Move it above the first [section])", text,
+                        line)
+              : failure(R"(has "{}" on line {}, which {})", text, line, read.error());
+  }
+  return all;
+}
+
 Result<> read_image_map(const toml::node& node, Config& config) {
   if (!node.is_table())
     return failure(R"(is a section: write [image_disks], and below it lines like "vm-*" = [0])");
-  for (const auto& [key, value] : *node.as_table()) {
-    const std::string pattern(key.str());
-    const Result<DiskSet> disks =
-        ImageMap::check_pattern(pattern)
-            .and_then([&] { return check_visible(pattern); })
-            .and_then([&node = value] { return read_disk_numbers(node); });
-    if (!disks && std::ranges::count(config_keys(), pattern) > 0) {
-      return failure(R"(has the key "{}" on line {}. Move it above the first [section])", pattern,
-                     key.source().begin.line);
-    }
-    if (!disks) {
-      return failure(R"(has "{}" on line {}, which {})", pattern, key.source().begin.line,
-                     disks.error());
-    }
-    config.image_disks.patterns[pattern] = *disks;
-  }
-  return {};
+  return read_lines(*node.as_table(), [&](const std::string& pattern, const toml::node& value) {
+    return ImageMap::check_pattern(pattern)
+        .and_then([&] { return check_visible(pattern); })
+        .and_then([&] { return read_disk_numbers(value); })
+        .map([&](DiskSet disks) { config.image_disks.patterns[pattern] = disks; });
+  });
+}
+
+Result<> check_image_name(const std::string& path, const std::string& name) {
+  if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
+    return failure("must be one path that starts with /, and no pattern");
+  if (has_outer_blank(path)) return failure("ends with a blank");
+  if (Result<> visible = check_visible(path); !visible) return visible;
+  if (name.empty()) return failure(R"(needs a name in quotes, or "local")");
+  return check_letters(name).map_error([](const auto& why) { return "has a name that " + why; });
 }
 
 Result<> read_image_names(const toml::node& node, Config& config) {
   if (!node.is_table())
     return failure(
         R"(is a section: write [image_names], and below it lines like "/dev/vdb" = "a")");
-  for (const auto& [key, value] : *node.as_table()) {
-    const std::string path(key.str());
+  return read_lines(*node.as_table(), [&](const std::string& path, const toml::node& value) {
     const std::string name = value.value_or(std::string());
-    const auto bad = [&, line = key.source().begin.line](std::string_view why) {
-      return failure(R"(has "{}" on line {}, which {})", path, line, why);
-    };
-    if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
-      return bad("must be one path that starts with /, and no pattern");
-    if (has_outer_blank(path)) return bad("ends with a blank");
-    if (const Result<> visible = check_visible(path); !visible) return bad(visible.error());
-    if (name.empty()) return bad(R"(needs a name in quotes, or "local")");
-    if (const Result<> letters = check_letters(name); !letters)
-      return bad("has a name that " + letters.error());
-    config.image_disks.names[path] = name;
-  }
-  return {};
+    if (!name.empty()) config.image_disks.names[path] = name;
+    return check_image_name(path, name);
+  });
 }
 
 Result<> read_start(const toml::node& node, Config& config) {
@@ -225,10 +228,11 @@ Result<> read_table(const toml::table& table, const std::string& prefix, BadKeys
     const auto line = word.source().begin.line;
     const auto inside = [&](const Key& key) { return key.name.starts_with(name + '.'); };
     if (const auto* key = std::ranges::find(kKeys, name, &Key::name); key != kKeys.end()) {
-      // All of it or none: a part of the map could name too few disks for an image.
+      // All of it or none: a part of the map could name too few disks for an image. But an
+      // image that lost its name would lose its lease.
       Config draft = config;
       const Result<> read = key->read(node, draft);
-      if (read) config = std::move(draft);
+      if (read || name == "image_names") config = std::move(draft);
       if (!read && bad_keys == BadKeys::kRefuse)
         return failure("{}: {} {}", line, name, read.error());
     } else if (std::ranges::none_of(kKeys, inside)) {

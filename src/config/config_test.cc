@@ -49,6 +49,13 @@ TEST(Config, RefusesAPathWithACharacterThatCannotBeSeen) {
   EXPECT_EQ(error_in("disks = ['/my disks/é']"), "no error");
 }
 
+TEST(Config, ASuccessorKeepsEveryImagesName) {
+  const Result<Config> config =
+      parse_config("[image_names]\n'/a\u00a0b' = 'a'\n'/b' = 'b'", "f", BadKeys::kSkip);
+  ASSERT_TRUE(config);
+  EXPECT_EQ(config->image_disks.names.size(), 2);
+}
+
 TEST(Config, TakesFilesAsPeopleTypeThem) {
   const Result<Config> plain = parse_config("disks = ['/a']\nwatchdog.device = '/w'\n", "f");
   ASSERT_TRUE(plain);

@@ -16,6 +16,7 @@
 #include "daemon/restart/unapplied_settings.h"
 #include "daemon/sessions/client_socket.h"
 #include "daemon/set_up.h"
+#include "images/renames.h"
 #include "platform/deputy.h"
 #include "platform/disks/seen_clusters.h"
 #include "platform/residence.h"
@@ -32,7 +33,9 @@ struct Options : Config {
   std::optional<std::string> vetting;
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
-  Candidate as_candidate() const { return {{socket, watchdog_socket}, host_name(), disks}; }
+  Candidate as_candidate() const {
+    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names};
+  }
 };
 
 std::map<std::string, LogLevel> log_levels() {
@@ -169,6 +172,26 @@ Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& add
   });
 }
 
+// Returns those that a daemon which takes over has had to do without.
+Result<std::vector<std::string>> apply_settings(EventLoop& loop, const Options& options,
+                                                NodeConfig& node, EventFile& events,
+                                                ImageMap& images) {
+  std::vector<std::string> unapplied;
+  for (const Result<>& setting :
+       {options.events.empty() ? Result<>() : events.open(options.events),
+        give_to_group(options.socket, options.socket_group), check_host_name(node.host_name),
+        node.succeeds ? undo_renames(options.socket, images.names, system_root()) : Result<>(),
+        note_names_in_use(options.socket, images.names)}) {
+    // A daemon that takes over has leases to keep, so it carries on.
+    if (!setting && !node.succeeds) return tl::make_unexpected(setting.error());
+    if (!setting) unapplied.push_back(setting.error());
+  }
+  std::ranges::copy(unapplied_settings(options, node), std::back_inserter(unapplied));
+  for (const std::string& setting : unapplied)
+    loop.log(LogLevel::kError, "not applied: " + setting);
+  return unapplied;
+}
+
 Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   reap_inherited_children();
   for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
@@ -213,17 +236,9 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (!acceptor) return failure("{}", acceptor.error());
   prepare_listener(acceptor->native_handle());
   EventFile events;
-  std::vector<std::string> unapplied;
-  for (const Result<>& setting :
-       {options.events.empty() ? Result<>() : events.open(options.events),
-        give_to_group(options.socket, options.socket_group), check_host_name(node.host_name)}) {
-    // A daemon that takes over has leases to keep, so it carries on.
-    if (!setting && !node.succeeds) return setting;
-    if (!setting) unapplied.push_back(setting.error());
-  }
-  std::ranges::copy(unapplied_settings(options, node), std::back_inserter(unapplied));
-  for (const std::string& setting : unapplied)
-    loop.log(LogLevel::kError, "not applied: " + setting);
+  ImageMap images = options.image_disks;
+  auto unapplied = apply_settings(loop, options, node, events, images);
+  if (!unapplied) return failure("{}", unapplied.error());
   if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
@@ -232,8 +247,8 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
                  {options.socket, options.watchdog_socket, *routes, node.demands_identities},
                  **notes,
                  **watchdog});
-  daemon.set_image_map(options.image_disks);
-  daemon.set_unapplied(std::move(unapplied));
+  daemon.set_image_map(images);
+  daemon.set_unapplied(std::move(*unapplied));
   if (options.state_dir) {
     daemon.explain_resets(*options.state_dir);
     daemon.note_pulses(*options.state_dir);

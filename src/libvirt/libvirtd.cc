@@ -12,7 +12,9 @@
 #include <sstream>
 
 #include "base/in_quotes.h"
+#include "images/renames.h"
 #include "platform/small_files.h"
+#include "tenure/async_client.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -87,7 +89,9 @@ Libvirtd::Libvirtd() {
 Result<Config> Libvirtd::tenure_settings() const {
   const fs::path file = root_ / fs::path(TENURE_CONFIG_FILE).relative_path();
   std::error_code missing;
-  return exists(file, missing) ? load_config(file) : Config();
+  Result<Config> config = exists(file, missing) ? load_config(file) : Config();
+  if (config) std::ignore = undo_renames(default_socket_path(), config->image_disks.names, root_);
+  return config;
 }
 
 Settings Libvirtd::settings() const {

@@ -13,6 +13,7 @@
 
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/moves.h"
+#include "images/renames.h"
 #include "platform/disks/disk_list.h"
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
@@ -192,9 +193,13 @@ bool Candidate::was_vetted_as(const std::string& words) const {
 }
 
 bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
-  const Result<std::string> fit = check_host_name(own.host_name).and_then([&] {
-    return check_fit(loop, asked, own.heritage, own.disks);
-  });
+  const Result<std::string> fit =
+      check_host_name(own.host_name)
+          .and_then([&] {
+            return check_no_renames(names_in_use(own.heritage.socket), own.image_names,
+                                    system_root());
+          })
+          .and_then([&] { return check_fit(loop, asked, own.heritage, own.disks); });
   fmt::print("{}", fit ? fmt::format("{}{}{}", describe(own), *fit, kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();

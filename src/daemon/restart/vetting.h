@@ -39,6 +39,7 @@ struct Candidate {
   Heritage heritage;
   std::string host_name;
   std::vector<std::string> disks;
+  std::map<std::string, std::string> image_names;
 
   // Whether these are the settings of which a program said `words`.
   bool was_vetted_as(const std::string& words) const;

@@ -1,0 +1,75 @@
+#include "images/renames.h"
+
+#include <cstring>
+#include <fstream>
+
+#include "base/in_quotes.h"
+#include "config/image_map.h"
+
+namespace tenure {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string file_beside(const std::string& socket) { return socket + ".names"; }
+
+// Whether that further line gives other identities to what the first has named.
+bool overrides(const ImageNames::value_type& added, const ImageNames::value_type& old,
+               const fs::path& root) {
+  if (const NamedDrives drive = named_drives({old}, root); !drive.empty()) {
+    const fs::path& device = drive.begin()->first;
+    return storage_of_device(device, drive).identity !=
+           storage_of_device(device, named_drives({old, added}, root)).identity;
+  }
+  const fs::path inside = fs::path(added.first).lexically_relative(old.first);
+  if (!inside.empty() && *inside.begin() != "..") return true;
+  // The first name of a mount's folders stands for them all.
+  return added.second != ImageMap::kLocal && added.second < old.second &&
+         named_drives({added}, root).empty() &&
+         mount_of(added.first, root).folder == mount_of(old.first, root).folder;
+}
+
+}  // namespace
+
+Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
+                          const fs::path& root) {
+  for (const auto& old : in_use) {
+    const auto is_in_the_way = [&](const auto& line) {
+      return std::ranges::count(in_use, line) == 0 && overrides(line, old, root);
+    };
+    if (old.second == ImageMap::kLocal ||
+        (std::ranges::count(wanted, old) > 0 && std::ranges::none_of(wanted, is_in_the_way)))
+      continue;
+    return failure(
+        "[image_names] would give the images at {} other leases than their users have. Undo that "
+        "edit, or stop those users on every host, and then have each host leave and join again",
+        in_quotes(old.first));
+  }
+  return {};
+}
+
+Result<> note_names_in_use(const std::string& socket, const ImageNames& names) {
+  if (names == names_in_use(socket)) return {};
+  const std::string path = file_beside(socket);
+  const std::string draft = path + ".new";
+  std::ofstream file(draft);
+  for (const auto& [named, name] : names) file << named << '\0' << name << '\0';
+  if (file.flush() && rename(draft.c_str(), path.c_str()) == 0) return {};
+  return failure("cannot write {}: {}", path, std::strerror(errno));
+}
+
+ImageNames names_in_use(const std::string& socket) {
+  ImageNames names;
+  std::ifstream file(file_beside(socket));
+  for (std::string path; std::getline(file, path, '\0');) std::getline(file, names[path], '\0');
+  return names;
+}
+
+Result<> undo_renames(const std::string& socket, ImageNames& names, const fs::path& root) {
+  const ImageNames in_use = names_in_use(socket);
+  Result<> kept = check_no_renames(in_use, names, root);
+  if (!kept) names = in_use;
+  return kept;
+}
+
+}  // namespace tenure

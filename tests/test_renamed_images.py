@@ -1,0 +1,50 @@
+"""T780. No edit of [image_names] frees an image that is held."""
+
+import pytest
+from shared_luns import ARRAY, join_lun_hosts
+from small_cluster import eventually
+from test_image_spellings import hosts_with_a_pool
+from test_images import BUSY
+from test_libvirt_library import library_path
+from test_users import needs_root
+
+# flake8: noqa: F401, F811
+
+pytestmark = needs_root
+
+OLD = '"{pool}" = "pool-1"\n'
+
+
+def edit(host, pool, names):
+    host.configure(f'[image_disks]\n"{pool}" = [{ARRAY}]\n[image_names]\n{names.format(pool=pool)}')
+
+
+def test_a_folder_keeps_its_name_until_its_host_leaves(cluster, join_lun_hosts):
+    alpha, beta, file = hosts_with_a_pool(cluster, join_lun_hosts, "fuse")
+    pool = file.parents[1]
+    alpha.hold("--image", file)
+    for names in "", '"{pool}" = "local"', OLD + '"{pool}/vm17" = "vm"', '"{pool}" = "pool-a"':
+        edit(beta, pool, names)
+        refused = beta.tenure("restart")
+        assert refused.returncode != 0 and "[image_names]" in refused.stderr
+        assert beta.attempt("--image", file) == BUSY
+        assert "held by host alpha" in beta.launch("vm", file).outcome
+
+    beta.daemon.kill()
+    beta.daemon.wait()
+    beta.start_daemon()
+    eventually(lambda: beta.event("resumed"))
+    assert "[image_names]" in beta.status()["unapplied_settings"][0]
+    assert beta.attempt("--image", file, "--wait", "8") != 0
+
+    edit(beta, pool, OLD + '"/elsewhere" = "pool-2"')
+    eventually(lambda: beta.tenure("restart").returncode == 0)
+    assert beta.status()["unapplied_settings"] == []
+
+
+@pytest.mark.parametrize("path", ["vdb", "z-link"])
+def test_and_so_does_a_partition(join_lun_hosts, path):
+    _, beta = join_lun_hosts('[image_names]\n"{dev}/vdb1" = "data"')
+    (beta.dev / "z-link").symlink_to(beta.nameless_part)
+    beta.configure(f'[image_names]\n"{beta.nameless_part}" = "data"\n"{beta.dev / path}" = "more"')
+    assert "[image_names]" in beta.tenure("restart").stderr
