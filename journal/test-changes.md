@@ -479,6 +479,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 
 - [T647](bugs/T647.md)'s expected failure keeps its assertions as [R520](bugs/R520.md)'s. Its twin for a power loss now also runs on a machine with no notes, and its joiner has the dead host's.
 - [T634](bugs/T634.md)'s test now starts the command whose lock it asks for. Without one, it made the calls that `tests/test_lvm.py` expects a cordon to refuse.
+- Since [T764](bugs/T764.md) a host has four shares of a LUN, and not two. Since [T761](bugs/T761.md), the helper that finds a LUN's lease can no longer give two devices one UUID.
 ## Lost guests, made as strict again
 
 - The seeds excuse no missing definition after a start that is a rescue. After an ordinary request they do only if its host died before it took its trial back, which is [Z22](bugs/Z22.md) and no more.

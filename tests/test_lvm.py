@@ -318,7 +318,7 @@ def test_a_host_shares_its_groups_luns_while_it_has_a_volume(machines):
     show_luns(alpha)
     write_metadata(alpha.root / "dev/sdb", ["pv1"])
     assert alpha.lock(LV, "ex") == alpha.lock(OTHER_LV, "sh") == alpha.unlock(LV) == 0
-    assert shares() == ["shared"] * 2  # By its WWID, and as a network disk.
+    assert shares() == ["shared"] * 4  # By its WWID and as a network disk, each with a mark.
     assert alpha.unlock(OTHER_LV) == 0
     eventually(lambda: shares() == [])
 

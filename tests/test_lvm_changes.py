@@ -111,12 +111,15 @@ def test_no_volume_is_locked_until_some_lun_shows_the_groups_metadata(machines):
 
 
 def lease_of_the_new_lun(machine):
-    set_luns(machine, "pv2")
-    assert machine.lock(OTHER_LV, "ex") == 0
-    name = min(eventually(lambda: wholes(machine)))
-    assert machine.unlock(OTHER_LV) == 0
-    set_luns(machine, "pv1")
-    return name
+    def leases_of(*uuids):
+        set_luns(machine, *uuids)
+        assert machine.lock(OTHER_LV, "ex") == 0
+        leases = eventually(lambda: wholes(machine))
+        assert machine.unlock(OTHER_LV) == 0
+        eventually(lambda: not wholes(machine))
+        return leases
+
+    return min(leases_of("pv1", "pv2") - leases_of("pv1"))
 
 
 def test_no_volume_grows_while_another_host_writes_to_the_whole_new_lun(machines):  # noqa: F811

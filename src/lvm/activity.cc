@@ -64,10 +64,20 @@ std::string name_of_command(const fs::path& process) {
   return program == "lvm" ? argument : program;
 }
 
+// Its name starts with its group's, in which each dash is doubled. lvmlockd cuts a long one short.
+bool may_be_named_for(const std::string& group, const fs::path& device) {
+  constexpr size_t kSurelyWhole = 40;
+  std::string start;
+  for (const char letter : group) start.append(letter == '-' ? 2 : 1, letter);
+  const std::string name = first_line(device / "dm/name");
+  return name.empty() || name.starts_with(group.size() < kSurelyWhole ? start + '-' : start);
+}
+
 }  // namespace
 
 // A device's UUID is "LVM-", the group's, the volume's, and perhaps the name of a layer.
-std::optional<ActiveVolumes> ActiveVolumes::now() {
+std::optional<ActiveVolumes> ActiveVolumes::now(const std::string& group,
+                                                const std::string& group_uuid) {
   constexpr size_t kUuid = 32;
   constexpr size_t kBefore = 4 + kUuid;
   const std::vector<fs::path> devices = entries_of(system_root() / "sys/block");
@@ -80,7 +90,8 @@ std::optional<ActiveVolumes> ActiveVolumes::now() {
     if (!std::getline(std::ifstream(device / "dm/uuid"), uuid) &&
         (exists(device / "dm/uuid", unknown) || unknown))
       return std::nullopt;
-    if (uuid.starts_with("LVM-") && uuid.size() >= kBefore + kUuid)
+    if (!uuid.starts_with("LVM-") || uuid.size() < kBefore + kUuid) continue;
+    if (uuid.starts_with("LVM-" + group_uuid) || may_be_named_for(group, device))
       active.folders_[uuid.substr(kBefore, kUuid)].push_back(device);
   }
   return active;
@@ -118,6 +129,19 @@ bool is_being_changed(const std::string& group) {
   const fs::path path = system_root() / "run/lock/lvm" / ("V_" + group);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   return file && flock(file.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+std::vector<fs::path> devices_of_commands() {
+  std::vector<fs::path> devices;
+  for (const fs::path& process : entries_of(system_root() / "proc")) {
+    if (!is_a_command(process)) continue;
+    for (const fs::path& descriptor : entries_of(process / "fd")) {
+      std::error_code gone;
+      const fs::path file = read_symlink(descriptor, gone);
+      if (file.native().starts_with("/dev/")) devices.push_back(file);
+    }
+  }
+  return devices;
 }
 
 bool commands_only_change_volumes() {

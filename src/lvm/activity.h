@@ -12,8 +12,9 @@ namespace tenure::lvm {
 
 class ActiveVolumes {
  public:
-  // Unset if sysfs cannot be read.
-  static std::optional<ActiveVolumes> now();
+  // Unset if sysfs cannot be read. A clone of a group has its volumes' UUIDs, so if the group's own
+  // is known, this leaves out the devices that have neither that nor its name.
+  static std::optional<ActiveVolumes> now(const std::string& group, const std::string& group_uuid);
 
   // As in "/dev/mapper/vg-lv". A thin pool has several.
   std::vector<std::string> devices_of(std::string uuid) const;
@@ -36,6 +37,10 @@ class Commands {
 
 // Whether a command on this host is changing that group's metadata.
 bool is_being_changed(const std::string& group);
+
+// The paths under /dev that commands have open. One keeps each physical volume open from its scan,
+// which comes before it asks for a group's locks.
+std::vector<std::filesystem::path> devices_of_commands();
 
 // Whether a command here resizes, renames or removes volumes, and none runs that could activate
 // one.

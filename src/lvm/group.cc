@@ -36,11 +36,6 @@ auto insist(std::chrono::seconds patience, const std::set<ErrorCode>& passing, c
   }
 }
 
-bool may_be_active(const std::string& uuid) {
-  const std::optional<ActiveVolumes> active = ActiveVolumes::now();
-  return !active || !active->devices_of(uuid).empty();
-}
-
 std::vector<Lock> volumes_in(const std::string& group, const Held& held) {
   std::vector<Lock> volumes;
   for (const auto& [lease, mode] : held) {
@@ -89,6 +84,7 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
                                status->cluster));
   }
   lock_volume_ = lock_volume;
+  uuid_ = uuid_of_group(lock_volume);
   host_id_ = host_id;
   return {};
 }
@@ -113,16 +109,13 @@ Expected<std::optional<Mode>> Group::mode_of(const std::string& lock) {
 // Whether a leftover may be.
 bool Group::may_be_a_commands() { return earlier_commands_run() || robbed_.may_run(); }
 
-LeaseRequest Group::on_storage() const {
-  return {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"};
+bool Group::may_be_active(const std::string& volume) const {
+  const std::optional<ActiveVolumes> active = ActiveVolumes::now(name_, uuid_);
+  return !active || !active->devices_of(volume).empty();
 }
 
-std::vector<std::string> Group::missing_wholes(const Held& held) const {
-  std::vector<std::string> wholes;
-  for (const std::string& whole : storage_.leases) {
-    if (!held.contains(whole)) wholes.push_back(whole);
-  }
-  return wholes;
+LeaseRequest Group::on_storage() const {
+  return {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"};
 }
 
 // It comes before any share of a new LUN, so that such a share shows it to have been done.
@@ -142,21 +135,57 @@ Expected<> Group::widen_volumes(const Held& held) {
   return {};
 }
 
+// As for a guest: see libvirt/overlaps.cc.
+Expected<> Group::check_nobody_has(const std::string& mark) const {
+  const std::optional<Status> seen = libvirt::look_up(mark, account_.socket_path());
+  if (seen && seen->problem.empty() && !seen->leases.empty() && seen->leases[0].is_free())
+    return {};
+  LeaseRequest alone = on_storage();
+  alone.name = mark;
+  alone.image_disks = ImageDisks::none();
+  return account_.hold_admitted({alone}, kWaitForLun).and_then([&] {
+    return account_.give_back({mark});
+  });
+}
+
+Expected<> Group::share_luns(const Held& held) {
+  std::vector<LeaseRequest> shares;
+  for (const std::string& lease : storage_.leases) {
+    if (held.contains(lease)) continue;
+    unrivalled_.erase(lease);
+    shares.push_back(on_storage());
+    shares.back().name = lease;
+    shares.back().shared = true;
+  }
+  Expected<> step;
+  if (!shares.empty()) {
+    if (step = widen_volumes(held); !step) return step;
+    step = account_.hold_admitted(shares, kWaitForLun);
+    if (!step && step.error().code == ErrorCode::kUnavailable)
+      step = account_.hold_admitted(shares, Lock::kLongWait);
+  }
+  for (const std::string& lease : storage_.leases) {
+    if (!is_mark(lease) || unrivalled_.contains(lease)) continue;
+    for (const std::string& rival : rivals_of_mark(lease))
+      step = step.and_then([&] { return check_nobody_has(rival); });
+    if (step) unrivalled_.insert(lease);
+  }
+  return step;
+}
+
 // Any host may have added a LUN since this one's volumes were locked. They come to use it only by a
 // command on this host, which locks the metadata first.
 Expected<> Group::follow_growth(Mode metadata) {
   const Expected<Held> held = list();
   if (!held || (volumes_in(name_, *held).empty() && added_.empty()))
     return held.map([](const Held&) {});
-  storage_ = PhysicalVolumes::of(name_, lock_volume_, &storage_);
-  std::vector<LeaseRequest> shares;
-  for (const std::string& whole : missing_wholes(*held)) {
-    shares.push_back(on_storage());
-    shares.back().name = whole;
-    shares.back().shared = true;
-  }
-  if (shares.empty()) return metadata == Mode::kExclusive ? widen_volumes(*held) : Expected<>();
-  return widen_volumes(*held).and_then([&] { return account_.hold_admitted(shares, kWaitForLun); });
+  storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
+  std::vector<std::string> departed;
+  std::ranges::copy_if(storage_.departed, std::back_inserter(departed),
+                       [&](const std::string& lease) { return held->contains(lease); });
+  if (!departed.empty()) (void)account_.release(departed);
+  return share_luns(*held).and_then(
+      [&] { return metadata == Mode::kExclusive ? widen_volumes(*held) : Expected<>(); });
 }
 
 // Or may have, as leftovers.
@@ -188,8 +217,8 @@ void Group::follow_luns() {
   if (lock_volume_.empty() || (added_.empty() && !has_volumes())) return;
   const auto [lock_volume, recent, added] = std::tuple(lock_volume_, storage_, added_);
   alone.unlock();
-  const std::set<std::string> luns = PhysicalVolumes::of(name_, lock_volume, &recent).leases;
-  const bool are_followed = have_others_followed(luns, added);
+  const PhysicalVolumes luns = PhysicalVolumes::of(name_, lock_volume, recent);
+  const bool are_followed = have_others_followed(luns.leases, added);
   const Expected<Held> held = list();
   alone.lock();
   if (!added.empty() && added == added_ && are_followed) {
@@ -197,7 +226,8 @@ void Group::follow_luns() {
     settled_ = false;
   }
   const auto is_held = [&](const std::string& lease) { return held->contains(lease); };
-  if (held && !lock_volume_.empty() && !std::ranges::all_of(luns, is_held))
+  if (!held || lock_volume_.empty()) return;
+  if (!std::ranges::all_of(luns.leases, is_held) || std::ranges::any_of(luns.departed, is_held))
     (void)follow_growth(Mode::kShared);
 }
 
@@ -206,20 +236,19 @@ Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
   // The global lock guards devices that are in no group, on any array.
   if (lock.kind == Kind::kGlobal) {
     const ImageDisks disks = mode == Mode::kShared ? ImageDisks::none() : ImageDisks();
-    return lock.become(mode, account_, held, {.image_disks = disks}, {});
+    return lock.become(mode, account_, held, {.image_disks = disks});
   }
   // A command takes the metadata's lock before any volume's, and has looked for that.
   const auto metadata = wanted_.find(Lock::kMetadataName);
   const bool is_recent =
       lock.kind == Kind::kVolume && metadata != wanted_.end() && !metadata->second.as_leftover;
-  storage_ = PhysicalVolumes::of(name_, lock_volume_, is_recent ? &storage_ : nullptr);
+  storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_, is_recent);
   if (lock.kind == Kind::kVolume && !lock.mode_in(held) && storage_.are_unknown)
     return refusal("its physical volumes cannot be found, so they could not be guarded");
-  const std::vector<std::string> wholes = missing_wholes(held);
-  if (lock.kind != Kind::kVolume || lock.mode_in(held) || wholes.empty())
-    return lock.become(mode, account_, held, on_storage(), {});
-  return widen_volumes(held).and_then(
-      [&] { return lock.become(mode, account_, held, on_storage(), wholes); });
+  const bool is_a_new_volume = lock.kind == Kind::kVolume && !lock.mode_in(held);
+  return (is_a_new_volume ? share_luns(held) : Expected<>()).and_then([&] {
+    return lock.become(mode, account_, held, on_storage());
+  });
 }
 
 Expected<> Group::become(const Lock& lock, Mode mode) {
@@ -256,6 +285,7 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
     }
     luns_before_ = storage_.leases;
   }
+  if (before && mode == Mode::kShared) settled_ = false;  // Its gate may still be closed.
   if (converts) {
     wanted_[name] = {mode};
   } else {
@@ -296,7 +326,7 @@ Expected<> Group::unlock(const std::string& name) {
   const Wanted& wanted = entry.mapped();
   const Lock lock(name_, name);
   if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kExclusive) {
-    storage_ = PhysicalVolumes::of(name_, lock_volume_, &storage_);
+    storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
     std::ranges::set_difference(storage_.leases, luns_before_, std::inserter(added_, added_.end()));
     if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
       settled_ = false;
@@ -330,7 +360,7 @@ Expected<std::vector<std::string>> Group::settle() {
   settled_ = false;
   // In this order: such a command may be just about to activate a volume.
   if (may_be_a_commands()) return {};
-  const std::optional<ActiveVolumes> active = ActiveVolumes::now();
+  const std::optional<ActiveVolumes> active = ActiveVolumes::now(name_, uuid_);
   if (!active) return refusal("sysfs does not show which volumes are active");
   Expected<Held> held = list();
   if (!held) return tl::make_unexpected(held.error());
@@ -341,8 +371,11 @@ Expected<std::vector<std::string>> Group::settle() {
       leftovers.insert(*name);
   }
   bool finished = true;
-  for (const auto& [name, wanted] : wanted_)
-    finished &= become(Lock(name_, name), wanted.mode, *held).has_value();
+  for (const auto& [name, wanted] : wanted_) {
+    const Lock lock(name_, name);
+    finished &= lock.is_settled(*held, wanted.mode);
+    (void)become(lock, wanted.mode, *held);
+  }
   std::vector<std::string> keepers;
   std::vector<std::string> due;
   for (const std::string& name : leftovers) {

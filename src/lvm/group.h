@@ -56,9 +56,11 @@ class Group {
 
   Expected<Held> list() const;
   bool may_be_a_commands();
+  bool may_be_active(const std::string& volume) const;
   LeaseRequest on_storage() const;
-  std::vector<std::string> missing_wholes(const Held& held) const;
   Expected<> widen_volumes(const Held& held);
+  Expected<> check_nobody_has(const std::string& mark) const;
+  Expected<> share_luns(const Held& held);
   Expected<> follow_growth(Mode metadata);
   bool has_volumes() const;
   bool have_others_followed(const std::set<std::string>& luns,
@@ -75,11 +77,13 @@ class Group {
   std::atomic<uint64_t> host_id_ = 0;
   std::mutex mutex_;
   std::string lock_volume_;  // Empty unless it is started.
+  std::string uuid_;         // Empty until it first is.
   PhysicalVolumes storage_;  // As it was last read.
   // The leases of its LUNs when the metadata was last locked, and of those that this host has
   // added. It shares the latter, even with no volume, until every host with volumes does.
   std::set<std::string> luns_before_;
   std::set<std::string> added_;
+  std::set<std::string> unrivalled_;  // The marks that it has, and whose rivals it has seen free.
   std::map<std::string, Wanted> wanted_;
   Commands robbed_;       // Those that ran when lvmlockd dropped a lock that was in use.
   bool settled_ = false;  // The account has just what is wanted.

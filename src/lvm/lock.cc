@@ -18,8 +18,6 @@ constexpr std::string_view kGate = "-gate";
 // times more by itself.
 constexpr auto kWaitForCommand = 5s;
 constexpr auto kWaitForGate = 1s;
-// Longer than a rival keeps the lease while it waits for the gate, and than a drain.
-constexpr auto kLongWait = 15s;
 
 std::optional<Mode> mode_of(const std::string& lease, const Held& held) {
   const auto found = held.find(lease);
@@ -35,7 +33,7 @@ Expected<> take_afresh(const Lock& lock, const Account& account,
   Expected<> held = hold(kNoWait);
   if (held) return held;
   const Error& error = held.error();
-  if (error.code == ErrorCode::kUnavailable) return hold(kLongWait);
+  if (error.code == ErrorCode::kUnavailable) return hold(Lock::kLongWait);
   const bool may_pass =
       error.code == ErrorCode::kBusy && (error.lease == lock.gate || !error.holder);
   return may_pass ? hold(kWaitForGate) : held;
@@ -108,24 +106,26 @@ Expected<> Lock::widen(const Account& account, const Held& held, LeaseRequest li
       .and_then([&] { return like.shared ? account.give_back({gate}) : Expected<>(); });
 }
 
-Expected<> Lock::become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
-                        const std::vector<std::string>& wholes) const {
+Expected<> Lock::become(Mode mode, const Account& account, const Held& held,
+                        LeaseRequest like) const {
   const auto request = [&](const std::string& name, Mode as) {
     like.name = name;
     like.shared = as == Mode::kShared;
     return like;
   };
   const auto open_gate = [&] { return account.give_back({gate}); };
-  const auto finish = [&] { return mode == Mode::kShared ? open_gate() : Expected<>(); };
+  // The gate may open though its call fails, so the conversion then counts as done.
+  const auto finish = [&] {
+    if (mode == Mode::kShared) (void)open_gate();
+  };
 
   if (!mode_in(held)) {
-    std::vector leases{request(lease, mode), request(gate, mode)};
-    for (const std::string& whole : wholes) leases.push_back(request(whole, Mode::kShared));
-    const Expected<> taken = take_afresh(*this, account, leases);
+    const Expected<> taken =
+        take_afresh(*this, account, {request(lease, mode), request(gate, mode)});
     return keeps_gate(mode) ? taken : taken.and_then(open_gate);
   }
   const std::optional<Mode> before = mode_of(lease, held);
-  if (before == mode && mode == Mode::kShared) return open_gate();
+  if (before == mode && mode == Mode::kShared) return Expected<>().map(finish);
 
   Expected<> step = mode_of(gate, held) == Mode::kShared ? open_gate() : Expected<>();
   if (step && mode_of(gate, held) != Mode::kExclusive)
@@ -137,7 +137,7 @@ Expected<> Lock::become(Mode mode, const Account& account, const Held& held, Lea
     });
   }
   return step.and_then([&] { return account.hold_admitted({request(lease, mode)}, kLongWait); })
-      .and_then(finish);
+      .map(finish);
 }
 
 }  // namespace tenure::lvm

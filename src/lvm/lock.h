@@ -24,6 +24,8 @@ using Held = std::map<std::string, Mode>;  // An account's leases.
 struct Lock {
   enum class Kind : uint8_t { kGlobal, kMetadata, kVolume };
   static constexpr const char* kMetadataName = "VGLK";
+  // Longer than a rival keeps the lease while it waits for the gate, and than a drain.
+  static constexpr std::chrono::seconds kLongWait{15};
 
   // `name` is lvmlockd's: a volume's UUID, or a fixed word.
   Lock(const std::string& group, const std::string& name);
@@ -42,9 +44,8 @@ struct Lock {
   // behind its gate as in a conversion.
   Expected<> widen(const Account& account, const Held& held, LeaseRequest like) const;
   // From any state, even one that an earlier call left half-way. `like` has the image and its
-  // disks. A fresh lock also takes a share of each of `wholes`.
-  Expected<> become(Mode mode, const Account& account, const Held& held, LeaseRequest like,
-                    const std::vector<std::string>& wholes) const;
+  // disks.
+  Expected<> become(Mode mode, const Account& account, const Held& held, LeaseRequest like) const;
 
   Kind kind;
   std::string lease;

@@ -10,6 +10,7 @@
 #include "images/leases.h"
 #include "images/lock_arrays.h"
 #include "libvirt/libvirtd.h"
+#include "lvm/activity.h"
 #include "lvm/sectors.h"
 #include "platform/small_files.h"
 
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 
 // LVM has no library that reads its metadata, and its commands would scan every array.
 constexpr size_t kSector = 512;
+constexpr size_t kUuid = 32;
 constexpr size_t kUsualTextBytes = 64 << 10;  // Enough for 250 physical volumes.
 constexpr size_t kMostTextBytes = 4 << 20;
 
@@ -36,9 +38,10 @@ std::string label_of(const std::string& device) {
   return start.substr(std::min(start.find("LABELONE"), start.size()));
 }
 
-bool has_uuid(const std::string& device, std::string uuid) {
-  std::erase(uuid, '-');
-  return label_of(device).find(uuid) == 32;
+std::string uuid_in_label(const std::string& device) {
+  const std::string label = label_of(device);
+  const std::string uuid = label.substr(std::min<size_t>(32, label.size()), kUuid);
+  return uuid.substr(0, uuid.find('\0'));
 }
 
 // After 72 bytes, a label lists the offset and size of each data area, and then of each metadata
@@ -107,79 +110,119 @@ std::vector<fs::path> all_devices(const fs::path& root) {
   return devices;
 }
 
-// udev has no link to one that another host has made since this one booted.
-fs::path folder_of(const Listed& volume, std::vector<fs::path> guesses, const fs::path& root) {
-  const auto among = [&](const std::vector<fs::path>& devices) {
-    for (const fs::path& device : devices) {
-      fs::path folder = folder_behind(device, root);
-      if (!folder.empty() && has_uuid(device, volume.uuid)) return folder;
-    }
-    return fs::path();
-  };
-  guesses.push_back(root / fs::path(volume.hint).relative_path());
-  fs::path folder = folder_behind(root / "dev/disk/by-id" / ("lvm-pv-uuid-" + volume.uuid), root);
-  if (folder.empty()) folder = among(guesses);
-  return folder.empty() ? among(all_devices(root)) : folder;
-}
-
-// From the first of those devices whose metadata is in use, and has that UUID for its group.
+// From the newest metadata that is in use on those devices, and has that UUID for its group.
 std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_view group) {
+  constexpr std::string_view kVersion = "\nseqno = ";
+  std::vector<Listed> newest;
+  uint64_t highest = 0;
   for (const fs::path& device : devices) {
     const std::string text = start_of_metadata(device, kUsualTextBytes);
     std::string head = text.substr(0, text.find("\nphysical_volumes {"));
     std::erase(head, '-');
-    if (text.empty() || head.find(group) == std::string::npos) continue;
+    uint64_t version = 0;
+    if (const size_t at = head.find(kVersion); at != std::string::npos)
+      std::istringstream(head.substr(at + kVersion.size())) >> version;
+    if (text.empty() || head.find(group) == std::string::npos || version < highest) continue;
     std::vector<Listed> listed = listed_in(text);
     if (listed.empty()) listed = listed_in(start_of_metadata(device, kMostTextBytes));
-    if (!listed.empty()) return listed;
+    if (listed.empty()) continue;
+    newest = std::move(listed);
+    highest = version;
   }
-  return {};
+  return newest;
 }
 
-// One is empty if it is not found. There is only such a one if the metadata is not.
-std::vector<fs::path> folders_of(const std::string& lock_volume, const fs::path& root) {
-  constexpr size_t kUuid = 32;
-  const fs::path own = folder_behind(lock_volume, root);
-  std::error_code missing;
-  if (own.empty()) return std::vector<fs::path>(fs::is_block_file(lock_volume, missing) ? 1 : 0);
-  std::vector<fs::path> below = entries_of(own / "slaves");
-  for (fs::path& device : below) device = root / "dev" / device.filename();
-  std::vector<Listed> listed = listed_on(below, "");
-  // It is "LVM-", the group's UUID, and the volume's.
-  if (const std::string uuid = first_line(own / "dm/uuid");
-      listed.empty() && uuid.size() > 4 + kUuid)
-    listed = listed_on(all_devices(root), uuid.substr(4, kUuid));
-  if (listed.empty()) return {fs::path()};
-  std::vector<fs::path> folders;
-  folders.reserve(listed.size());
-  for (const Listed& volume : listed) folders.push_back(folder_of(volume, below, root));
-  return folders;
+using Devices = decltype(PhysicalVolumes::devices);
+
+// An array's snapshot has its LUN's UUID, and takes over udev's link. Only a device under `lvmlock`
+// is sure to be the one that LVM uses. For the rest, every likely device counts.
+Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::path>& below,
+                     const Devices& last, const fs::path& root) {
+  Devices found;
+  std::map<std::string, std::string> unsure;  // By the UUID as a label has it.
+  for (const Listed& volume : listed) {
+    std::string plain = volume.uuid;
+    std::erase(plain, '-');
+    unsure[plain] = found.try_emplace(volume.uuid).first->first;
+  }
+  std::set<fs::path> seen;
+  const auto consider = [&](const fs::path& device) {
+    const fs::path folder = folder_behind(device, root);
+    if (folder.empty() || !seen.insert(folder).second) return;
+    if (const auto volume = unsure.find(uuid_in_label(device)); volume != unsure.end())
+      found[volume->second].insert(folder);
+  };
+  const auto are_all_found = [&] {
+    std::erase_if(unsure, [&](const auto& volume) { return !found[volume.second].empty(); });
+    return unsure.empty();
+  };
+  std::ranges::for_each(below, consider);
+  if (are_all_found()) return found;
+
+  for (const auto& [plain, uuid] : unsure) {
+    const fs::path folder = folder_behind(root / "dev/disk/by-id" / ("lvm-pv-uuid-" + uuid), root);
+    if (!folder.empty()) found[uuid].insert(*seen.insert(folder).first);
+  }
+  // udev has no link to one that another host has made since this one booted.
+  for (const Listed& volume : listed) consider(root / fs::path(volume.hint).relative_path());
+  for (const fs::path& device : devices_of_commands()) consider(root / device.relative_path());
+  for (const auto& [uuid, folders] : last) {
+    for (const fs::path& folder : folders) consider(root / "dev" / folder.filename());
+  }
+  if (are_all_found()) return found;
+  for (const fs::path& device : all_devices(root)) {
+    if (!are_all_found()) consider(device);
+  }
+  return found;
 }
 
 }  // namespace
 
+// A volume's is "LVM-", its group's, and its own.
+std::string uuid_of_group(const std::string& lock_volume) {
+  const fs::path own = folder_behind(lock_volume, system_root());
+  const std::string uuid = own.empty() ? "" : first_line(own / "dm/uuid");
+  return uuid.size() > 4 + kUuid ? uuid.substr(4, kUuid) : "";
+}
+
 PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string& lock_volume,
-                                    const PhysicalVolumes* recent) {
+                                    const PhysicalVolumes& last, bool is_recent) {
   const fs::path root = system_root();
-  PhysicalVolumes found{.devices = folders_of(lock_volume, root)};
-  found.are_unknown =
-      !found.devices.empty() && std::ranges::all_of(found.devices, &fs::path::empty);
-  if (recent != nullptr && !recent->are_unknown && recent->devices == found.devices) return *recent;
+  const fs::path own = folder_behind(lock_volume, root);
+  std::error_code missing;
+  if (own.empty()) return {.are_unknown = fs::is_block_file(lock_volume, missing)};
+  std::vector<fs::path> below = entries_of(own / "slaves");
+  for (fs::path& device : below) device = root / "dev" / device.filename();
+  std::vector<Listed> listed = listed_on(below, "");
+  const bool is_no_copy = !listed.empty();
+  if (const std::string uuid = uuid_of_group(lock_volume); listed.empty() && !uuid.empty())
+    listed = listed_on(all_devices(root), uuid);
+  PhysicalVolumes found{.devices = find_devices(listed, below, last.devices, root),
+                        .leases_by_uuid = last.leases_by_uuid};
+  const auto is_missing = [](const auto& volume) { return volume.second.empty(); };
+  found.are_unknown = std::ranges::all_of(found.devices, is_missing);
+  if (is_recent && !found.are_unknown && last.devices == found.devices) return last;
 
   const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
   const NamedDrives named = named_drives(config.image_disks.names, root);
   std::vector<Storage::Array> arrays;
-  bool shows_each_array = true;
-  for (const fs::path& device : found.devices) {
-    if (device.empty()) continue;
-    Storage storage = storage_of_device(device, named);
-    if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
-    for (const std::string& whole : storage.wholes) found.leases.insert(lease_of_identity(whole));
-    shows_each_array &= !storage.arrays.empty();
-    std::ranges::move(storage.arrays, std::back_inserter(arrays));
+  bool shows_each_array = !found.are_unknown && std::ranges::none_of(found.devices, is_missing);
+  for (const auto& [uuid, folders] : found.devices) {
+    for (const fs::path& device : folders) {
+      Storage storage = storage_of_device(device, named);
+      if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
+      for (const std::string& lease : shares_beside(storage, ImageUse::kWritesAlone))
+        found.leases_by_uuid[uuid].insert(*found.leases.insert(lease).first);
+      shows_each_array &= !storage.arrays.empty();
+      std::ranges::move(storage.arrays, std::back_inserter(arrays));
+    }
   }
-  if (std::ranges::any_of(found.devices, &fs::path::empty)) found.devices.clear();
-  if (found.devices.empty() || !shows_each_array) return found;
+  for (const auto& [uuid, leases] : found.leases_by_uuid) {
+    if (!is_no_copy || found.devices.contains(uuid)) continue;
+    std::ranges::set_difference(leases, found.leases,
+                                std::inserter(found.departed, found.departed.end()));
+  }
+  if (!shows_each_array) return found;
   if (const auto seen = LockArrays(config.disks, root).disks_on_each(arrays)) {
     const auto mapped = config.image_disks.find("", "/dev/" + group + "/");
     found.image_disks = places_in(*seen | mapped.value_or(DiskSet()));
@@ -189,8 +232,9 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
 
 std::optional<std::string> PhysicalVolumes::failures() const {
   std::string text;
-  for (const fs::path& device : devices) {
-    const Result<FailureCounts> counts = failures_of_device(device);
+  for (const auto& [uuid, folders] : devices) {
+    if (folders.size() != 1) return std::nullopt;
+    const Result<FailureCounts> counts = failures_of_device(*folders.begin());
     if (!counts || counts->needs_kernel_log) return std::nullopt;
     text += counts->text;
   }

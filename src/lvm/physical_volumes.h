@@ -4,6 +4,7 @@
 // lock. So each lock counts as guarding all of its group's physical volumes.
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -15,18 +16,25 @@ namespace tenure::lvm {
 
 struct PhysicalVolumes {
   // From the metadata beside the group's `lvmlock` volume, since another host may have added one.
-  // If none has, a `recent` result saves the search of sysfs for their arrays. It may be null.
+  // If none has, and the `last` result is recent, that saves the search of sysfs for their arrays.
   static PhysicalVolumes of(const std::string& group, const std::string& lock_volume,
-                            const PhysicalVolumes* recent);
+                            const PhysicalVolumes& last, bool is_recent = true);
 
   // It changes with each write to them that fails. Unset if Linux does not count those.
   std::optional<std::string> failures() const;
 
-  std::vector<std::filesystem::path>
-      devices;                   // Their folders in sysfs. Empty unless all are found.
-  std::set<std::string> leases;  // The identity leases of those found, and of what they lie in.
-  ImageDisks image_disks;        // Unset unless each one's array is seen to have a disk.
-  bool are_unknown = false;      // The group is on block devices, and none was found.
+  // By UUID, their folders in sysfs: none if one is not found, and several if it may be a snapshot.
+  std::map<std::string, std::set<std::filesystem::path>> devices;
+  // What a host with volumes shares: the identity leases of those and of what they lie in, and the
+  // marks that keep out their sharers.
+  std::set<std::string> leases;
+  std::map<std::string, std::set<std::string>> leases_by_uuid;  // All that each has ever had.
+  std::set<std::string> departed;  // The leases of those that have left the group.
+  ImageDisks image_disks;          // Unset unless each one's array is seen to have a disk.
+  bool are_unknown = false;        // The group is on block devices, and none was found.
 };
+
+// With no dashes. Empty if sysfs does not show it.
+std::string uuid_of_group(const std::string& lock_volume);
 
 }  // namespace tenure::lvm

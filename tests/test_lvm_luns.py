@@ -1,0 +1,82 @@
+"""Which LUNs a group's locks guard, and from whom."""
+
+from errno import EAGAIN
+
+import pytest
+from small_cluster import PATIENCE, eventually
+from test_libvirt_library import library_path
+from test_lvm import LV, OTHER_LV, machines, show_luns, write_metadata
+from test_lvm_changes import lease_of_the_new_lun, set_luns, start_command, wholes
+
+# flake8: noqa: F401, F811
+
+
+def show_snapshot(machine, uuids):
+    """It is on array 0, and udev's link goes to it."""
+    write_metadata(machine.root / "dev/sda", uuids)
+    link = f"dev/disk/by-id/lvm-pv-uuid-{uuids[0]}"
+    (machine.root / link).unlink()
+    machine.link(link, "dev/sda")
+
+
+def test_a_snapshot_does_not_pass_for_the_first_lun(machines):
+    alpha, _ = machines
+    show_luns(alpha)
+    set_luns(alpha, "pv1")
+    show_snapshot(alpha, ["pv1"])
+    alpha.activate("ex")
+    assert alpha.lease()["image_disks"] == [1]
+
+
+def test_nor_hide_another_that_lvm_uses(machines):
+    alpha, _ = machines
+    show_luns(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    write_metadata(alpha.root / "dev/sdc", ["pv2", "pv1"])
+    show_snapshot(alpha, ["pv2", "pv1"])
+    command = start_command(alpha)
+    alpha.link(f"proc/{command.pid}/fd/4", "/dev/sdc")
+    alpha.activate("ex")
+    command.kill()
+    (alpha.root / f"proc/{command.pid}/fd/4").unlink()
+    assert alpha.lock(OTHER_LV, "ex") == 0
+    for volume in LV, OTHER_LV:
+        assert 2 in alpha.lease(f"lvm/vg/{volume}")["image_disks"]
+
+
+def test_a_lun_that_leaves_the_group_is_freed(machines):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    assert not beta.host.gets(lun)
+    set_luns(alpha, "pv1")
+    assert beta.host.gets(lun, wait=PATIENCE)
+    assert wholes(alpha)
+
+
+@pytest.mark.parametrize("mode", ["ex", "sh"])
+def test_a_volume_and_a_sharer_of_its_whole_lun_keep_each_other_out(machines, mode):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    sharer = beta.host.hold("--shared", lun, f"{lun}-sharers", "--wait", str(PATIENCE))
+    assert alpha.lock(LV, mode) == alpha.lock(LV, mode) == -EAGAIN
+    sharer.stdin.close()
+    eventually(lambda: alpha.lock(LV, mode) == 0)
+    assert not beta.host.gets(f"{lun}-parts")
+
+
+@pytest.mark.parametrize("name, keeps", [("vg1-lv", False), ("vg-lv", True)])
+def test_an_active_clone_keeps_no_lock(machines, name, keeps):
+    alpha, beta = machines
+    show_luns(alpha)
+    set_luns(alpha, "pv1")
+    alpha.put("sys/class/block/vg-lvmlock/dm/uuid", "LVM-" + "o" * 32 + "v" * 32)
+    assert alpha.stop() == alpha.start() == 0
+    alpha.activate("ex")
+    alpha.put("sys/block/dm-7/dm/name", name)
+    assert alpha.unlock(LV) == 0
+    assert beta.host.gets(f"lvm/vg/{LV}", wait=3 if keeps else PATIENCE) != keeps
