@@ -30,6 +30,10 @@ A language model that wrote none of this checked the argument and tried three wa
 the customer's data, and still not one stuck drive. A flush does not order writes that are unanswered. Giving each generation blocks of its own needs holders' writes to pass through Tenure. The argument holds.
 Another read it again for disk format 3, and ran the story: it still fails at the grant, and neither the queue bound nor the new pulses bear on it.
 
+## Checked
+
+A reader who wrote none of this checked it against the brief alone. It stands. The brief allows only reads and writes of sectors, and wants leases moved in about a minute, while the test's write is held for two. The default of 2 s is a choice: about 20 s would fit that minute, and no value ends the bug.
+
 ## Cost
 
 None.

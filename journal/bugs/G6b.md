@@ -2,9 +2,9 @@
 
 - **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
+- **Test:** `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc`
 - **Found by:** the review of release 0.2.0
-- **Known issue:** A lease can be granted twice if a disk loses acknowledged writes with no connection broken while it is the only one that two hosts share, or if a host is shown copies of the disks that have the same WWIDs, or none. So never let hosts reach an older copy of a lock disk under its own identity, except by restoring it with its target offline.
+- **Known issue:** A lease can be granted twice if a disk keeps losing acknowledged writes with no connection broken while it is the only one that two hosts share, or if a host is shown copies of the disks that have the same WWIDs, or none. So never let hosts reach an older copy of a lock disk under its own identity, except by restoring it with its target offline.
 
 ## How it showed
 
@@ -51,6 +51,8 @@ Nor can a blind host join, if it needs that verdict. Two stories failed, and 4 o
 A language model that wrote none of this compared what the rival reads in each story and in its twin, and found no sector or time that differs. Each twin's grant is a promise, so the argument holds.
 Outside it, the reader tried a holder that loses its last honest disk while a witness speaks for it. The verdict came up to 0.9 s early, which is [Q4](Q4.md) and is fixed.
 A lost claim is found within 1 s only on quick disks. On slow ones that takes up to 10 s, which the twin with a hung holder covers.
+
+A reader who wrote none of this checked it against the brief alone. The first two cases stand: the brief wants a dead host's leases moved, and a live one kept, while one disk is down. The third rests on A9's 100 ms, which is only the manual's, and the attempt waited in too few cases. It is open again as [R524](R524.md).
 
 ## Cost
 

@@ -39,6 +39,8 @@ So each bound leaves one of the two. `tenure maintain` dates the floor anew.
 A language model that wrote none of this found that the two runs read the same, and that A2 forces the grant. It added the argument for the bound.
 One case needs no wrong clock, and had no argument: a majority that is restored to a moment when hosts ran. That is now part of [Q1](Q1.md).
 
+A reader who wrote none of this checked it against the brief alone. It stands without A2. Give both runs an earlier dead holder: the brief then wants its lease moved while a majority answers. It gives hosts no other memory than the disks, and most of those have lost the grant.
+
 ## Cost
 
 A cold start can move generations on by 2<sup>42</sup>. Status from the disks then overstates how long the dead hosts have been silent.

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** A first grant after every host has died takes 38 s. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` does not foresee `tenure fence`.
+- **Known issue:** A first grant after every host has died takes 38 s, as restored disks would look the same. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` cannot foresee an operator's `tenure fence`.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Each gave way to a higher promise: the first three to safety after a restore ([T
 
 ## Fix
 
-A1 and F8 have their old words again, with T424 as their open bug. AJ, F1, C10 and A10 still have their exceptions.
+A1 and F8 have their old words again, with T424 as their open bug. AJ, F1, C10 and A10 keep their exceptions, and each cites this known issue. Their old words would cost two holders, needless resets, `tenure fence` and two holders again. F1 stays within the brief's minute.
 
 ## Cost
 

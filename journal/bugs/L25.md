@@ -35,6 +35,8 @@ The test is the second run, and its twin with WWIDs passes.
 A language model that wrote none of this checked the two runs, and the case of the first report, in which the copy has a new address. A host keeps nothing across a boot, and hosts may reach one disk by different addresses.
 So that run reads like a new host's first join, which must succeed. The argument holds. The stories of `identities_test.cc` cover the part that is fixed.
 
+A reader who wrote none of this checked it against the brief alone. It stands. The brief's disks serve only sectors, and must count again after a crash. Hosts now keep notes across a boot, but those are the same in both runs.
+
 ## Cost
 
 A cluster on disks with no WWID needs an option at its format or upgrade. So does one whose hosts see a LUN under different kinds of name, as over SCSI and NVMe.

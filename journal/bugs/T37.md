@@ -39,6 +39,10 @@ loses data in the one, and keeping it loses only time in the other.
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
+## Checked
+
+A reader who wrote none of this checked it against the brief alone. It stands. The first attempt was built and gave two writers, which the brief puts before any delay. In each pair of cases the processes make the same calls.
+
 ## Cost
 
 Each release reads its holder's ledger on the event loop. One that finds a mount reads every holder's, off the loop.

@@ -33,6 +33,8 @@ The failing test is that first run. Marks that a mount keeps rewriting, as ext4'
 A language model that wrote none of this checked the two runs: a host that has not joined writes no lock disk, so no peer can tell a live mount from a dead one. The argument holds.
 On a joined host the same is true from the mount until its claim lands. The fixed part was checked by reading its tests, as they need the machine to themselves.
 
+A reader who wrote none of this checked it against the brief alone. It stands. The brief's hosts talk only through storage, and it wants a dead host's image opened elsewhere. A host that has not joined looks just like one.
+
 ## Cost
 
 Such a mount keeps its host from leaving until it is unmounted, so a shutdown waits 90 s for it. A device that is neither in the map nor on a lock disk's array is not covered, nor are the other devices of F2FS.

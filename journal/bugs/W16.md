@@ -45,6 +45,8 @@ Every program that has the LUN open, such as a file system, has the same gap.
 A language model that wrote none of this checked both cases against `WriteGate`. The argument holds. It also covers `format` and `disk repair`:
 they write without a pause, so a write is on its way at nearly every moment. Their look between batches limits the damage to one, of up to 16 MiB of sectors.
 
+A reader who wrote none of this checked it against the brief alone. It stands. The brief requires renewal writes, and gives no write that checks its target. The case of the silent array rests on the attempt that failed.
+
 ## Cost
 
 On block devices, an acquire or a release on an idle host takes one more round trip, for 1 KiB. The first write to a disk that has fallen silent is 200 ms late.

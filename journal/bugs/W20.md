@@ -44,6 +44,8 @@ Until the check ends, the other hosts read the same in both. They must take over
 A language model that wrote none of this found that the argument holds for writes that the host cannot count, and for the 0.5 s until it counts a new connection.
 It does not hold after that, since the host could then tell its peers, as it did in format 2. That part is [Q2](Q2.md).
 
+A reader who wrote none of this checked it against the brief alone. It stands. To its peers, a write that a host cannot count is [G6a](G6a.md)'s held write, and the brief's minute bounds any check.
+
 ## Cost
 
 Raising the bound needs every host to leave. A host that gains connections beyond it starts no guests until then. [W23](W23.md) has what a high bound costs.
