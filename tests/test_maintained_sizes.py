@@ -1,4 +1,4 @@
-"""What `tenure maintain --hosts` makes of the room on the disks."""
+"""`tenure maintain` changes the sizes and times that it is given, and no others."""
 
 import os
 
@@ -25,3 +25,9 @@ def test_more_hosts_are_refused_if_they_would_fit_only_without_wills(cluster):
     disk = format_one(cluster, 24.75)
     refused = cluster.tenure("maintain", disk, "--hosts", "30")
     assert refused.returncode == 2 and "Grow it" in refused.stderr, refused.stdout
+
+
+def test_new_timers_keep_the_renewal_interval(cluster):
+    cluster.format("--ride-out", "5", "--renew", "2", disks=cluster.disks[:1])
+    maintain(cluster, cluster.disks[0], "--timers", "patient")
+    assert header(cluster, cluster.disks[0])["renew"] == 2

@@ -69,6 +69,8 @@ def test_a_host_that_was_refused_for_its_list_joins_no_restored_disk(cluster, ol
 
     assert not start(beta, old_list)
     assert "has seen the cluster with 3 disks, but 1 are listed" in beta.log()
+    doctor = cluster.tenure("doctor", "--state-dir", beta.folder / "state", *old_list)
+    assert "this host will not join these disks" in doctor.stdout
     refused = cluster.tenure("maintain", "--state-dir", beta.folder / "state", *old_list)
     assert refused.returncode == 2, refused.stderr
 

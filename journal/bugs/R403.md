@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc`
 - **Found by:** a tester of the operator's tools, as part of [T645](T645.md)
-- **Known issue:** A bad sector in a dead host's will is not shown in status, and is not mended. If another array then goes down, that sector's guest is missing from `tenure lost`, which counts it, until the array returns. Start it by hand. An unreadable head of an unused will keeps its disk degraded, even after `tenure maintain`.
+- **Known issue:** A bad sector in a dead host's will is not shown in status, and is not mended. If another array then goes down, that sector's guest is missing from `tenure lost`, which counts it, until the array returns. Start it by hand. An unreadable head of an unused will keeps its disk degraded until a `tenure maintain` with every disk.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The check of sectors stops before the wills, a sweep copies only slots that have
 
 ## Fix
 
-Not built. A reader could refill a damaged slot, but if that write were late it would wipe out the next holder's receipt, and bring a stopped guest back. Left to try: refill it under the lease, have a maintenance rewrite what it cannot read, and check the slots of listed items.
+A maintenance with every disk now rewrites the heads and listed slots that it cannot read. A reader could refill a damaged slot, but if that write were late it would wipe out the next holder's receipt, and bring a stopped guest back. Left to try: refill it under the lease, and check the slots of listed items.
 
 ## Cost
 

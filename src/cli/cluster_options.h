@@ -106,6 +106,7 @@ class TimerOptions {
   }
 
   bool given() const { return profile_ || ride_out_ || renew_; }
+  bool has_renew() const { return renew_.has_value(); }
 
   std::optional<Duration> drain() const {
     return drain_ ? std::optional(parse_seconds("--drain", *drain_)) : std::nullopt;

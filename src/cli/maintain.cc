@@ -87,7 +87,8 @@ int maintain_disks(const Arguments& arguments) {
   if (listed == 0) return report({ErrorCode::kRefused, std::string(kNameTheDisks)});
   const Result<uint32_t> machine = this_machine();
   if (!machine) return report({ErrorCode::kRefused, machine.error()});
-  MaintenanceOptions options{.drain = arguments.timers.drain(),
+  MaintenanceOptions options{.keeps_renew = !arguments.timers.has_renew(),
+                             .drain = arguments.timers.drain(),
                              .most_ids = arguments.ids,
                              .asks_for_ids = arguments.ids_option->count() > 0,
                              .hosts = arguments.hosts,

@@ -16,11 +16,11 @@ using Json = nlohmann::ordered_json;
 
 // These take their structures apart by position, so that a new field cannot be forgotten here.
 
-// It leaves out `place`, `copy`, `wwid` and `guests_as_of`, in which the disks rightly differ.
+// It leaves out the fields in which the disks can rightly differ.
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
-  const auto [kind, cluster, place, copy, state, keeper, wwid, seal, guests_as_of] =
+  const auto [kind, cluster, place, copy, state, keeper, wwid, seal, guests_as_of, kept_ids] =
       decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
                queue_bound, level] = cluster;

@@ -72,7 +72,8 @@ void check_mounts(const Config& config, Findings& findings);
 // What tenured would refuse. `host_ids` is the cluster's number, or 0 if that is unknown.
 void check_settings(const Config& config, HostId host_ids, Findings& findings);
 // What the disks say that they are. Returns the newest cluster, which has no disks if none does.
-Cluster check_labels(const std::vector<std::string>& disks, Findings& findings);
+Cluster check_labels(const std::vector<std::string>& disks, const std::string& state_dir,
+                     Findings& findings);
 // What lies between this host and each disk. `devices` has each one's folder in sysfs, if any.
 using Devices = std::vector<std::optional<std::filesystem::path>>;
 Devices devices_of(const Machine& machine, const std::vector<std::string>& disks);

@@ -5,6 +5,7 @@
 #include "cli/doctor/doctor.h"
 #include "inspect/stray_writes.h"
 #include "platform/disks/disk_list.h"
+#include "platform/disks/seen_clusters.h"
 #include "protocol/core/wall_floor.h"
 #include "protocol/io/identify.h"
 #include "protocol/io/raw_disk.h"
@@ -154,6 +155,17 @@ void check_wall_clock(Findings& findings, const Cluster& cluster, WallTime now) 
             "Keep every host's clock right, as with chrony. If it is, run: tenure maintain");
 }
 
+void check_memory(Check& check, const std::vector<Result<Label>>& labels, const Cluster& cluster,
+                  const SeenClusters& seen) {
+  for (const Result<Label>& label : labels) {
+    if (!label || label->kind != Label::Kind::kTenure || label->cluster != cluster) continue;
+    const Result<> known =
+        check_against_memory(*label, seen.newest(cluster), seen.last_renewal(cluster));
+    if (!known)
+      return check.fail("this host will not join these disks", "That is because " + known.error());
+  }
+}
+
 Task<> look_for_stray_write(Check& check, RawDisk disk) {
   if (!co_await disk.connect()) co_return;
   const Result<Buffer> signpost = co_await disk.read(Layout::kSignpost);
@@ -165,7 +177,8 @@ Task<> look_for_stray_write(Check& check, RawDisk disk) {
 
 }  // namespace
 
-Cluster check_labels(const std::vector<std::string>& disks, Findings& findings) {
+Cluster check_labels(const std::vector<std::string>& disks, const std::string& state_dir,
+                     Findings& findings) {
   Check check(findings, "disk-identity");
   EventLoop loop("tenure", LogLevel::kError);
   const Result<DiskList> list =
@@ -198,6 +211,7 @@ Cluster check_labels(const std::vector<std::string>& disks, Findings& findings) 
     if (labels[place] && labels[place]->kind == Label::Kind::kTenure)
       check_wwid(findings, *opened[place], place, *labels[place]);
   }
+  check_memory(check, labels, newest, SeenClusters(state_dir));
   check_wall_clock(findings, newest, loop.wall_time());
   return newest;
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/events/event_page.h"
 #include "protocol/layout/cordon_list.h"
+#include "protocol/layout/filler.h"
 #include "protocol/lost/estates.h"
 
 namespace tenure {
@@ -33,7 +34,7 @@ class CatchUp {
   // As in a sweep, the head goes last, and to the second of its sectors.
   Task<> copy_wills() {
     const Reading heads = co_await read(
-        Range::between(layout_.will_heads(1).first, layout_.will_heads(layout_.open_ids()).end()));
+        Range::between(layout_.wills().first, layout_.will_heads(layout_.open_ids()).end()));
     for (HostId id = 1; id <= layout_.open_ids(); ++id) {
       const wills::FoundHead found = wills::find_head(heads, layout_, id);
       if (!found.head) continue;
@@ -108,7 +109,7 @@ class CatchUp {
     return disks;
   }
 
-  // After a failure, these two find nothing and write nothing.
+  // After a failure, these find nothing and write nothing.
   Task<Reading> read(Ranges ranges) {
     Reading found(cluster_, ranges, kLongAgo);
     found.rely_on({}, {}, bench_.size() == cluster_.disks);
@@ -117,7 +118,20 @@ class CatchUp {
       outcome_ = as(Setback::kUnavailable,
                     sectors.map([&](const Buffer& data) { found.add(index, data); }));
     }
+    if (bench_.size() == cluster_.disks) co_await fill_unreadable(found);
     co_return found;
+  }
+
+  // A write mends them, and every other copy is at hand to be spread.
+  Task<> fill_unreadable(const Reading& found) {
+    for (const size_t index : places_in(found.answered())) {
+      for (const Range range : found.ranges()) {
+        for (SectorNo sector = range.first; sector < range.end(); ++sector) {
+          if (is_unreadable(found.copy(index, sector)))
+            co_await spread(encode_filler({sector}).front(), found, DiskSet().set(index));
+        }
+      }
+    }
   }
 
   Task<> spread(Extent extent, const Reading& found, DiskSet among = ~DiskSet()) {

@@ -105,6 +105,7 @@ class Maintenance {
     if (done) done = co_await drain();
     if (done) done = co_await read_disks();
     if (done) done = co_await date_lost_guests();
+    if (done) done = co_await count_open_ids();
     if (done) done = co_await seal();
     // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
     if (done) done = co_await drain();
@@ -174,18 +175,27 @@ class Maintenance {
     return date;
   }
 
+  // Whether its run may have been killed as it opened the others, so that no host has run since.
+  bool was_about_to_open(const Label& label) const {
+    const auto is_sealed_alike = [&](const Remains& disk) {
+      return disk.sealed() && disk.label.cluster.revision == label.cluster.revision;
+    };
+    return label.state == State::kSealed &&
+           (label.cluster.floor == last_floor_ ||
+            std::cmp_greater(2 * std::ranges::count_if(remains_, is_sealed_alike), listed_));
+  }
+
   bool has_wills(const Label& label) const {
     return label.cluster.layout == result_.cluster.layout &&
            !remains_of(label).is_of_another_history &&
-           (label.state == State::kSealed ||
-            label.cluster.revision + 1 == result_.cluster.revision);
+           (label.cluster.revision + 1 == result_.cluster.revision || was_about_to_open(label));
   }
 
-  // Whether every disk lacks something that this machine has seen on a majority.
-  bool are_all_restored() const {
+  // Whether every disk may lack something that a majority had.
+  bool are_from_a_backup() const {
     const Cluster last = bench_.last_cluster();
     return options_.newest_seen(last).floor > last.floor ||
-           options_.last_renewal(last) > date_of_wills();
+           options_.last_renewal(last) > date_of_wills() || may_have_lost_a_hosts_writes(remains_);
   }
 
   // This machine may not have run since a backup. Hosts that have can then tell by that date.
@@ -197,8 +207,25 @@ class Maintenance {
     co_return {};
   }
 
+  // The fleet has grown to need them, unless the operator gives another size.
+  Task<Chore<>> count_open_ids() {
+    for (size_t index = 0; index < bench_.size(); ++index) {
+      const Label& label = bench_.label(index);
+      Layout layout = label.cluster.layout;
+      if (layout.ungated_ids() != result_.cluster.layout.ungated_ids()) continue;
+      // Release 0.4.0 put no count in its seals.
+      if (label.state != State::kSealed || label.kept_ids == 0) {
+        const Result<> read =
+            co_await bench_.read_gates(index, layout, Workbench::Gates::kLeftOpen);
+        if (!read) co_return as(Setback::kUnavailable, read);
+      }
+      open_ids_ = std::max({open_ids_, label.kept_ids, layout.open_ids()});
+    }
+    co_return {};
+  }
+
   Task<Chore<>> check_lost_guests() {
-    if (options_.forget_lost || (keeps_wills() && !are_all_restored())) co_return {};
+    if (options_.forget_lost || (keeps_wills() && !are_from_a_backup())) co_return {};
     const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
     if (!lost) co_return setback(Setback::kUnavailable, lost.error());
     if (!*lost) co_return {};
@@ -236,11 +263,14 @@ class Maintenance {
     Cluster& next = result_.cluster = last;
     next.id = scheduler_.random();
     ++next.revision;
+    last_floor_ = last.floor;
     if (Result<> counted = plan_disks(); !counted) return counted;
     next.allows_no_wwid = options_.allows_no_wwid.value_or(next.allows_no_wwid);
     Result<Timers> timers = next.timers;
     if (bench_.newest().is_old()) timers = carry_over(next.timers);
     if (options_.timers) timers = *options_.timers;
+    if (options_.timers && options_.keeps_renew && last.timers.by_intent)
+      timers = Timers::riding_out(timers->ride_out(), last.timers.renew);
     if (!timers) return tl::make_unexpected(timers.error());
     timers->drain = options_.drain.value_or(next.timers.drain);
     if (Result<> checked = timers->check(); !checked) return checked;
@@ -435,6 +465,7 @@ class Maintenance {
     label.copy = marks.copies[label.place];
     label.cluster.dated = result_.cluster.dated;
     label.guests_as_of = guests_as_of_;
+    label.kept_ids = open_ids_;
     return label;
   }
 
@@ -502,14 +533,9 @@ class Maintenance {
     if (!options_.timers)
       cluster.timers = newest_marks(remains_).setting.applied_to(cluster.timers);
     // The wills behind a gate must stay in sight.
-    for (size_t index = 0; index < bench_.size(); ++index) {
-      if (bench_.label(index).cluster.layout != cluster.layout ||
-          !scheduler_.defends("maintenance-keeps-gates-open"))
-        continue;
-      const Result<> read =
-          co_await bench_.read_gates(index, cluster.layout, Workbench::Gates::kLeftOpen);
-      if (!read) co_return as(Setback::kUnavailable, read);
-    }
+    if (const HostId last = std::min(open_ids_, cluster.layout.host_ids);
+        cluster.layout.has_gate(last) && scheduler_.defends("maintenance-keeps-gates-open"))
+      cluster.layout.open(cluster.layout.gate_of(last));
     std::vector<Extent> extents{encode_fresh_hosts(cluster)};
     DiskSet drained;
     for (const Remains& disk : remains_) drained[disk.label.place] = !is_behind(disk);
@@ -570,6 +596,7 @@ class Maintenance {
     return relabel_each([this, marks = carry_copies(remains_)](Label& label) {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
       label.guests_as_of = guests_as_of_;
+      label.kept_ids = result_.cluster.layout.open_ids();
     });
   }
 
@@ -591,7 +618,9 @@ class Maintenance {
   const uint64_t keeper_;
   std::vector<Remains> remains_;
   bool keeps_events_ = false;
+  Generation last_floor_ = 0;  // Before this run's seals.
   Generation guests_as_of_ = 0;
+  HostId open_ids_ = 0;
   Maintained result_;
 };
 

@@ -14,6 +14,7 @@ namespace tenure {
 struct MaintenanceOptions {
   // What is unset stays as it is.
   std::optional<Timers> timers;  // But for its drain, which suits the arrays and not the hosts.
+  bool keeps_renew = false;      // Those timers get the cluster's interval, if both are by intent.
   std::optional<Duration> drain;
   HostId most_ids = 0;        // With the spare ones, if the size changes: see FormatOptions::ids.
   bool asks_for_ids = false;  // Then those are taken even if it does not.

@@ -97,6 +97,7 @@ Task<Chore<>> Workbench::take_in_newcomers() {
     label.cluster = model.cluster;
     label.seal = model.seal;
     label.guests_as_of = model.guests_as_of;
+    label.kept_ids = model.kept_ids;
     label.cluster.id = labels_.back().cluster.id;
     label.cluster.disks = listed_;
     if (Chore<> written = co_await relabel(index, label); !written) co_return written;

@@ -61,7 +61,6 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       const SectorNo address = layout.pulse(id, slot);
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
-      host.last_pulse = std::max(host.last_pulse, pulse.stamp);
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
@@ -73,6 +72,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     const Record record = sector ? decode_record(*sector) : Record();
     host.has_record = sector.has_value();
     host.may_live = !record.left && !notice.has_verdict_on(record);
+    host.lags_its_verdict = notice.highest > std::max(host.highest, record.highest);
     host.highest = std::max({host.highest, record.highest, notice.highest});
     host.name = record.host_name;
     remains.marks.setting = std::max(remains.marks.setting, record.setting);
@@ -195,6 +195,29 @@ std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<cons
     if (deaf >= majority_of(all)) return id;
   }
   return std::nullopt;
+}
+
+bool may_have_lost_a_hosts_writes(std::span<const Remains> disks) {
+  const auto progress = [](const Remains& disk) {
+    return disk.is_of_another_history ? 0 : disk.highest();
+  };
+  const Remains& furthest = *std::ranges::max_element(disks, {}, progress);
+  const Cluster& cluster = furthest.label.cluster;
+  const Generation lately = furthest.highest() - 2 * cluster.timers.slow_renew().count();
+  std::vector<const Remains*> current;
+  for (const Remains& disk : disks) {
+    if (progress(disk) >= lately) current.push_back(&disk);
+  }
+  if (current.size() >= majority_of(cluster.disks)) return false;
+  for (size_t index = 0; index < furthest.hosts.size(); ++index) {
+    const auto missed_it = [&](const Remains* disk) {
+      if (index >= disk->hosts.size()) return true;
+      const Remains::Host& host = disk->hosts[index];
+      return host.lags_its_verdict || (host.may_live && host.highest < lately);
+    };
+    if (std::ranges::all_of(current, missed_it)) return true;
+  }
+  return false;
 }
 
 // A step of any fixed size would put this revision ahead of one that is later made from an older

@@ -22,11 +22,11 @@ struct Remains {
     void add_renewal(SectorNo address, SectorView sector);
     void add_sign_of_life(SectorNo address, SectorView sector);
 
-    bool has_record = false;  // With a good checksum.
-    bool may_live = false;    // It has neither left nor had a verdict.
+    bool has_record = false;        // With a good checksum.
+    bool may_live = false;          // It has neither left nor had a verdict.
+    bool lags_its_verdict = false;  // That tells of a record which this disk lacks.
     size_t bad_doors = 0;
     Generation highest = 0;
-    Stamp last_pulse;
     std::string name;
     std::map<SectorNo, Bytes> signs_of_life;  // What could be read of the sectors that it writes.
     std::vector<SectorNo> unheard;            // Where it may renew, and reads fail.
@@ -78,6 +78,8 @@ Result<> check_enough(std::span<const Remains> disks);
 // An ID whose host could have renewed on a majority, between the two readings, with neither
 // showing it.
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
+// Whether most disks are behind, as after a restore, and some host fell silent on the rest.
+bool may_have_lost_a_hosts_writes(std::span<const Remains> disks);
 // Above every generation so far, even if the disks are from a backup. See journal/bugs/K212.md.
 Generation floor_of(std::span<const Remains> disks, WallTime now);
 size_t depth_of(std::span<const Remains> disks);

@@ -59,6 +59,8 @@ HostId Growth::usable_ids() const {
   HostId everywhere = roster_.size();
   for (const size_t place : places_in(needed()))
     everywhere = std::min(everywhere, roster_.board().ids_open_on(place));
+  for (const size_t place : places_in(disks_.usable()))
+    everywhere = std::clamp(disks_[place].label().kept_ids, everywhere, roster_.size());
   // Whoever first claimed an ID there has seen to it.
   for (HostId id = roster_.size(); id > everywhere; --id) {
     if (roster_.newest_epoch(id) != 0)

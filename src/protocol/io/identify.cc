@@ -66,26 +66,22 @@ Result<> check_no_smaller_cluster(const Disks& disks, const Cluster& cluster) {
   return {};
 }
 
-Result<> check_is_newest(const Cluster& cluster, const Cluster& newest) {
-  if (Result<> all = check_all_listed(newest, cluster.disks); !all) return all;
-  if (!is_newer(newest, cluster)) return {};
-  return failure(
-      "the disks have forgotten a maintenance that this host has seen, so generations could fall: "
-      "stop every host, and run `tenure maintain` on this one");
-}
+}  // namespace
 
-Result<> check_guests_are_current(const Disks& disks, const Cluster& cluster, Generation renewed) {
-  const auto lists_a_backups = [&](size_t d) {
-    const Label& label = disks[d].label();
-    return label.cluster == cluster && label.guests_as_of != 0 && label.guests_as_of < renewed;
-  };
-  if (renewed >= cluster.floor || disks.where(lists_a_backups).none()) return {};
+Result<> check_against_memory(const Label& label, const Cluster& newest, Generation renewed) {
+  const Cluster& cluster = label.cluster;
+  if (Result<> all = check_all_listed(newest, cluster.disks); !all) return all;
+  if (is_newer(newest, cluster)) {
+    return failure(
+        "the disks have forgotten a maintenance that this host has seen, so generations could "
+        "fall: stop every host, and run `tenure maintain` on this one");
+  }
+  if (label.guests_as_of == 0 || renewed <= label.guests_as_of || renewed >= cluster.floor)
+    return {};
   return failure(
       "the disks are from a backup, so lost guests would be started as they were then: stop every "
       "host, run `tenure maintain --forget-lost`, and start the guests yourself");
 }
-
-}  // namespace
 
 Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal last_renewal) {
   Scheduler& scheduler = disks.scheduler();
@@ -111,11 +107,16 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
     }
     if (auto checked = check_labels(disks); !checked) co_return checked;
     if (const auto cluster = majority_cluster(disks)) {
-      if (auto newest = check_is_newest(*cluster, newest_seen(*cluster)); !newest) co_return newest;
+      const Cluster newest = newest_seen(*cluster);
+      for (const size_t place : places_in(disks.all())) {
+        const Label& label = disks[place].label();
+        if (label.cluster != *cluster) continue;
+        if (auto known = check_against_memory(label, newest, last_renewal(*cluster)); !known)
+          co_return known;
+      }
       if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
-      co_return check_guests_are_current(disks, *cluster, last_renewal(*cluster)).map([&] {
-        disks.expect(*cluster);
-      });
+      disks.expect(*cluster);
+      co_return {};
     }
   }
 }

@@ -19,6 +19,8 @@ inline constexpr std::string_view kClosedForMaintenance =
 // for maintenance.
 Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen = std::identity(),
                         LastRenewal last_renewal = never_renewed);
+// Fails if what this machine has noted shows the disk to be from a backup.
+Result<> check_against_memory(const Label& label, const Cluster& newest, Generation renewed);
 bool awaits_maintenance(const Disks& disks);
 // Fails if a disk has since shown that the others are from before a maintenance.
 Result<> check_revision(const Disks& disks);

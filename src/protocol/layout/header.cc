@@ -88,6 +88,7 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.wwid = fields.get_text();
   if (label.state == Label::State::kSealed) label.seal = decode_seal(fields);
   label.guests_as_of = fields.get<Generation>();
+  label.kept_ids = fields.get<HostId>();
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -132,7 +133,7 @@ Extent encode_headers(const Label& label) {
     out.put(group_size).put(gate_span).put(cache_above);
     out.put_text(label.wwid);
     if (label.state == Label::State::kSealed) encode_seal(label.seal, out);
-    out.put(label.guests_as_of);
+    out.put(label.guests_as_of).put(label.kept_ids);
   }
   return out.finish();
 }

@@ -97,6 +97,7 @@ struct Label {
   Seal seal;            // Empty unless it is sealed.
   // If the last maintenance kept lost guests, the highest generation on the disks that listed them.
   Generation guests_as_of = 0;
+  HostId kept_ids = 0;  // Those that it left open, on every disk that can ever have this revision.
 
   bool operator==(const Label&) const = default;
 };

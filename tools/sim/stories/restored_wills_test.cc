@@ -20,7 +20,13 @@ class Backup : public LostStage {
     for (const DiskNumber disk : {kA, kB}) swap_disk(disk, copies_[disk]);
     wait(1s);
   }
-  bool maintain() { return Maintainer(world, kWitness, {}).await(); }
+  bool maintain(MaintenanceOptions options = {}) {
+    return Maintainer(world, kWitness, std::move(options)).await();
+  }
+  std::string refusal(MaintenanceOptions options = {}) {
+    Maintainer run(world, kWitness, std::move(options));
+    return run.await() ? "none" : run.result()->error().reason;
+  }
   void start_without_c() {
     kill_disk(kC);
     ASSERT_TRUE(start_all());
@@ -72,6 +78,106 @@ TEST(RestoredWills, GetTheirReceiptsWhereverTheRunIsKilled) {
     cluster.start_without_c();
     EXPECT_THAT(cluster.names(kWitness), testing::UnorderedElementsAre("db", "web"));
   }
+}
+
+// T783.
+TEST(RestoredWills, AreNotKeptIfAHostLackedTheDiskThatWasNotRestored) {
+  for (const bool has_a_verdict : {false, true}) {
+    SCOPED_TRACE(has_a_verdict);
+    Backup cluster;
+    cluster.run_guest(kHolder, image_on(kA), "x");
+    cluster.wait(5s);
+    cluster.take();
+    cluster.lose_sight(kHolder, kC);
+    ASSERT_TRUE(cluster.release(kHolder, image_on(kA)));
+    cluster.wait(10s);
+    if (has_a_verdict) cluster.bury(kHolder);
+    cluster.restore();
+    EXPECT_THAT(cluster.refusal(), HasSubstr("from a backup"));
+  }
+}
+
+TEST(RestoredWills, ButAreIfThatDiskSawTheHostToItsEnd) {
+  Backup cluster;
+  cluster.take();
+  cluster.run_guest(kHolder, "db", "x");
+  cluster.bury(kHolder);
+  cluster.restore();
+  EXPECT_EQ(cluster.refusal(), "none");
+}
+
+// T784.
+TEST(RestoredWills, DoNotComeFromADiskThatWasLeftSealed) {
+  Backup cluster;
+  cluster.run_guest(kHolder, "db", "x");
+  cluster.stop_all();
+  {
+    const Maintainer run(cluster.world, kWitness, {});
+    const auto is_sealed = [&] {
+      const Buffer headers = cluster.contents(kC).read(Layout::kHeaders.first, 2);
+      return decode_headers(*headers).state == Label::State::kSealed;
+    };
+    cluster.world.run_until(is_sealed, 2min, 500ms);
+    ASSERT_TRUE(is_sealed());
+  }
+  ASSERT_TRUE(cluster.maintain({.forget_lost = true, .without = DiskSet().set(kC)}));
+  ASSERT_TRUE(cluster.maintain() && cluster.start_all());
+  EXPECT_THAT(cluster.names(kRival), testing::IsEmpty());
+}
+
+// T788.
+TEST(RestoredWills, OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize) {
+  Backup cluster;
+  cluster.take();
+  const auto run_guest = [&](const std::string& name) {
+    cluster.world.start(kHolder, {.host_id = 2});
+    cluster.run_guest(kHolder, name, "x");
+  };
+  cluster.stop_all();
+  ASSERT_TRUE(cluster.maintain() && cluster.maintain());
+  run_guest("old");
+  ASSERT_TRUE(cluster.release(kHolder, "old"));
+  cluster.restore();
+  ASSERT_TRUE(cluster.maintain({.without = DiskSet().set(kC)}));
+  run_guest(image_on(kB));
+  cluster.stop_all();
+  EXPECT_THAT(cluster.refusal({.hosts = 2}), HasSubstr("a change of size"));
+}
+
+// T792.
+TEST(RestoredWills, AreNotSuspectedOfDisksThatWereOnlyReplaced) {
+  Backup cluster;
+  const Generation noted = cluster.node(kWitness).vitals().clock;
+  cluster.wait(5s);
+  cluster.bury(kWitness);
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    cluster.swap_disk(disk, cluster.world.blank_disk());
+    cluster.wait(5s);
+    ASSERT_TRUE(cluster.repair(kRival, disk, true));
+    cluster.wait(2min);
+  }
+  cluster.run_guest(kHolder, "db", "x");
+  cluster.stop_all();
+  EXPECT_EQ(cluster.refusal({.last_renewal = [=](const Cluster&) { return noted; }}), "none");
+}
+
+TEST(RestoredWills, AMaintenanceMendsHeadsThatCannotBeRead) {
+  Backup cluster;
+  cluster.run_guest(kHolder, "db", "x");
+  const Layout layout = cluster.full_layout(kHolder);
+  const std::array bad{layout.will_heads(cluster.unused_id()).first, layout.event_head(1),
+                       layout.will_heads(cluster.id_of(kHolder).value()).first};
+  cluster.stop_all();
+  Storage spoilt = cluster.contents(kB);
+  for (const SectorNo sector : bad) spoilt.spoil(sector);
+  cluster.swap_disk(kB, spoilt);
+  cluster.wait(1s);
+  const Range all = Range::between(layout.wills().first, layout.events().end());
+  ASSERT_FALSE(cluster.contents(kB).can_read(all));
+  ASSERT_TRUE(cluster.maintain());
+  EXPECT_TRUE(cluster.contents(kB).can_read(all));
+  cluster.start_without_c();
+  EXPECT_THAT(cluster.names(kRival), testing::ElementsAre("db"));
 }
 
 TEST(RestoredWills, SoAreCordonsAndEvents) {
