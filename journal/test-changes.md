@@ -488,3 +488,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 ## The relay of a closed offer
 
 - [T727](bugs/T727.md)'s test kept the relaying daemon frozen, and wanted its lease free all the same, which no host may assume. It now thaws that daemon once the giver's offer has closed. The image must still be free as soon as the giver's call returns.
+
+## The list of an open hold
+
+- The test of a hold that fails across a restart waited for `list()` to show the open hold's grant, which is [T766](bugs/T766.md). It now waits for `tenure who` to show it.

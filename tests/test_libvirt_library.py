@@ -429,7 +429,7 @@ def test_a_hold_that_fails_across_a_restart_takes_nothing(cluster, hosts, kind, 
         assert send(HOLD, asked[:1], PATIENCE, token=8).receive()[2] is None
         assert send(OFFER_ALL, [], 0, token=8).receive()[2] is None
     first = send(HOLD, asked, 60)
-    eventually(lambda: holdings() == {"vm": False})
+    eventually(lambda: "held by alpha" in alpha.tenure("who", "vm").stdout)
     crash_and_resume(alpha)
     first.close()
     if overtaken:

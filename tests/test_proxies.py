@@ -7,7 +7,10 @@ import sys
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
+from test_libvirt_library import HOLD, TokenClient
 from test_users import ALICE, needs_root
+
+LIST = 0
 
 
 @pytest.mark.parametrize("manager", ["plain", "client"])
@@ -64,3 +67,17 @@ def test_so_is_one_that_cannot_be_marked(cluster, hosts):
     program = start_manager(cluster, hosts[0], "setpriv", f"--reuid={ALICE}", "sh", "-c",
                             "kill -STOP $$", wrapper=["setpriv", "--bounding-set=-sys_resource"])
     assert "CAP_SYS_RESOURCE" in program.communicate(timeout=PATIENCE)[1]
+
+
+def test_a_hold_gives_nothing_until_it_has_succeeded(cluster, hosts):
+    """Its daemon restarts, and its caller has gone."""
+    alpha, beta = hosts
+    guest, giver = cluster.start("sleep", "600"), RawClient(beta.socket)
+    asked = [["data", []], ["never offered", [], giver.acquire("never offered")]]
+    manager, successor = TokenClient(alpha), RawClient(alpha.socket)
+    manager.send("for process", 1, os.getpid(), guest.pid, HOLD, asked, 60 * 10**6)
+    eventually(lambda: beta.status("data")["leases"][0]["state"] == "held")
+    successor.send("for process", 1, os.getpid(), guest.pid, LIST, [], 0)
+    assert successor.receive() == ["holdings", 1, []]
+    assert alpha.tenure("restart").returncode == 0
+    assert beta.gets("data", wait=PATIENCE)

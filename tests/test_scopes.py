@@ -308,3 +308,15 @@ def test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own(python
             scope = pool.submit(lambda: client.acquire("other").__enter__()).result()
         kept("vm", process)
         """)
+
+
+def test_so_does_one_from_a_fork_server_in_the_background(python, hosts):
+    check(python, hosts, """
+        server = subprocess.Popen(["sh", "-c", "exec 3<&0; (read _; cat; exit) <&3 & exit"],
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        server.wait()
+        with client.acquire("vm"):
+            server.stdin.write(b"start\\nstarted\\n")
+            server.stdout.readline()
+        kept("vm", server)
+        """)

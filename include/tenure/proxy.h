@@ -34,7 +34,7 @@ class Proxy {
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails
   // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now. A lease that it holds cannot gain image disks.
-  // After kDisconnected, or if the daemon has not answered, only list() tells what it has.
+  // If the daemon's answer was lost, as after kDisconnected, list() tells whether it succeeded.
   // If it presents a generation that it has itself released, the lease is taken afresh.
   // The wait for an offer is longer by twice what the cluster's drain has above 2 s.
   Expected<> hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;

@@ -19,9 +19,6 @@ void Holdings::expect(size_t grants, size_t name_bytes) {
 // The daemon ends an offer by the same rule.
 bool Holdings::add(std::string_view name, const Grant& grant) {
   lapsed_.forget(name, grant.caller);
-  const auto earlier = entries_.find(name);
-  const bool inherits_children =
-      earlier != entries_.end() && earlier->second.may_have_had_children();
   const auto offer = offers_ > 0 ? find(name, std::nullopt, true) : entries_.end();
   bool ends_a_share = false;
   if (offer != entries_.end() && (grant.presented != 0 || !offer->second.shared)) {
@@ -36,12 +33,10 @@ bool Holdings::add(std::string_view name, const Grant& grant) {
   if (!arrival_ || arrival_->names.capacity() - arrival_->names.size() < name.size())
     expect(1, name.size());
   const std::string_view names = arrival_->names.append(name);
-  entries_.emplace(names.substr(names.size() - name.size()),
-                   Entry{.generation = grant.generation,
-                         .arrival = arrival_,
-                         .origin = grant.origin,
-                         .shared = grant.shared,
-                         .inherits_children = inherits_children});
+  entries_.emplace(names.substr(names.size() - name.size()), Entry{.generation = grant.generation,
+                                                                   .arrival = arrival_,
+                                                                   .origin = grant.origin,
+                                                                   .shared = grant.shared});
   return ends_a_share;
 }
 
@@ -118,11 +113,8 @@ const WriteTally* Holdings::oldest_tally(const std::vector<Place>& places) {
 std::optional<wire::Children> Holdings::children_under(const std::vector<Place>& places,
                                                        const Picks& picks, Writes writes) {
   if (writes == Writes::kEnded && !picks.ends_a_scope) return std::nullopt;
-  const WriteTally* const oldest = oldest_tally(places);
-  const auto inherits = [](Place place) { return place->second.inherits_children; };
-  if (oldest == nullptr ||
-      !(oldest->may_have_had_children() || std::ranges::any_of(places, inherits)))
-    return std::nullopt;
+  // Even a child that ended before the grant may have left a fork server.
+  if (oldest_tally(places) == nullptr || !WriteTally().may_have_had_children()) return std::nullopt;
   if (!picks.ends_a_scope) return wire::Children{.are_adopted = scopes::adopts_orphans()};
   return wire::Children{true, scopes::of_other_threads(), scopes::adopts_orphans()};
 }

@@ -62,12 +62,7 @@ class Holdings {
     wire::Origin origin;
     bool shared = false;
     bool offered = false;
-    bool picked = false;             // By an earlier name of the call that is being checked.
-    bool inherits_children = false;  // From an earlier grant that it goes on from.
-
-    bool may_have_had_children() const {
-      return inherits_children || arrival->tally.may_have_had_children();
-    }
+    bool picked = false;  // By an earlier name of the call that is being checked.
   };
   struct Hash {
     // Not noexcept, which makes the map keep each hash and never compute one again.

@@ -42,7 +42,19 @@ tl::unexpected<Error> Ward::refuse(const std::string& lease, std::string why) {
                                    .lease = lease.substr(0, kMaxLeaseNameBytes)});
 }
 
+// An account's list waits its turn, and its holds are never abandoned.
 std::vector<Holding> Ward::holdings() const {
+  std::vector<Holding> sure;
+  for (Holding& holding : all_holdings()) {
+    const Lease& lease = leases_.at(holding.name);
+    const bool is_tentative = lease.taken_by != 0 && account_.empty();
+    holding.offered |= is_tentative && lease.was_offer;
+    if (!is_tentative || holding.offered) sure.push_back(std::move(holding));
+  }
+  return sure;
+}
+
+std::vector<Holding> Ward::all_holdings() const {
   std::vector<Holding> holdings;
   holdings.reserve(leases_.size());
   for (const auto& [name, lease] : leases_) {
@@ -66,7 +78,8 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation, bool
   lease.shared = request.shared;
   lease.offered = false;
   lease.outdated = false;
-  lease.taken_by = hold_->token;
+  // A lease that was held when the call came stays held.
+  lease.taken_by = hold_->widened.contains(request.lease) ? 0 : hold_->token;
   lease.was_offer = request.presents != 0;
   // One that is taken back guards what it did.
   if (const Guarded& guarded = hold_->guarded[request.lease];
@@ -84,7 +97,7 @@ void Ward::log_grant(const std::string& name, bool resumed) {
 }
 
 void Ward::offer_all(Answer answer) {
-  for (const Holding& holding : holdings()) {
+  for (const Holding& holding : all_holdings()) {
     if (!holding.shared && !holding.offered) offer(holding.name);
   }
   open_drained_offers();

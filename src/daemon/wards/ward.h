@@ -41,6 +41,7 @@ class Ward {
 
   Peer& peer() { return *peer_; }
   bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
+  // It leaves out what a hold has taken and may yet give back.
   std::vector<Holding> holdings() const;
 
   // Runs `change` once no hold is open, in order. Returns false if too many are waiting.
@@ -78,7 +79,7 @@ class Ward {
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
     uint64_t first_use = 0;  // The token of the call that took it.
-    // The token of the hold that last took it, until some hold succeeds: see undo_earlier_attempt.
+    // The token of the hold that last took it, until one for it succeeds: see undo_earlier_attempt.
     uint64_t taken_by = 0;
     bool was_offer = false;                      // Before that hold.
     std::vector<std::function<void()>> repeats;  // Of its release, while it is closing.
@@ -123,6 +124,8 @@ class Ward {
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
   void undo_earlier_attempt(uint64_t token);
+  void undo_abandoned_holds();
+  std::vector<Holding> all_holdings() const;
   void end_hold();
   void run_changes();
 
@@ -179,6 +182,7 @@ class Ward {
   bool awaits_quiet_ = false;
   Time quiet_since_ = kNever;  // When the kernel had ended the writes of a process that has gone.
   Alarm close_offers_{loop_.io(), [this] { give_up_what_is_due(); }};
+  Alarm give_up_on_holds_{loop_.io(), [this] { undo_abandoned_holds(); }};
   Alarm look_at_drains_{loop_.io(), [this] { follow_drains(); }};
   Alarm check_beside_giver_{loop_.io(), [this] { check_beside_giver(); }};
 };

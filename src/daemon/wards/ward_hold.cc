@@ -84,7 +84,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
 
 void Ward::take_back(uint64_t token, Duration wait, Answer answer) {
   std::vector<LeaseRequest> offers;
-  for (const Holding& holding : holdings()) {
+  for (const Holding& holding : all_holdings()) {
     if (!holding.offered) continue;
     LeaseRequest& offer = offers.emplace_back(
         LeaseRequest{.name = holding.name, .value = leases_.at(holding.name).guarded.value});
@@ -199,11 +199,21 @@ void Ward::undo_hold() {
 
 // What the call took before the daemon restarted, and it was sent again.
 void Ward::undo_earlier_attempt(uint64_t token) {
-  for (const Holding& holding : holdings()) {
+  for (const Holding& holding : all_holdings()) {
     const Lease& lease = leases_.at(holding.name);
     if (token == 0 || lease.taken_by != token || holding.offered) continue;
     lease.was_offer ? offer(holding.name) : release_held(holding.name, ImageWrites::kEnded, [] {});
   }
+}
+
+// Their callers have gone, or have been told that the daemon had.
+void Ward::undo_abandoned_holds() {
+  if (gone_ || host_.expired() || !account_.empty()) return;
+  if (hold_) return give_up_on_holds_.set(loop_.now() + 1s);
+  std::set<uint64_t> tokens;
+  for (const auto& [name, lease] : leases_) tokens.insert(lease.taken_by);
+  for (const uint64_t token : tokens) undo_earlier_attempt(token);
+  if (is_idle()) idle_();
 }
 
 void Ward::end_hold() {
@@ -216,8 +226,10 @@ void Ward::end_hold() {
     leases_.at(name).pinned = true;
     note(name);
   }
-  // The process may now use any lease that it holds.
+  // The process may now use these. A take-back names no offer that an earlier one has won.
+  const std::set<std::string_view> named(hold_->names.begin(), hold_->names.end());
   for (auto& [name, lease] : leases_) {
+    if (!named.contains(name) && !lease.was_offer) continue;
     if (!error && std::exchange(lease.taken_by, 0) != 0) note(name);
   }
   if (!error && hold_->believes_clean_offers && !hold_->presented.empty() &&

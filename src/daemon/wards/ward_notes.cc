@@ -6,6 +6,8 @@ namespace tenure {
 namespace {
 
 constexpr std::string_view kAccount = "account ";
+// For a hold that the last daemon left open. One that comes later takes its leases anew.
+constexpr Duration kTimeToAskAgain = 10s;
 
 }  // namespace
 
@@ -55,6 +57,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   host_.claim({name, lease.generation, lease.offered});
   if (!lease.offered) log_grant(name, true);
   if (closing) closing_.push_back(name);
+  if (lease.taken_by != 0) give_up_on_holds_.set(loop_.now() + kTimeToAskAgain);
   look_at_drains_.set(loop_.now());
 }
 

@@ -144,6 +144,11 @@ Directory::Remains& Directory::add_strays(std::string_view lease, const Holder& 
 void Directory::add_dead(const Holder& host, std::span<const Entry> entries, DiskSet undrained,
                          bool exact) {
   for (const Entry& entry : entries) {
+    // As for a presenter, even its claim has used the offer up.
+    if (entry.taken != 0) {
+      Generation& ended = remains_of(entry.lease).ended;
+      ended = std::max(ended, entry.taken);
+    }
     const DiskSet unended = entry.unended_writes();
     if (const DiskSet awaited = exact ? unended & undrained : undrained;
         unended.any() && awaited.any())
@@ -226,6 +231,10 @@ std::vector<LeaseStatus> Directory::report(const std::vector<std::string>& lease
   return found;
 }
 
+bool Directory::shows_an_offer() const {
+  return std::ranges::any_of(known_, [](const auto& lease) { return lease.second.offered; });
+}
+
 // Status does not say where a claimant would write.
 std::optional<std::string> Directory::writer_to(size_t place) const {
   for (const auto& [lease, status] : known_) {
@@ -261,7 +270,13 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
                                        const std::vector<std::string>& leases,
                                        std::vector<HostId> ids) {
   const auto undrained = [&](HostId id) { return disks.all() & ~roster.drained(id); };
-  std::erase_if(ids, [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); });
+  // A dead host that has drained matters only if it took an offer that still shows.
+  const auto is_past = [&](HostId id) { return !roster.in_use(id) && undrained(id).none(); };
+  std::vector<HostId> takers;
+  std::ranges::copy_if(ids, std::back_inserter(takers), [&](HostId id) {
+    return is_past(id) && roster.record(id).filter.may_have(EntryState::kSpent);
+  });
+  std::erase_if(ids, is_past);
   const auto only = leases.size() == 1 ? std::optional(LeaseKey::of(leases[0])) : std::nullopt;
   Directory directory(leases);
   for (size_t i = 0; i < ids.size(); ++i) {
@@ -278,6 +293,8 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
     if (const std::optional<SectorNo> sector = damaged_sector(*area); sector && !dead)
       co_return failure("{}", describe_damage(*sector, id));
     directory.add(id, roster.record(id), *area, dead, undrained(id), leases);
+    if (i + 1 == ids.size() && directory.shows_an_offer())
+      std::ranges::copy(std::exchange(takers, {}), std::back_inserter(ids));
   }
   co_return directory;
 }

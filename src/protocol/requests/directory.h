@@ -42,6 +42,7 @@ class Directory {
            const std::vector<std::string>& named);
   // The named leases, or all that are not free if there are no names.
   std::vector<LeaseStatus> report(const std::vector<std::string>& leases) const;
+  bool shows_an_offer() const;
   // A lease whose holder's writes may land on that disk, now or later. Its name is empty if it is
   // known only by a filter.
   std::optional<std::string> writer_to(size_t place) const;

@@ -69,6 +69,8 @@ Task<bool> Sightings::update(std::vector<HostId> ringers) {
     settled = false;
     if (!sighting.polled) sighting.polled.emplace(poller_, id, Poller::Pace::kQuick);
   }
+  if (std::ranges::any_of(hosts_, [](const auto& host) { return host.second.status.offered; }))
+    co_await heed_dead_takers(shown);
   conclude();
   told_.raise(status_.lease, newest_);
   co_return settled && !behind_;
@@ -111,6 +113,17 @@ Task<bool> Sightings::read(HostId id, Sighting& sighting) {
     sighting.polled.emplace(poller_, id, holds ? Poller::Pace::kSlow : Poller::Pace::kQuick);
   }
   co_return true;
+}
+
+// An offer stays open after it is taken if its giver has died, until that one's verdict.
+Task<> Sightings::heed_dead_takers(const std::vector<HostId>& ids) {
+  for (const HostId id : ids) {
+    if (roster_.in_use(id) || !roster_.record(id).filter.may_have(EntryState::kSpent)) continue;
+    const std::shared_ptr<const Area> area = co_await areas_.read(id);
+    const Entry* entry = area->find(status_.lease);
+    if (entry != nullptr && entry->taken != 0 && roster_.retired(id, area->as_of.epoch))
+      newest_ = std::max(newest_, {entry->taken + 1});
+  }
 }
 
 // Hosts are seen at different moments, so an old holder can still show after its successor has

@@ -42,6 +42,7 @@ class Sightings {
   };
 
   Task<bool> read(HostId id, Sighting& sighting);
+  Task<> heed_dead_takers(const std::vector<HostId>& ids);
   void conclude();
 
   Roster& roster_;
