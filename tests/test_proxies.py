@@ -6,11 +6,13 @@ import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, RawClient, eventually
 from test_libvirt_library import HOLD, TokenClient
+from test_uncovered_writers import expect_kept, open_bug
 from test_users import ALICE, needs_root
 
 LIST = 0
+CANNOT_MARK = ["setpriv", "--bounding-set=-sys_resource"]
 
 
 @pytest.mark.parametrize("manager", ["plain", "client"])
@@ -39,8 +41,8 @@ signal.pause()
 """
 
 
-def start_manager(cluster, host, *guest, wrapper=()):
-    return cluster.start(*wrapper, cluster.bin_dir.parent / "tests/proxy_manager", "plain", *guest,
+def start_manager(cluster, host, *guest, wrapper=(), how="plain"):
+    return cluster.start(*wrapper, cluster.bin_dir.parent / "tests/proxy_manager", how, *guest,
                          env=host.environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                          stderr=subprocess.PIPE)
 
@@ -65,7 +67,7 @@ def test_a_guest_with_too_many_of_those_is_refused(cluster, hosts):
 @needs_root
 def test_so_is_one_that_cannot_be_marked(cluster, hosts):
     program = start_manager(cluster, hosts[0], "setpriv", f"--reuid={ALICE}", "sh", "-c",
-                            "kill -STOP $$", wrapper=["setpriv", "--bounding-set=-sys_resource"])
+                            "kill -STOP $$", wrapper=CANNOT_MARK)
     assert "CAP_SYS_RESOURCE" in program.communicate(timeout=PATIENCE)[1]
 
 
@@ -81,3 +83,13 @@ def test_a_hold_gives_nothing_until_it_has_succeeded(cluster, hosts):
     assert successor.receive() == ["holdings", 1, []]
     assert alpha.tenure("restart").returncode == 0
     assert beta.gets("data", wait=PATIENCE)
+
+
+@needs_root
+@open_bug("R123: a guest that runs already is adopted even if it cannot be marked")
+def test_an_adopted_guests_child_keeps_its_lease(cluster, hosts):
+    program = start_manager(cluster, hosts[0], "setpriv", f"--reuid={ALICE}", "sh", "-c",
+                            "kill -STOP $$; sleep 600 & echo $!", wrapper=CANNOT_MARK,
+                            how="admitted")
+    cluster.adopt(program.stdout.readline())
+    expect_kept(hosts[1])

@@ -17,7 +17,7 @@ The daemon only reads the mark of a process that it holds leases for. Nothing bu
 
 Before it asks for a lease, `Proxy` gives the process and its descendants a mark, unless it has one of its own.
 
-A manager with no `CAP_SYS_RESOURCE` cannot mark another user's process, and is refused. Only a guest that runs already is adopted all the same, as it would otherwise have no lease.
+A manager with no `CAP_SYS_RESOURCE` cannot mark another user's process, and is refused. Only a guest that runs already is adopted all the same, which is [R123](R123.md).
 
 `tenure adopt` then took that mark for a sign of `tenure run`, and called a guest with no lease protected. So such a mark has a width of its own.
 

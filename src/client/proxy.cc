@@ -49,9 +49,12 @@ Expected<Answer> call(const std::string& socket_path, wire::ForProcess request) 
   std::optional<Expected<Answer>> answer;
   request.asker = getpid();
   if (request.pid > 0 && !request.leases.empty() && request.action != Action::kRelease) {
-    // Work that is under way is safer with its leases than without.
-    if (const Result<> marked = wire::give_own_mark(request.pid); !marked && !request.is_admitted)
-      return fail(ErrorCode::kRefused, "{}", marked.error());
+    // A guest that runs already is safer with its leases than without.
+    if (const Result<> marked = wire::give_own_mark(request.pid); !marked && !request.is_admitted) {
+      const Expected<std::vector<Holding>> held = Proxy(request.pid, socket_path).list();
+      if (!held) return tl::make_unexpected(held.error());
+      if (held->empty()) return fail(ErrorCode::kRefused, "{}", marked.error());
+    }
   }
   if (request.images.empty()) request.images = locate_devices(request.leases);
   const auto asked =

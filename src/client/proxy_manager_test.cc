@@ -1,4 +1,4 @@
-// For tests/test_proxies.py. Usage: proxy_manager plain|client COMMAND...
+// For tests/test_proxies.py. Usage: proxy_manager plain|client|admitted COMMAND...
 //
 // Starts the command, and takes the lease "vm" for it once it has stopped itself. Then it lets it
 // go on, and stays. With "client", it has connected to the daemon before all that.
@@ -19,7 +19,9 @@ int main(int count, char** words) {
   const pid_t guest = fork();
   if (guest == 0) _exit(execvp(words[2], words + 2));
   waitpid(guest, nullptr, WUNTRACED);
-  const auto held = tenure::Proxy(guest).hold({{.name = "vm"}}, std::chrono::seconds(30));
+  tenure::Proxy proxy(guest);
+  if (std::string_view(words[1]) == "admitted") proxy = proxy.admitted();
+  const auto held = proxy.hold({{.name = "vm"}}, std::chrono::seconds(30));
   if (!held) std::cerr << held.error().message << '\n';
   kill(guest, held ? SIGCONT : SIGKILL);
   waitpid(guest, nullptr, 0);
