@@ -145,10 +145,8 @@ void Directory::add_dead(const Holder& host, std::span<const Entry> entries, Dis
                          bool exact) {
   for (const Entry& entry : entries) {
     // As for a presenter, even its claim has used the offer up.
-    if (entry.taken != 0) {
-      Generation& ended = remains_of(entry.lease).ended;
-      ended = std::max(ended, entry.taken);
-    }
+    if (entry.taken != 0)
+      remains_of(entry.lease).ended = std::max(remains_of(entry.lease).ended, entry.taken);
     const DiskSet unended = entry.unended_writes();
     if (const DiskSet awaited = exact ? unended & undrained : undrained;
         unended.any() && awaited.any())
