@@ -16,7 +16,8 @@ Since [K357](K357.md)'s fix, a death counts only if hosts that still run had joi
 
 ## Fix
 
-None was tried. Counting that death would hold some power cuts against guests.
+Two promises of the manual meet here, and the disks cannot tell which applies. To count that death would give up a sound guest after a power cut, which is [K357](K357.md) and ranks higher.
+To count it only for a guest on its last chance would still do so when three hosts' batteries run out one after another.
 
 ## Cost
 

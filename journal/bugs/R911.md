@@ -12,12 +12,23 @@ At `60a3d091`, `MassRestarts.OneHostDiesOnOverloadedArrays` passes with its own 
 
 ## Cause
 
-Traced only in part. With 25, the first guest began to start 5 s after the verdict. The last rescue ran 13 s after it, and its requests, one after another, each waited up to 0.3 s at the arrays, though the takeover was still announced.
-With 28, the announcement lapsed for 0.3 s before the last three guests began. Why those rescues come so late is not known.
+Two were traced.
+
+- The host that is first in a guest's line gives way to the very takeover that it belongs to. Its reads of the bell, the board, the wills' heads and its view can each wait out a rest of 3.5 s. With shift 25 it listed the guests 11 s after the verdict.
+- Several hosts can give the verdict together, and each then makes its own drain check. Three of them took two thirds of the arrays' requests, so the drain lasted 9 s.
 
 ## Fix
 
-Nothing has been tried. [R601](R601.md)'s fix makes it much worse.
+Two were built for the first cause, and taken out again. These are the seconds until the last guest runs.
+
+| Code | Shifts | Median | Late |
+| --- | --: | --: | --: |
+| As it is | 40 | 46.7 | 2 |
+| `tenure-ha` waits only 1 s for a fresh view | 60 | 45.6 | 2 |
+| And every watcher hurries its reads once a verdict has rung | 60 | 44.3 | 3 |
+
+The second adds urgent reads on every host, which could cost renewals at 800. The one of its late runs that was traced had the second cause, and the others looked alike.
+Left to try: on slow disks, one host checks for all, as after many deaths.
 
 ## Cost
 

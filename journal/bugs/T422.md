@@ -19,4 +19,4 @@ Before a spare ID's holder writes a version of its will to a disk, it reads the 
 
 ## Cost
 
-One more read for each version that adds slots. A receipt that an array turns to zeros still counts as never written on that disk.
+One more read for each version that adds slots. A receipt that an array turns to zeros still counts as never written on that disk: see [R429](R429.md).

@@ -15,4 +15,4 @@ A spare ID's will was filled once, on the disks that were quick then. Old data c
 
 ## Fix
 
-That of [T422](T422.md). If the host never reached that disk before it died, the list still waits for the array that is down, as it does for a damaged sector.
+That of [T422](T422.md). If the host never reached that disk before it died, its guests are still missing: see [R430](R430.md).
