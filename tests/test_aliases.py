@@ -55,12 +55,6 @@ def test_an_offer_of_only_the_alias_can_be_taken(hosts):
     assert attempt(alpha, "--image", image, "--take", generation, "--wait", "20") == 0
 
 
-class StillListed(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=StillListed,
-                   reason="T666: only a grant of that very alias takes it off the list")
 def test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling(cluster):
     cluster.format("--timers", "fast")
     alpha, beta = cluster.join("alpha", "beta")
@@ -72,8 +66,7 @@ def test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling(cluster
     assert attempt(beta, "--image", other, "--wait", "55") == 0
     listed = beta.tenure("lost")
     assert "guest" in listed.stdout
-    if listed.stdout.count("lost by") > 1:
-        raise StillListed
+    assert listed.stdout.count("lost by") == 1
 
 
 def test_a_client_shares_one_image_under_one_name(hosts, python):

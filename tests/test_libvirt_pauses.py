@@ -1,12 +1,14 @@
 """Pauses that nobody asked for. Such a guest must still come back if its host dies."""
 
 import pytest
-from libvirtd_files import guest_lease
+from libvirtd_files import disk, guest_lease
 from small_cluster import eventually
 from test_libvirt_definitions import vm  # noqa: F401
-from test_libvirt_guests import driver, libvirtd  # noqa: F401
+from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
+from test_libvirt_images import filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_lost import lost
+from test_restart import crash_and_resume
 
 # flake8: noqa: F811
 
@@ -44,6 +46,20 @@ def test_one_that_resumes_by_itself_gets_its_leases_back(vm, driver):
     driver(vm.qemu).pause()
     eventually(lambda: (now := own_lease(vm))["state"] == "held"
                and now["holder"]["generation"] > before)
+
+
+def test_its_files_alias_stays_unlisted_through_that(hosts, filer, driver, path, tmp_path):
+    qemu = filer.start("vm", disk(path), key("vm"))
+    before = {held["name"]: held["holder"] for held in hosts[0].status()["leases"]}
+    assert filer.hook("vm", "started").returncode == 0
+    driver(qemu).pause()
+    crash_and_resume(hosts[0])
+    eventually(lambda: all(held["state"] == "held"
+                           and held["holder"]["generation"] > before[held["name"]]["generation"]
+                           for held in hosts[0].status(*before)["leases"]))
+    crash_and_resume(hosts[0])
+    assert is_listed_after_death(hosts, tmp_path)
+    assert len(before.keys() - lost(hosts[1]).keys()) == 1
 
 
 class Unlisted(Exception):

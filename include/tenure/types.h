@@ -74,6 +74,8 @@ struct LeaseRequest {
   // Only for a Proxy's lease with no `image`: the process writes to no shared storage but the
   // images of its other leases.
   bool guards_only_named_images = false;
+  // Only for a Proxy's lease: it is never listed as lost, since another stands for the same image.
+  bool is_alias = false;
 };
 
 // The name by which its client releases it.

@@ -166,6 +166,8 @@ void describe(const GuestStatus& guest, const Settings& settings,
       settings.requires_leases && std::ranges::all_of(all_written(guest, settings), is_named);
   for (LeaseRequest& lease : leases) {
     lease.guards_only_named_images = names_all;
+    lease.is_alias = !lease.shared && is_identity(lease.name) && !lease.image.empty() &&
+                     lease.name != identity_lease(lease.image, settings).value_or(lease.name);
     if (lease.name.starts_with(kLibvirtLeases) && !(lease.image + guest.name).empty())
       lease.value = ImageLabel{lease.image, guest.name}.as_value();
   }

@@ -61,6 +61,9 @@ struct AcquireRequest {
   bool is_admitted = false;
   // Its holder has yet to start a guest. If that is lost, the grant is a rescue of it.
   bool starts_guest = false;
+  // It only guards another spelling of an image. The next holder may not ask for it, so it is never
+  // listed as lost.
+  bool is_alias = false;
   uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
   // Called once the ballot is won. The lease shows only as claimed until the caller cancels or lets
   // it go on, and its generation is from after that. If the claim cannot be kept up meanwhile, the

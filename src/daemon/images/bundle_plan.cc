@@ -62,6 +62,8 @@ std::vector<AcquireRequest> companions_of(const WantedLease& lease, const Acquir
   for (std::string& name : identity_leases(storage)) {
     if (lease.naming != Naming::kImage || name != first.lease) add(std::move(name), first.shared);
   }
+  for (AcquireRequest& companion : companions)
+    companion.is_alias = companion.lease != lease_of_identity(storage.identity);
   // Nothing stops a client that has a share from writing.
   for (std::string& name :
        shares_beside(storage, first.shared ? ImageUse::kShares : ImageUse::kWritesAlone))

@@ -69,6 +69,7 @@ class Ward {
     Kind kind = Kind::kAnything;
     BlockDevice device;
     std::string value;  // An offer has none, so it is kept for taking that back.
+    bool is_alias = false;
   };
   struct Lease {
     Generation generation = 0;

@@ -88,6 +88,7 @@ void Ward::take_back(uint64_t token, Duration wait, Answer answer) {
     if (!holding.offered) continue;
     LeaseRequest& offer = offers.emplace_back(
         LeaseRequest{.name = holding.name, .value = leases_.at(holding.name).guarded.value});
+    offer.is_alias = leases_.at(holding.name).guarded.is_alias;
     if (const auto& disks = leases_.at(holding.name).image_disks)
       offer.image_disks = places_in(*disks);
   }
@@ -98,6 +99,7 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return refuse(lease.name, request.error());
   request->is_admitted = hold.is_admitted;
+  request->is_alias = lease.is_alias;
   request->starts_guest = wire::is_guest_lease(lease.name);
   if (lease.shared && lease.presents != 0)
     return refuse(lease.name, "a process's shared leases are never offered");

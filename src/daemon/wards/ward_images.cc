@@ -9,9 +9,10 @@ namespace tenure {
 Ward::Guarded Ward::guarded_by(const LeaseRequest& lease, const Use& use) {
   using enum Guarded::Kind;
   const auto device = use.devices.find(lease.name);
-  if (device != use.devices.end()) return {kDevice, device->second, lease.value};
-  if (!lease.image.empty()) return {kOtherImage, {}, lease.value};
-  return {lease.guards_only_named_images ? kNamedImages : kAnything, {}, lease.value};
+  if (device != use.devices.end()) return {kDevice, device->second, lease.value, lease.is_alias};
+  if (!lease.image.empty()) return {kOtherImage, {}, lease.value, lease.is_alias};
+  return {
+      lease.guards_only_named_images ? kNamedImages : kAnything, {}, lease.value, lease.is_alias};
 }
 
 // Empty if it may write anywhere. A share of a LUN names only the first of its parts that the ward

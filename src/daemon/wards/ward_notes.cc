@@ -28,7 +28,7 @@ void Ward::note(const std::string& name) {
                        lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
                        lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated,
                        lease.taken_by, lease.was_offer, lease.guarded.kind, lease.guarded.device,
-                       lease.guarded.value, peer_->noted_marks());
+                       lease.guarded.value, peer_->noted_marks(), lease.guarded.is_alias);
 }
 
 void Ward::note_release(const std::string& name, Generation generation) {
@@ -51,7 +51,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
            closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
            lease.outdated, lease.taken_by, lease.was_offer, lease.guarded.kind,
-           lease.guarded.device, lease.guarded.value, marks);
+           lease.guarded.device, lease.guarded.value, marks, lease.guarded.is_alias);
   peer_->restore_marks(marks);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});

@@ -326,6 +326,7 @@ void Will::drop_inherited(Slot slot) {
 }
 
 void Will::add(const std::string& lease, const Holding& holding) {
+  if (holding.is_alias) return drop(lease);
   Own* const item = find(lease);
   if (item == nullptr || item->generation != holding.took_back || item->defined == Defined::kNone) {
     drop(lease);

@@ -19,7 +19,8 @@ struct Holding {
   // A rescue, or a tentative grant. It has no item until it is changed, or added again.
   bool is_deferred = false;
   Generation took_back = 0;  // The offer of its holder's own that it took.
-  uint32_t user = 0;         // As in AcquireRequest.
+  uint32_t user = 0;         // These two are as in AcquireRequest.
+  bool is_alias = false;
 };
 using Holdings = std::map<std::string, Holding>;
 

@@ -122,6 +122,7 @@ class Leases {
     uint32_t user = 0;         // The same, as in AcquireRequest.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
+    bool is_alias = false;
     Generation took_back = 0;  // The offer that its holder took, if it had made that itself.
     Time awaits_wills_since = kNever;
     // While there are any, its entry is behind its state.

@@ -14,6 +14,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
   lease.user = requests_.at(id).asked.user;
+  lease.is_alias = requests_.at(id).asked.is_alias;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
   if (lease.is_reserved) note(bid.lease, lease);
@@ -21,7 +22,8 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
     lost_->note_grant(requests_.at(id).asked, {.generation = bid.generation,
                                                .image_disks = bid.image_disks,
                                                .took_back = lease.took_back,
-                                               .user = lease.user});
+                                               .user = lease.user,
+                                               .is_alias = lease.is_alias});
   watches_.announce(bid);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");

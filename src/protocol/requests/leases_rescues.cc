@@ -22,7 +22,8 @@ void Leases::start_wills() {
       kept[name] = {.generation = lease.holder.generation,
                     .image_disks = lease.image_disks,
                     .took_back = lease.took_back,
-                    .user = lease.user};
+                    .user = lease.user,
+                    .is_alias = lease.is_alias};
     if (lease.state == State::kOffered)
       kept[name] = {offered(name), handovers_->offer(name).drained, true};
   }
