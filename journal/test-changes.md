@@ -492,3 +492,17 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 ## The list of an open hold
 
 - The test of a hold that fails across a restart waited for `list()` to show the open hold's grant, which is [T766](bugs/T766.md). It now waits for `tenure who` to show it.
+## The wait before a claim
+
+[S1](bugs/S1.md)'s fix has each host wait before it claims an ID.
+
+| Change | As strict? |
+| --- | --- |
+| The hosts of a `TestCluster`, and of a simulated workload before time 0, join with that wait switched off. Later starts and the seeds have it. | Yes. They keep their draws. |
+| Some set-ups wait for a host's claim before they strike, or ask for a lease without waiting for the join. | Yes. The limits on their grants stay. |
+| `BootingCrowd.JoinsWithNoAudit*` count the hosts that have made no audit 0.1 s after they could, and not at their join. The first allows 3 s to join, and not 2. | A voucher now comes before the join. Grants are due when they were. |
+| `HonestTwins.OfAFreeIdOnCopies*` are gone. | They demanded the join that [Q1](bugs/Q1.md) shows to be unsafe. `FirstHosts` times the wait. |
+| The crossed faults allow a fence time to any host that starts while none runs, also after a clean stop. | No. That is the fix's cost. |
+| In [K117](bugs/K117.md)'s story one host starts earlier, and [Z11](bugs/Z11.md)'s has one more. | Yes. The wait hid those bugs. |
+| `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` waits for all its hosts to join, as they had by luck. | Yes. Without that, its cut met [R920](bugs/R920.md), and missed by 0.05 s. |
+| Crossed runs 58, 319 and 616 are no longer excused. | Stricter. |

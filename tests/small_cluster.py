@@ -18,14 +18,16 @@ import pytest
 # With more threads, nbdkit 1.32 aborts when a client hangs up with requests in flight.
 NBDKIT = ["nbdkit", "--threads=1"]
 PATIENCE = 30
+# A host with no running peer waits a fence time, unless the disks have just been formatted.
+PATIENCE_TO_JOIN = PATIENCE + 40
 # With no spare IDs, so that tests can tell where a sector lies.
 SIZE = ["--hosts", "4", "--ids", "6"]
 # Longer than a drain check, which is all that delays the release of a dead client's lease.
 WRONG_RELEASE_SHOWS = 4
 
 
-def eventually(condition):
-    deadline = time.monotonic() + PATIENCE
+def eventually(condition, patience=PATIENCE):
+    deadline = time.monotonic() + patience
     while not (value := condition()):
         assert time.monotonic() < deadline, "it did not happen in time"
         time.sleep(0.02)
@@ -163,12 +165,11 @@ class Cluster:
         assert done.returncode == 0, done.stderr
 
     def join(self, *names, until="voting"):
-        """A host that has only joined grants nothing for a fence time if its peers then die."""
         hosts = [Host(self, name) for name in names]
         for host in hosts:
             host.start_daemon()
         for host in hosts:
-            eventually(lambda: host.event(until))
+            host.await_event(until)
         return hosts
 
 
@@ -205,6 +206,9 @@ class Host:
         # A line that has no end is still being written.
         events = map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
         return next((event for event in events if event["ev"] == name), None)
+
+    def await_event(self, name="voting"):
+        return eventually(lambda: self.event(name), PATIENCE_TO_JOIN)
 
     def tenure(self, *arguments):
         return self.cluster.tenure(*arguments, env=self.environment)

@@ -10,12 +10,12 @@ RUNS = 100
 # The runs that show U20, and how each fails. Any other kind of failure in them still counts.
 U20 = {134: ["late"], 407: ["refused"], 674: ["late"], 677: ["late"]}
 # In these it is every daemon that was away, and not the arrays.
-U20 |= {2: ["refused", "late"], 81: ["refused"], 106: ["refused"], 307: ["late"], 319: ["late"],
-        431: ["refused", "late"], 506: ["late"], 591: ["refused"], 616: ["late"]}
+U20 |= {2: ["refused", "late"], 81: ["refused"], 106: ["refused"], 307: ["late"],
+        431: ["refused", "late"], 506: ["late"], 591: ["refused"]}
 # Here a host is rebooted 0.1 s into its leave, which follows such an absence.
 U20 |= {269: ["refused", "late"]}
 # In these the arrays are back within 5 s.
-U20 |= {58: ["late"], 333: ["refused"], 533: ["late"], 580: ["refused"], 762: ["refused", "late"],
+U20 |= {333: ["refused"], 533: ["late"], 580: ["refused"], 762: ["refused", "late"],
         783: ["refused", "late"]}
 # Whether this one shows R202 depends on its timing, so a story does.
 R202 = {593: ["late"]}

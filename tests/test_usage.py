@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from lab import LiveCluster
+from lab import LiveCluster, wait_until
 from onlooker import outside
 from small_cluster import PATIENCE, Host, eventually
 
@@ -131,4 +131,5 @@ def test_a_lab_host_that_is_told_to_leave_goes_down(bin_dir, tmp_path):
         assert lab.run(0, "tenure", "leave").returncode == 0
         lab.wait_for("down", host=0, why="stopped")
         lab.do("start_host", hosts=[0])
-        lab.wait_for("joined", host=0, boot=2)
+        # With no peer, that takes a fence time.
+        wait_until(lambda: lab.history().all("joined", host=0, boot=2), "its next join", 140)

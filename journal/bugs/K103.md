@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc`
+- **Test:** `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc`; `OldCopies.LetNoNewcomerBeginASecondRepair` in `tools/sim/stories/first_hosts_test.cc`
 - **Found by:** CI, and then a tester of the ballots
 
 ## How it showed
@@ -15,8 +15,10 @@ A repair takes a lease, and a newcomer casts no ballot until a peer has renewed 
 
 ## Fix
 
-A newcomer may bid for the lease of repairs during its probation. That lease guards no image. A host that has seen a sign of a restore still trusts no disk, and so repairs none.
+A host joins only once its probation is over ([S1](S1.md)), so one that has joined needs no peer's word to repair a disk.
+
+The first fix let a newcomer bid for the lease of repairs during its probation. After a restore of most disks, it could then begin a second repair. That exemption is gone.
 
 ## Cost
 
-If most disks are restored in the middle of a repair whose host is cut off, a host that starts just then can begin a second one.
+A host can repair only from two renewals after its start. A repair that is asked for sooner is held.

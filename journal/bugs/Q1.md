@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc`
+- **Test:** `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc`; `OldCopies.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `HeadStarts.AreNotHiddenFromAWaitingHostByABriefBreak` in `tools/sim/stories/first_hosts_test.cc`
 - **Found by:** a second reading of [S1](S1.md) and [H19](H19.md)
-- **Known issue:** If a majority of the disks is restored at once under running hosts, a host that starts just then can take an ID that was claimed after the copies. If they are back within 5 s, a host that had just ridden out a long cut can also lose its leases early. Stop every host first, and run `tenure maintain` before they start again.
+- **Known issue:** If a majority of the disks is restored at once under running hosts and is back within 5 s, a host that had just ridden out a long cut, or had just been the first to join, can lose its leases early. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ Treated as a long outage is, each break would put off the verdict on a dead host
 | 3 to 10 s | 38 s | 45 to 47 s |
 | 17 to 35 s | 38 s | 43 s |
 
-Two cases are left. The fourth needs [S1](S1.md)'s wait before a claim. And if the lost pulse ended a long cut, the verdict is early by more than 5 s. Only a new fence time after each break would cover that, as in [Q3](Q3.md), and a failover would then miss the brief's minute.
+[S1](S1.md)'s wait before a claim closes the fourth. What is left needs a brief break. If the lost pulse ended a long cut, the verdict is early by more than 5 s. And a host that waits to join begins its wait again only if it had seen that another had joined. Only a new fence time after each break would cover those, as in [Q3](Q3.md), and a failover would then miss the brief's minute.
 
 ## Cost
 

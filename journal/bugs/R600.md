@@ -19,7 +19,7 @@ When the stalled third answered, that made a new sign, and every host had to che
 A return is no sign once a majority has kept its connections for a fence time since the last one. Each host has then renewed on one of those, or has been reset.
 The late disk still needs its audit, and counts for the records that pulses name only if every disk answers. It never was a sign if the others had passed theirs.
 
-`model/probation.pml` treats the disks as one, and has no third that returns late. So this rests on that argument and the seeds.
+`model/late_disk.pml` checks the rule.
 
 ## Cost
 

@@ -1,10 +1,9 @@
 # S1. A host starts on disks that were all restored, under a running holder, to when no host ran
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc`
+- **Test:** `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py`
 - **Found by:** the fix of K6
-- **Known issue:** If the only disk, or a majority, is restored while hosts run, to a copy from when none ran, a host that starts just then can be granted a held lease. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
 
@@ -12,20 +11,14 @@ In the simulator, the disks are restored to how `tenure format` left them. A riv
 
 ## Cause
 
-The rival reads what it would in a cluster that has just been formatted, where the manual has it join within 5 s. The brief expects a slow join, so nothing forces that.
-
-Likewise, a host that took an offer and died leaves no trace if every disk loses that. No wait helps there.
+The rival reads what it would in a cluster that has just been formatted, where the manual had it join within 5 s. The brief expects a slow join, so nothing forces that.
 
 ## Fix
 
-Not yet built. It needs three changes to [the probation](../one-probation.md):
+A host claims no ID until a peer that votes has renewed twice, or a fence time has passed, whatever the disks show. [The first join](../the-first-join.md) has the design.
 
-1. In `account_for_every_host`, a host that may not see every other is never done, even if none shows. Only a voter's word or a fence time ends its wait. That deletes `have_all_shown_left`.
-2. A newcomer withholds its trust, as after a sign, so that it claims no ID meanwhile. That closes [Q1](Q1.md)'s free ID, and deletes `saw_a_sign_`. `Crowd`, which claims with no trust, must wait too, and a large fleet's first hosts must be chosen without IDs.
-3. `disk repair` needs a host that has joined, so step 2 would bring [K103](K103.md) back. A newcomer must still be able to repair a disk without which its peers cannot renew.
-
-Step 1 alone stops the second holder, unless the rival happens to take its ID. Nearly every test would then wait a fence time as it sets up, so the fixtures need a peer that already votes.
+A host that took an offer and died still leaves no trace if every disk loses that. No wait helps there, as in [H19](H19.md).
 
 ## Cost
 
-A cluster's first grant, and a lone host's after each clean start, would take 38 s.
+A join beside a running peer takes up to two renewals, which its first grant took before. A host with no running peer takes 38 s, even after a clean stop. Only the first to start on the machine that has just formatted or maintained the disks is spared that.

@@ -10,13 +10,13 @@
 
 ## How it showed
 
-In 25 of the sweep's first 800 runs.
+In 22 of the sweep's first 800 runs.
 
 | Runs | What is worse |
 | --- | --- |
 | 134, 674, 677 | A host dies around a restart of every array. A new lease is granted 26 s after they return (`fast`), where 6 s are allowed. |
-| 2, 81, 106, 269, 307, 319, 431, 506, 591, 616 | The same, but it is every daemon that is away. |
-| 58, 333, 533, 762, 783 | The arrays are back within 5 s. Grants wait until 5 s after the dead host's verdict. |
+| 2, 81, 106, 269, 307, 431, 506, 591 | The same, but it is every daemon that is away. |
+| 333, 533, 762, 783 | The arrays are back within 5 s. Grants wait until 5 s after the dead host's verdict. |
 | 407, 580 | One array then holds writes for good. No lease whose image is there is granted. |
 | 5, 187, 363, 385, 630 | The same after a power loss. |
 

@@ -5,6 +5,7 @@
 #include "cli/cluster_options.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
+#include "platform/disks/head_starts.h"
 #include "protocol/io/queue_bound.h"
 #include "protocol/io/raw_disk.h"
 
@@ -64,7 +65,8 @@ int format(const Arguments& arguments) {
                         .will_sectors = arguments.will_sectors,
                         .ids = arguments.ids,
                         .grouping = arguments.grouping,
-                        .sector_bytes = arguments.sector_bytes};
+                        .sector_bytes = arguments.sector_bytes,
+                        .give_head_start = give_head_start};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
 

@@ -8,6 +8,7 @@
 #include "cli/kill_timer.h"
 #include "config/option.h"
 #include "platform/disks/disk_list.h"
+#include "platform/disks/head_starts.h"
 #include "platform/disks/seen_clusters.h"
 #include "protocol/io/raw_disk.h"
 #include "watchdog/resets/option.h"
@@ -99,7 +100,8 @@ int maintain_disks(const Arguments& arguments) {
                              .add_disks = arguments.add_disks,
                              .machine = *machine,
                              .take_over = arguments.take_over,
-                             .on_step = say};
+                             .on_step = say,
+                             .give_head_start = give_head_start};
   const SeenClusters seen(arguments.state_dir.value_or(kPackagedStateDir));
   options.newest_seen = std::bind_front(&SeenClusters::newest, seen);
   options.last_renewal = std::bind_front(&SeenClusters::last_renewal, seen);

@@ -18,6 +18,7 @@
 #include "daemon/set_up.h"
 #include "images/renames.h"
 #include "platform/deputy.h"
+#include "platform/disks/head_starts.h"
 #include "platform/disks/seen_clusters.h"
 #include "platform/residence.h"
 #include "watchdog/resets/option.h"
@@ -199,6 +200,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   node.host_id = options.host_id;
   node.follows_cordons = true;
   node.keeps_events = true;
+  node.take_head_start = take_head_start;
   if (options.state_dir) {
     node.newest_seen = [&loop, files = SeenClusters(*options.state_dir)](const Cluster& seen) {
       if (const Result<> kept = files.remember(seen); !kept)

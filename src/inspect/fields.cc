@@ -70,7 +70,7 @@ Json setting(const TimerSetting& setting) {
 
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, spare, luns, timers, order, auditor] = marks;
+               checker, spare, pioneer, luns, timers, order, auditor] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -91,6 +91,7 @@ Json marks(const Marks& marks) {
           {"ordered_to_reset", order.id},
           {"order_lapses", order.lapses},
           {"skipped", skipped},
+          {"pioneer", marks.pioneer_id()},
           {"checked_at", checker.date},
           {"checked", places_in(checker.disks)},
           {"level", level}};

@@ -23,6 +23,8 @@
 namespace tenure {
 namespace {
 
+// Held for the length of a repair, so that two never overlap.
+constexpr std::string_view kRepairLease = "tenure: disk repair";
 constexpr Duration kLeavePatience = 2s;
 constexpr Duration kPatienceWithLastEvent = 1s;
 constexpr Duration kStatusPatience = 3s;
@@ -96,6 +98,7 @@ class Node::Impl {
                               !disks_[place].has_stray_writes(), disks_[place].traffic(),
                               disks_[place].label().copy});
     }
+    vitals.on_probation = roster_ && roster_->is_on_probation();
     if (!member_) return vitals;
     vitals.renewed = member_->date();
     vitals.clock = roster_->clock().at(scheduler_.now());
@@ -108,7 +111,6 @@ class Node::Impl {
         vitals.disks[place].settles =
             disks_[place].session_began() + disks_.longest_span().fence_with_drift();
     }
-    vitals.on_probation = roster_->is_on_probation();
     vitals.found_dead = member_->has_verdict();
     vitals.obeys_an_order = member_->obeys_an_order();
     vitals.regains_slots = member_->pulses().is_regaining_slots();
@@ -234,7 +236,7 @@ class Node::Impl {
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
     make_parts();
-    recovery_->start();
+    recovery_->start(config_.take_head_start);
     crowd_.emplace(disks_, *roster_, *recovery_, config_.host_id);
     joiner_.emplace(disks_, *roster_, watchdog_, *recovery_, *crowd_, config_.host_name,
                     config_.host_id);
@@ -339,6 +341,12 @@ class Node::Impl {
     return std::nullopt;
   }
 
+  // Leases has its own patience with a probation, which a peer usually ends in a moment.
+  std::optional<std::string> obstacle_to_leases() {
+    return !member_ && joiner_ && joiner_->waits_only_for_probation() ? trouble_with(disks_)
+                                                                      : obstacle();
+  }
+
   // The usual drain is over before anybody could act on the news.
   DiskStatus disk_status(size_t place) const {
     DiskStatus status = status_of(disks_, place);
@@ -422,8 +430,8 @@ class Node::Impl {
 
   // A host that has just connected to a blank disk trusts the others only after a fence time.
   Duration repair_patience() const {
-    if (disks_.is_majority(disks_.trusted()) || !disks_.is_majority(disks_.answering()))
-      return kRepairPatience;
+    const bool votes = disks_.is_majority(disks_.trusted()) && disks_.probation_ends() == kLongAgo;
+    if (votes || !disks_.is_majority(disks_.answering())) return kRepairPatience;
     return disks_.time_to_settle() + kRepairPatience;
   }
 
@@ -523,7 +531,7 @@ class Node::Impl {
   std::optional<Laggards> laggards_;
   std::optional<Retimer> retimer_;
 
-  Leases leases_{disks_, [this] { return obstacle(); }, config_.check_sessions};
+  Leases leases_{disks_, [this] { return obstacle_to_leases(); }, config_.check_sessions};
   std::optional<Cordons> cordons_;
   LostCalls lost_{scheduler_, leases_, disks_.size(), [this] { return obstacle(); }};
   Tasks life_;

@@ -14,6 +14,7 @@
 #include "protocol/events/event_page.h"
 #include "protocol/io/cluster_memory.h"
 #include "protocol/notebook.h"
+#include "protocol/trust/head_start.h"
 #include "protocol/vitals.h"
 #include "protocol/watchdog.h"
 
@@ -40,6 +41,7 @@ struct NodeConfig {
   bool follows_cordons = false;
   // Whether it writes its events to the disks. Every daemon does.
   bool keeps_events = false;
+  TakeHeadStart take_head_start = [](ClusterId) { return std::nullopt; };
 };
 
 struct NodeEvents {

@@ -172,13 +172,9 @@ class Run:
         return max(s[1] for s in spans) - min(s[0] for s in spans) <= most + 0.001
 
     def starts_among_the_dead(self, start):
-        """Whether no host runs then, though one ran too lately for the others to have judged it."""
+        """Whether no host runs then."""
         earlier = [(j["host"], j["boot"]) for j in self.records["joined"] if j["t"] < start]
-        ends = [self.downs.get(boot, {"t": INF}) for boot in earlier]
-        last = max((end["t"] for end in ends), default=INF)
-        return last <= start and any(
-            end["why"] != "stopped" and end["t"] > last - self.F - 2 for end in ends
-        )
+        return all(self.downs.get(boot, {"t": INF})["t"] <= start for boot in earlier)
 
     def due(self, host, asked, before, waits_for_deaths):
         """When the documents have a request granted, given all that happened until `before`."""

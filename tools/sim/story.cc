@@ -22,6 +22,12 @@ void Story::wait_for_renewal(HostNumber host) {
   world_.run_until([&] { return *renewed || !up(host); }, kLongestCall, kPoll);
 }
 
+void Story::wait_for_claim(HostNumber host) {
+  auto armed = std::make_shared<bool>(false);
+  when(host, Moment::kArm, [armed](DiskNumber) { *armed = true; });
+  world_.run_until([&] { return *armed || !up(host); }, kLongestCall, kPoll / 20);
+}
+
 bool Story::start_all(Duration limit) {
   for (const HostNumber host : world_.all_hosts()) {
     if (!up(host)) world_.start(host);

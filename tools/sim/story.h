@@ -31,6 +31,8 @@ class Story : public Faults {
   void when(HostNumber host, Moment moment, Traps::Action action, uint32_t nth = 1);
   // Lets time pass until the host's next renewal is on a majority.
   void wait_for_renewal(HostNumber host);
+  // Lets time pass until the host arms its watchdog, to claim an ID.
+  void wait_for_claim(HostNumber host);
 
   // Starts the hosts that are down, and says whether all have joined within `limit`.
   bool start_all(Duration limit = 10min);

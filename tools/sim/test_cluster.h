@@ -30,7 +30,7 @@ struct OwnsWorld {
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {
-    EXPECT_TRUE(start_all());
+    EXPECT_TRUE(world.with_no_wait_to_join([this] { return start_all(); }));
   }
   ~TestCluster() { EXPECT_THAT(failures(), testing::IsEmpty()); }
 

@@ -102,7 +102,8 @@ Task<> write_body(RawDisk& disk, const std::vector<Extent>& body, Result<>& outc
 }
 
 // The headers go last, so that no host uses a disk that is half formatted.
-Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cluster cluster) {
+Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cluster cluster,
+                         const GiveHeadStart& give_head_start) {
   std::vector<Extent> body{encode_signpost()};
   body.push_back(encode_no_cordons());
   std::ranges::copy(encode_filler(cluster.id, cluster.layout), std::back_inserter(body));
@@ -112,6 +113,7 @@ Task<Result<>> write_all(Scheduler& scheduler, std::vector<RawDisk>& targets, Cl
   writers.reserve(targets.size());
   for (RawDisk& disk : targets) writers.push_back(write_body(disk, body, result));
   co_await run_together(scheduler, std::move(writers));
+  if (result) give_head_start(cluster.id);
   for (size_t place = 0; result && place < targets.size(); ++place)
     result = co_await targets[place].write(encode_headers(cluster, place, targets[place].wwid()));
   co_return result;
@@ -187,7 +189,7 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
   const uint64_t run = id | 1;
   result = co_await check_distinct(targets, run);
   if (result) result = co_await take_all(scheduler, targets, run);
-  if (result) result = co_await write_all(scheduler, targets, cluster);
+  if (result) result = co_await write_all(scheduler, targets, cluster, options.give_head_start);
   co_return result;
 }
 

@@ -7,6 +7,7 @@
 #include "protocol/disk.h"
 #include "protocol/layout/header.h"
 #include "protocol/timers.h"
+#include "protocol/trust/head_start.h"
 #include "protocol/types.h"
 
 namespace tenure {
@@ -21,6 +22,7 @@ struct FormatOptions {
   HostId ids = 0;  // The most in all, as far as they fit. Spare ones lie behind gates.
   Grouping grouping;
   size_t sector_bytes = kSectorBytes;  // The least, with which the disks were opened.
+  GiveHeadStart give_head_start = [](ClusterId) {};
 };
 
 // How many host IDs a cluster of `hosts` gets. They run from 1.

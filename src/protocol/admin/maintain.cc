@@ -593,6 +593,7 @@ class Maintenance {
   }
 
   Task<Chore<>> open() {
+    options_.give_head_start(result_.cluster.id);
     return relabel_each([this, marks = carry_copies(remains_)](Label& label) {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
       label.guests_as_of = guests_as_of_;

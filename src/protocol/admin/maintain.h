@@ -8,6 +8,7 @@
 #include "protocol/admin/chore.h"
 #include "protocol/io/cluster_memory.h"
 #include "protocol/layout/header.h"
+#include "protocol/trust/head_start.h"
 
 namespace tenure {
 
@@ -37,6 +38,7 @@ struct MaintenanceOptions {
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};
+  GiveHeadStart give_head_start = [](ClusterId) {};
 };
 
 struct Maintained {

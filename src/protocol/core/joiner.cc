@@ -7,6 +7,7 @@
 #include "protocol/core/predecessor.h"
 #include "protocol/core/rings.h"
 #include "protocol/core/verdicts.h"
+#include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
 #include "protocol/trust/probation.h"
 
@@ -17,6 +18,7 @@ constexpr Duration kBoardPoll = 250ms;
 constexpr Duration kWholeBoardPoll = 1s;
 constexpr Duration kPatienceForOwnId = 3s;
 constexpr Duration kLeadOfLookouts = 3s;
+constexpr Duration kTimeToClaim = 3s;
 constexpr Duration kWritePoll = 5ms;
 constexpr Duration kLabelPoll = 1s;
 constexpr Duration kRingPoll = 1s;
@@ -87,12 +89,13 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::keep_trying() {
     co_await wait_for_an_id();
     if (!crowd_.group().empty()) co_await await_first_survey();
     co_await recovery_.await_leave_to_claim();
+    co_await recovery_.probation().await_quick_drains();
     Duration spread = kSpreadPerId * roster_.size() + back_off;
     if (has_waited_ && !wanted_id_ && !disks_.is_everything(disks_.answering()))
       spread = std::max(spread, kSpreadWithADiskDown);
     co_await scheduler_.sleep(scheduler_.random_up_to(spread));
     const std::optional<HostId> id = co_await choose(back_off == 0us);
-    if (!id) continue;
+    if (!id || is_held_back()) continue;
     if (needs_a_later_release()) co_return failure("{}", kNeedsLaterRelease);
     co_await follow_wall_clock();
     const Time began = scheduler_.now();
@@ -292,7 +295,7 @@ Task<> Joiner::survey() {
     return roster_.verdict_due(id) > by;
   });
   co_await judge_due(disks_, roster_, due);
-  if (pick()) co_return;
+  if (may_claim()) co_return;
   Ranges ranges;
   for (const HostId id : watched_) ranges.add(layout.doors(id));
   add_rings(add_records(ranges.add(layout.board()), layout, watched_), layout, watched_, 1);
@@ -308,8 +311,9 @@ Task<> Joiner::wait_for_an_id() {
                    "waiting: {} is in use, until a fence time after its host last renewed",
                    wanted_id_ ? fmt::format("host ID {}", *wanted_id_) : "every host ID");
   }
-  for (co_await pass_on_losses(); !pick(); co_await pass_on_losses()) {
-    has_waited_ = true;
+  for (co_await pass_on_losses(); !may_claim(); co_await pass_on_losses()) {
+    has_waited_ = has_waited_ || !pick();
+    if (is_held_back()) held_back_at_ = scheduler_.now();
     co_await open_a_gate();
     Time next_survey = surveyed_ + disks_.timers().refresh();
     const Duration turn = turn_to_judge();
@@ -322,10 +326,11 @@ Task<> Joiner::wait_for_an_id() {
         roster_.vacate(id);
     }
     const Time wake = std::min(next_survey, scheduler_.now() + kBoardPoll);
-    if (co_await roster_.changed().until([this] { return pick().has_value(); }, wake)) break;
+    Signal& news = pick() ? disks_.changed() : roster_.changed();
+    if (co_await news.until([this] { return may_claim(); }, wake)) break;
     if (wake == next_survey) {
       co_await survey();
-    } else {
+    } else if (!pick()) {
       co_await poll_board();
     }
   }
@@ -502,7 +507,16 @@ Task<> Joiner::stand_down() {
   armed_ = false;
 }
 
+bool Joiner::waits_only_for_probation() const {
+  return scheduler_.now() < held_back_at_ + disks_.timers().drain + kTimeToClaim &&
+         std::ranges::any_of(candidates(), [this](HostId id) { return !roster_.in_use(id); });
+}
+
 std::string Joiner::obstacle() const {
+  if (waits_only_for_probation()) {
+    return "it has just started, and waits until a running host answers, or for a fence time" +
+           describe_wait_for_trust(disks_);
+  }
   if (surveyed_ == kLongAgo || pick()) return "it is still joining";
   if (roster_.missed_a_replacement())
     return "a disk has been replaced: check this host's addresses";

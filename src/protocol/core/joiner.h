@@ -25,6 +25,8 @@ class Joiner {
 
   // Why the host has not joined yet.
   std::string obstacle() const;
+  // Or for the drain check and the claim that follow it.
+  bool waits_only_for_probation() const;
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
@@ -42,6 +44,8 @@ class Joiner {
   Task<> open_a_gate();
   Duration turn_to_judge() const;
   Task<> survey();
+  bool is_held_back() const { return recovery_.probation().forbids_a_claim(); }
+  bool may_claim() const { return !is_held_back() && pick(); }
   Task<> wait_for_an_id();
   Task<> pass_on_losses();
   Task<> post_while_armed();
@@ -71,6 +75,7 @@ class Joiner {
   std::vector<HostId> watched_;      // The candidates that this host judges for itself.
   std::map<HostId, Epoch> doubted_;  // The last epoch whose claim has waited for a bad record.
   Time surveyed_ = kLongAgo;
+  Time held_back_at_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
   Time board_read_ = kLongAgo;
   Time pass_on_at_ = kNever;

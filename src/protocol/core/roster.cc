@@ -434,7 +434,7 @@ bool Roster::inherit_strays(HostId id) {
   return true;
 }
 
-bool Roster::are_many() const { return live_ids().size() > kMostWhoHurry; }
+bool Roster::are_many(size_t hosts) { return hosts > kMostWhoHurry; }
 
 void Roster::drain_where_some_cannot(HostId id, DiskSet wanted) {
   const DiskSet spared = are_many() ? disks_.slow() : DiskSet();

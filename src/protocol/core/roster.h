@@ -127,7 +127,8 @@ class Roster {
   // The same for those that some peer lacks, as whoever gave the verdict may be that peer.
   void drain_where_some_cannot(HostId id, DiskSet wanted);
   // On a slow disk, the checks of so many hosts would crowd each other out.
-  bool are_many() const;
+  static bool are_many(size_t hosts);
+  bool are_many() const { return are_many(live_ids().size()); }
   // A hint, from the pulses that this host has lately seen: the disks that some hosts use, and
   // those that some do not.
   struct Use {

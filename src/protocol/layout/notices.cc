@@ -71,6 +71,7 @@ void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
   if (other.checker.date > checker.date) checker = other.checker;
+  pioneer = std::max(pioneer, other.pioneer);
   level = std::max(level, other.level);
   setting = std::max(setting, other.setting);
   order = std::max(order, other.order);
@@ -100,6 +101,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   for (const Generation date : marks.skipped) out.put(date);
   out.put(marks.checker.date).put_disks(marks.checker.disks);
   for (const uint64_t word : marks.spare) out.put(word);
+  out.put(marks.pioneer);
   for (const uint64_t lun : marks.luns) out.put(lun);
   encode_setting(marks.setting, out);
   const auto& [lapses, id, host] = marks.order;
@@ -125,6 +127,7 @@ Marks decode_marks(SectorView sector) {
   for (Generation& date : marks.skipped) date = fields.get<Generation>();
   marks.checker = {fields.get<Generation>(), fields.get_disks()};
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
+  marks.pioneer = fields.get<uint64_t>();
   for (uint64_t& lun : marks.luns) lun = fields.get<uint64_t>();
   marks.setting = decode_setting(fields);
   marks.order = {fields.get<Generation>(),

@@ -90,7 +90,10 @@ struct Marks {
     bool operator==(const Checker&) const = default;
   } checker;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
-  std::array<uint64_t, 11> spare{};
+  std::array<uint64_t, 10> spare{};
+  // A hint: the last host to join on no peer's word. Its ID is in the place of the low 16 bits of
+  // the generation clock.
+  uint64_t pioneer = 0;
   // For each place, a copy number above a hash of the WWID of the LUN that was given it, or 0.
   std::array<uint64_t, kMaxDisks> luns{};
   TimerSetting setting;
@@ -103,6 +106,8 @@ struct Marks {
     auto operator<=>(const Auditor&) const = default;
   } auditor;
 
+  HostId pioneer_id() const { return pioneer & 0xffff; }
+  void set_pioneer(HostId id, Generation date) { pioneer = date >> 16 << 16 | id; }
   bool stale(size_t place) const {
     return lost[place] > healed[place] || copies[place] > admitted[place];
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/trust/laggards.h"
-#include "protocol/trust/probation.h"
 
 namespace tenure {
 namespace {
@@ -33,11 +32,9 @@ Task<> BallotPacer::await_disks(const Bid& bid) {
   const auto can_write = [this] {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };
-  // The peers whose word would end a newcomer's probation may need a repair in order to renew.
-  const auto abstains = [&] { return roster_.is_on_probation() && bid.lease != kRepairLease; };
   while (!can_write() || !voting_.can_vote() ||
-         must_outlast_leave(disks_, roster_, began_, member_.resumed()) || abstains() ||
-         (!bid.urgent && way_.must_withdraw()))
+         must_outlast_leave(disks_, roster_, began_, member_.resumed()) ||
+         roster_.is_on_probation() || (!bid.urgent && way_.must_withdraw()))
     co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);
 }
 

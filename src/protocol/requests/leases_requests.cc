@@ -204,7 +204,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   // A running peer ends it within two renewals.
   const Duration probation =
       std::clamp(3 * disks_.timers().renew, kPatienceWithAudits, 2 * kPatienceWithAudits);
-  if (roster_ != nullptr && roster_->is_on_probation() && now >= request.deadline + probation) {
+  if ((roster_ == nullptr || roster_->is_on_probation()) && now >= request.deadline + probation) {
     return unavailable(
         "this host has just started, and none of the hosts that the disks show has answered: it "
         "grants nothing until one does, or for a fence time" +

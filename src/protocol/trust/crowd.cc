@@ -125,6 +125,8 @@ Task<> Crowd::await_turn_to_audit() {
                   scheduler_.random_up_to(std::min(all_knock, disks_.timers().fence / 2));
   for (Backoff backoff(scheduler_, kFirstRest, kFirstRest + all_knock);;) {
     const Time wake = scheduler_.now() + scheduler_.random_up_to(2 * backoff.next());
+    // After a power loss, nobody can join and vouch until then.
+    if (recovery_.probation().forbids_a_claim()) deadline += wake - scheduler_.now();
     if (co_await disks_.changed().until(is_turn, std::min(wake, deadline))) co_return;
     // The first auditors need every disk too.
     const Time waited_from = scheduler_.now();

@@ -25,7 +25,13 @@ Probation::Probation(Disks& disks, Roster& roster, Notebook& notebook, Source so
   returns_seen_.fill(kLongAgo);
 }
 
-void Probation::start() {
+void Probation::start(TakeHeadStart take_head_start) {
+  take_head_start_ = std::move(take_head_start);
+  run();
+  tasks_.spawn(announce_pioneer());
+}
+
+void Probation::run() {
   on_change();
   serving_.spawn(serve());
   tasks_.spawn(keep_watching());
@@ -41,7 +47,7 @@ void Probation::resume(Time renewed) {
       disks_[place].assume_heard(std::min(silent_since_[place], renewed));
   }
   roster_.hidden().set_lost_claims(lost_claims_);
-  start();
+  run();
 }
 
 // It counts from the next commit, which comes before any write that could cover up a sign.
@@ -115,11 +121,15 @@ void Probation::look_for_a_break() {
   const bool is_a_sign = is_new && disks_.is_majority(reconnected_ | away) &&
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
+  const bool has_a_new_peer = pioneer_ && pioneer_ != roster_.board().marks().pioneer &&
+                              scheduler_.defends("a-break-may-hide-a-pioneer");
   if (is_a_sign && (is_served() || was_brief_)) {
     begin(Sign::kBriefBreak, scheduler_.now());
   } else if (is_a_sign && !may_hide_hosts_) {
     // Only the check-ins begin again, or disks that flap would keep a dead host's leases for good.
     begin(Sign::kOutage, since_);
+  } else if (is_a_sign && has_a_new_peer) {
+    begin(Sign::kOutage, scheduler_.now());
   }
   reconnected_ &= ~disks_.audited(false);
 }
@@ -173,6 +183,7 @@ Task<> Probation::serve() {
     if (since_ == kNever) since_ = last_connected(disks_.all());
     on_change();
     list_the_shown();
+    pioneer_ = roster_.board().marks().pioneer;
     finding_out.spawn(find_out());
   }
   const auto needs_no_word = [this] {
@@ -186,6 +197,8 @@ Task<> Probation::listen_for_a_voter() {
   const Timers& timers = disks_.timers();
   Voters voters(disks_, roster_);
   for (Time began = scheduler_.now();;) {
+    if (source_.own_id() == 0 && scheduler_.defends("a-pioneer-says-where-it-is"))
+      co_await voters.find_the_pioneer();
     const std::optional<DiskSet> owed = co_await voters.look(listens_to_the_first());
     const Time now = scheduler_.now();
     // A peer that votes on disks that have been caught has yet to hear of that.
@@ -246,7 +259,8 @@ Task<> Probation::find_out() {
 
 // This only saves work: each peer would repeat a check that is still owed, and each ballot would
 // wait for it. One sick array must not hold up the leases on the others.
-Task<> Probation::await_quick_drains() {
+Task<> Probation::await_quick_drains() const {
+  if (!has_every_record_) co_return;
   const auto lost = [this] { return roster_.hidden().lost_claims(); };
   co_await disks_.changed().until(
       [&] { return (lost().undrained & disks_.taking_writes()).none(); },
@@ -262,15 +276,20 @@ Task<bool> Probation::account_for_every_host() {
       co_await scheduler_.sleep_until(last_death() + time_for_a_restore(disks_.timers()));
     co_return true;
   }
-  if (saw_a_sign_) {
-    co_await disks_.changed().until([this] {
-      return disks_.is_majority(disks_.audited(false)) && !disks_.is_majority(caught());
-    });
-    list_the_shown();
+  if (!saw_a_sign_ && !scheduler_.defends("newcomers-wait-for-a-voter")) co_return true;
+  co_return shown_.empty() &&
+      (has_a_head_start() || !scheduler_.defends("idle-disks-may-hide-hosts"));
+}
+
+bool Probation::has_a_head_start() {
+  const Time asked = scheduler_.now();
+  if (const TakeHeadStart take = std::exchange(take_head_start_, nullptr)) {
+    if (const std::optional<Duration> age = take(disks_.cluster().id))
+      head_start_ends_ = scheduler_.defends("a-head-start-ends")
+                             ? asked - *age + disks_.claim_span().fence
+                             : kNever;
   }
-  if (saw_a_sign_ || scheduler_.defends("newcomers-wait-for-a-voter"))
-    co_await roster_.changed().until([this] { return have_all_shown_left(); });
-  co_return true;
+  return scheduler_.now() < head_start_ends_;
 }
 
 void Probation::list_the_shown() {
@@ -278,12 +297,9 @@ void Probation::list_the_shown() {
   for (const HostId id : roster_.live_ids()) shown_[id] = roster_.record(id).stamp.epoch;
 }
 
-// A verdict will not do: a host that the copies lack may have a longer span.
 bool Probation::have_all_shown_left() const {
-  return std::ranges::all_of(shown_, [this](const auto& host) {
-    return roster_.record(host.first).left ||
-           (!roster_.in_use(host.first) && !scheduler_.defends("no-verdict-ends-a-newcomers-wait"));
-  });
+  return std::ranges::all_of(shown_,
+                             [this](const auto& host) { return roster_.record(host.first).left; });
 }
 
 // After a brief break verdicts go on. If the disks lost pulses, one came that much too early.
@@ -315,8 +331,10 @@ Task<> Probation::outlast_every_host(Traces& saved) {
   scheduler_.reached("probation: outlasted the hosts that the disks showed");
   if (roster_.is_on_probation() && scheduler_.defends("newcomers-follow-the-wall-clock"))
     follow_wall_clock(disks_, roster_);
-  if (roster_.are_many() && roster_.size() > Voters::kMostIdsOfASmallFleet) {
-    const Duration turn = stagger(scheduler_, roster_.live_ids().size(), kLastTurn);
+  // Nothing shows how many hosts wait for an ID, but for those that ran before.
+  const size_t hosts = std::max(roster_.live_ids().size(), shown_.size());
+  if (Roster::are_many(hosts) && roster_.size() > Voters::kMostIdsOfASmallFleet) {
+    const Duration turn = stagger(scheduler_, hosts, kLastTurn);
     co_await disks_.changed().until([this] { return Voters::is_first(roster_, source_.own_id()); },
                                     reset_by() + turn);
   }
@@ -346,6 +364,15 @@ Task<> Probation::admit_newcomer() {
     }
   }
   roster_.end_probation();
+}
+
+// Hosts that still wait read the table before this one had an ID.
+Task<> Probation::announce_pioneer() {
+  co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
+  if (!has_every_record_ || !scheduler_.defends("a-pioneer-says-where-it-is")) co_return;
+  Marks marks;
+  marks.set_pioneer(source_.own_id(), roster_.clock().next());
+  roster_.board().post(marks);
 }
 
 void follow_wall_clock(const Disks& disks, Roster& roster) {

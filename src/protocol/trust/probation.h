@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/notebook.h"
+#include "protocol/trust/head_start.h"
 #include "protocol/trust/saved_records.h"
 
 namespace tenure {
@@ -16,12 +17,12 @@ namespace tenure {
 // - on a *sign* of a restore: most disks have broken their connections, or have been caught losing
 //   writes. A quick restart of the daemon is a sign only if there is one disk.
 //
-// Meanwhile it casts no ballot. After a sign it also trusts no disk, whatever audits and vouchers
-// say. The first of these ends it:
+// Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
+// audits and vouchers say. The first of these ends it:
 //
 // - A peer that votes has renewed twice.
-// - Every host is accounted for: it has checked in, left, or been found dead. If the copies may
-//   lack whole hosts, it must have left.
+// - Every host is accounted for: it has checked in, left, or been found dead. That will not do if
+//   the copies may lack whole hosts, as a newcomer's may, unless it has the head start.
 // - A fence time has passed, so each host has renewed or has been reset.
 //
 // The last two also need the records that the hosts' pulses name. A host that died may have held
@@ -39,7 +40,7 @@ class Probation {
   Probation(Disks& disks, Roster& roster, Notebook& notebook, Source source);
 
   // Call one of these once. The last daemon's disks still answered at `renewed`.
-  void start();
+  void start(TakeHeadStart take_head_start);
   void resume(Time renewed);
 
   // The disks that this host has caught losing writes, until a majority has their marks.
@@ -51,6 +52,12 @@ class Probation {
   // Whether this host may go by what it reads, and whether its peers may take its word for that.
   bool is_served() const { return !is_open_ || has_every_record_; }
   bool is_over() const { return !is_open_ && !roster_.is_on_probation(); }
+  // Restored disks can show a running host's ID as free.
+  bool forbids_a_claim() const {
+    return !is_served() && scheduler_.defends("no-claim-on-probation");
+  }
+  // For the drain checks that this host owes by its own findings.
+  Task<> await_quick_drains() const;
 
  private:
   enum class Sign { kBriefBreak, kOutage, kLoss };
@@ -61,6 +68,7 @@ class Probation {
                     silent_since_, lost_claims_.ended_by, lost_claims_.undrained, was_brief_);
   }
   void note();
+  void run();
 
   Task<> keep_watching();
   void look_for_an_outage();
@@ -76,14 +84,15 @@ class Probation {
   void take_word(DiskSet owed);
   bool listens_to_the_first() const;
   Task<> find_out();
-  Task<> await_quick_drains();
   Task<bool> account_for_every_host();
+  bool has_a_head_start();
   void list_the_shown();
   bool have_all_shown_left() const;
   Time last_death() const;
   DiskSet undrained_for_the_dead() const;
   Task<> outlast_every_host(Traces& saved);
   Task<> admit_newcomer();
+  Task<> announce_pioneer();
 
   Time reset_by() const { return since_ + disks_.longest_span().fence_with_drift(); }
   Time last_connected(DiskSet among) const;
@@ -112,13 +121,13 @@ class Probation {
   DiskSet caught_before_;
   DiskSet reconnected_;  // And not audited since.
   std::array<uint64_t, kMaxDisks> sessions_seen_{};
-  std::map<HostId, Epoch> shown_;  // The hosts that seemed to run as it began.
+  std::map<HostId, Epoch> shown_;    // The hosts that seemed to run as it began.
+  TakeHeadStart take_head_start_;    // Null once it has been asked.
+  std::optional<uint64_t> pioneer_;  // As the marks showed when it began.
+  Time head_start_ends_ = kLongAgo;
   Tasks serving_;
   Tasks tasks_;
 };
-
-// Held for the length of a repair, so that two never overlap. A newcomer may bid for it at once.
-inline constexpr std::string_view kRepairLease = "tenure: disk repair";
 
 // If no host runs, the disks may have forgotten the last generations: see wall_floor.h.
 void follow_wall_clock(const Disks& disks, Roster& roster);

@@ -23,7 +23,7 @@ class Recovery {
   Recovery(Disks& disks, Roster& roster, Notebook& notebook);
 
   // Call one of these once: see Probation.
-  void start() { probation_.start(); }
+  void start(TakeHeadStart take_head_start) { probation_.start(std::move(take_head_start)); }
   void resume(Time renewed);
   const Probation& probation() const { return probation_; }
 

@@ -13,8 +13,18 @@ constexpr HostId kIdsInALook = 16;
 // Hosts that have not proved to vote after so many renewals make way for others.
 constexpr int kRenewalsInATurn = 3;
 constexpr int kLooksInATurn = 3;
+constexpr size_t kMostPioneers = 4;
 
 }  // namespace
+
+Task<> Voters::find_the_pioneer() {
+  const Board& board = roster_.board();
+  if (pioneers_.size() == kMostPioneers) co_return;
+  co_await roster_.read({disks_.layout().marks()}, From::kOne);
+  const HostId id = board.marks().pioneer_id();
+  if (id != 0 && id <= disks_.layout().host_ids && std::ranges::count(pioneers_, id) == 0)
+    pioneers_.push_back(id);
+}
 
 Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
   // Hosts that died just before this one started look no older than the rest until then. A fleet
@@ -23,6 +33,10 @@ Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
       !disks_.layout().has_cache() && !roster_.live_ids().empty() && disks_.slow().none())
     co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kOne, Lane::kHint});
   choose_hosts(at_the_first);
+  for (const HostId id : pioneers_) {
+    if (std::ranges::count(watched_, id) == 0) watched_.push_back(id);
+  }
+  std::ranges::sort(watched_);
   if (watched_.empty()) co_return std::nullopt;
   const Layout& layout = disks_.layout();
   Ranges ranges;

@@ -17,6 +17,8 @@ class Voters {
   // Reads a few hosts' pulses from every disk: those of the first IDs, or else others by turns.
   // If some have proved to vote, returns the disks that they all have yet to drain.
   Task<std::optional<DiskSet>> look(bool at_the_first);
+  // Later looks take in the host that the marks name, which may have joined since any audit.
+  Task<> find_the_pioneer();
 
   static bool is_first(const Roster& roster, HostId id);
   // As a fleet boots, each host knows of only a few of the others.
@@ -31,6 +33,7 @@ class Voters {
   Roster& roster_;
   Scheduler& scheduler_ = disks_.scheduler();
   std::vector<HostId> watched_;
+  std::vector<HostId> pioneers_;
   Time turn_ends_ = kLongAgo;
   size_t turns_ = 0;
   int looks_left_ = 0;

@@ -13,9 +13,9 @@ TEST(LateLeaps, AreNotMadeBesideAHostThatJoinedDuringTheWait) {
   const HostId free = cluster.unused_id();
   for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
   cluster.world.context().wall_errors[kRival] = std::chrono::years(5);
-  cluster.world.start(kRival, {.host_id = own});
-  cluster.wait(5s);
   cluster.world.start(kHolder, {.host_id = free});
+  cluster.wait(1s);
+  cluster.world.start(kRival, {.host_id = own});
   ASSERT_TRUE(cluster.joins(kHolder));
   const SectorNo record = cluster.layout().record(free);
   const Generation before =

@@ -22,19 +22,5 @@ TEST_P(RestoredMajority, ABriefBreakHidesNoRenewalThatEndsALongCut) {
   EXPECT_TRUE(cluster.reset_at(kHolder));
 }
 
-// The copies show only the holder's last life, and its new ID as free.
-TEST_P(RestoredMajority, AnIdThatTheCopiesShowAsFreeIsNotTakenTwice) {
-  cluster.kill_host(kRival);
-  cluster.wait(1min);
-  take_copies();
-  const HostId id = cluster.unused_id();
-  cluster.reboot(kHolder, {.host_id = id});
-  ASSERT_TRUE(cluster.joins(kHolder));
-  cluster.wait(1min);
-  restore();
-  cluster.world.start(kRival, {.host_id = id});
-  EXPECT_FALSE(cluster.joins(kRival, 3min));
-}
-
 }  // namespace
 }  // namespace tenure::sim

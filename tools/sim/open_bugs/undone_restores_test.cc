@@ -6,10 +6,12 @@ namespace tenure::sim {
 namespace {
 
 TEST(UndoneRestores, BringBackNoHeirThoughAWallClockIsWrong) {
-  Stage cluster({.hostility = kHostile});
+  constexpr HostNumber kVoter = 3;  // It ends the witness's probation.
+  Stage cluster({.hosts = 4, .hostility = kHostile});
   const HostId id = cluster.unused_id();
   cluster.kill_host(kHolder);
   cluster.kill_host(kRival);
+  cluster.kill_host(kVoter);
   const std::array old{cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
   cluster.world.start(kHolder, {.host_id = id});
   cluster.wait(1min);
@@ -25,6 +27,7 @@ TEST(UndoneRestores, BringBackNoHeirThoughAWallClockIsWrong) {
   cluster.world.context().wall_errors[kRival] = -2h;
   cluster.world.start(kRival, {.host_id = id});
   cluster.acquire(kRival, "vm", 5min);
+  cluster.world.start(kVoter);
   cluster.wait(2min);
   cluster.hide(kRival, {kA});
   cluster.swap_disk(kA, later_a);

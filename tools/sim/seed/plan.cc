@@ -80,6 +80,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   if (plan.rare && plan.forgetting && random.chance(0.3)) plan.setup.disks = 5;
   plan.dense = seed >= kFirstDenseSeed && !plan.drills;
   if (random.chance(0.5)) add_a_cache(random, plan.setup);
+  plan.setup.head_start = plan.setup.seed % 4 != 3;
   return plan;
 }
 

@@ -3,6 +3,7 @@
 
 #include "protocol/layout/notices.h"
 #include "sim/stories/rings.h"
+#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
@@ -80,7 +81,6 @@ void expect_no_blind_grant(Flaw flaw) {
   const Layout layout = cluster.layout();
   cluster.kill_host(kHolder);
   cluster.wait(2min);
-  // If it died, the holder would serve a probation.
   cluster.world.boot(kRival)->stop();
   cluster.wait(10s);
   const Storage old_b = cluster.contents(kB);
@@ -88,6 +88,7 @@ void expect_no_blind_grant(Flaw flaw) {
   cluster.fail_sectors({kHolder}, {kA, kB, kC}, notice_pages(cluster), kLong);
   if (flaw != Flaw::kDoorAndSlot) cluster.fail_sectors({kHolder}, {kC}, layout.doors(id), kLong);
   cluster.world.start(kHolder, {.host_id = id});
+  cluster.wait_for_claim(kHolder);
   ASSERT_THAT(cluster.acquire(kHolder, "vm", 10s), granted());
   const Epoch epoch = cluster.world.boot(kHolder)->daemon().node().vitals().epoch;
   cluster.hide(kHolder, {kB}, kLong);
@@ -199,8 +200,10 @@ TEST(BlindTrust, IsToldOfAnEpochThatOnlyOneDiskStillShows) {
 // It may have the only copy of what another disk forgot.
 TEST(BlindTrust, IsNotResortedToForADiskThatIsOnlySlow) {
   Stage cluster({.hosts = 1});
+  cluster.kill_host(kHolder);
+  ASSERT_TRUE(Maintainer(cluster.world, kHolder, {}).await());  // For its head start.
   cluster.slow({kC}, {.latency = 2s}, kLong);
-  cluster.reboot(kHolder);
+  cluster.world.start(kHolder);
 
   EXPECT_TRUE(cluster.joins(kHolder, 30s));
 }
@@ -229,6 +232,7 @@ TEST(HiddenRecord, IsStillDrainedForWhenItIsReplacedUnderAWinningClaim) {
   };
   ASSERT_TRUE(cluster.world.run_until(has_won, 10s));
   cluster.world.start(kHolder, {.host_id = id});
+  cluster.wait_for_claim(kHolder);
   ASSERT_TRUE(cluster.joins(kHolder, 1s));
   EXPECT_THAT(cluster.await(call), granted());
   EXPECT_GE(call.returned, stall_ends + kQuickestDrain);

@@ -28,13 +28,14 @@ TEST(BootingCrowd, JoinsWithNoAuditAndSoonVotes) {
   // As tenured does. That sector is filler, which has no checksum.
   for (HostNumber host = 60; host < 120; ++host)
     cluster.world.start(host, {.follows_cordons = true});
-  ASSERT_TRUE(cluster.start_all(2s));
+  cluster.wait(100ms);  // An audit would be over by now.
   const auto has_no_audit = [&](HostNumber host) {
     const Vitals vitals = cluster.world.boot(host)->daemon().node().vitals();
     return vitals.disks.at(kA).status.state == DiskState::kUnverified;
   };
   EXPECT_GT(std::ranges::count_if(cluster.world.all_hosts(), has_no_audit), 15);
-  cluster.wait(7s);
+  ASSERT_TRUE(cluster.start_all(3s));
+  cluster.wait(4s);
   for (HostNumber host = 60; host < 120; ++host) {
     const Instant asked = cluster.now();
     EXPECT_THAT(cluster.acquire(host, std::to_string(host)), granted());
@@ -50,9 +51,10 @@ TEST(BootingCrowd, JoinsWithNoAuditThoughADiskIsLate) {
     cluster.wait(late_from);
     cluster.stall({kC}, 6s);
     cluster.wait(6s);
+    cluster.wait(100ms);  // An audit would be over by now. A voucher may come before the join.
     std::set<HostNumber> joined_with_no_audit;
-    for (const Instant end = cluster.now() + 5s; cluster.now() < end; cluster.wait(100ms)) {
-      for (const HostNumber host : world.members()) {
+    for (const Instant end = cluster.now() + 4900ms; cluster.now() < end; cluster.wait(100ms)) {
+      for (const HostNumber host : world.all_hosts()) {
         const Vitals vitals = world.boot(host)->daemon().node().vitals();
         if (vitals.disks.at(kA).status.state == DiskState::kUnverified)
           joined_with_no_audit.insert(host);

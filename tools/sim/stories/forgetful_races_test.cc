@@ -51,11 +51,15 @@ TEST(ForgetfulRace, ADoorThatADiskReopenedGivesNoSecondWinner) {
       cluster.cut({1}, {0}, Cut::kHoldReplies, 2500ms);
       cluster.cut({1}, {1}, Cut::kHoldReplies, 1s);
     });
-    world.start(1, {.host_id = id});
-    cluster.wait(300ms);
-    cluster.when(0, Moment::kArm, [&](DiskNumber) { cluster.cut({0}, {2}, Cut::kErrors, 5s); });
-    world.start(0, {.host_id = id});
-    cluster.wait(300ms);
+    // Both end their probation on the same pulse, and host 0 is 300 ms behind from then on.
+    cluster.when(0, Moment::kArm, [&](DiskNumber) {
+      cluster.cut({0}, {2}, Cut::kErrors, 5300ms);
+      cluster.freeze(0, Part::kDaemon, 300ms);
+    });
+    cluster.wait_for_renewal(2);
+    for (const HostNumber host : {0, 1}) world.start(host, {.host_id = id});
+    cluster.wait_for_claim(1);
+    cluster.wait(600ms);
     ASSERT_EQ(cluster.id_of(0), id);
 
     cluster.cut({1}, {0}, Cut::kHoldRequests, 2200ms);

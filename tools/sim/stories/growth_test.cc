@@ -210,6 +210,7 @@ class FullCluster : public testing::Test {
     EXPECT_TRUE(Maintainer(cluster.world, 0, {.most_ids = 40, .hosts = 3}).await());
     for (HostNumber host = 0; host < 5; ++host) {
       cluster.world.start(host);
+      cluster.wait_for_claim(host);
       EXPECT_TRUE(cluster.joins(host, 1s));
     }
   }

@@ -42,28 +42,5 @@ TEST(HonestTwins, OfAHostOnSnapshotsGoOnAlone) {
   EXPECT_EQ(cluster.resets(), 0);
 }
 
-// For open_bugs/restored_majorities_test.cc and journal/bugs/Q1.md: A6. Every host has lost power.
-TEST(HonestTwins, OfAFreeIdOnCopiesJoinAtOnce) {
-  Stage cluster({.hosts = 2});
-  cluster.wait(1min);
-  const HostId id = cluster.unused_id();
-  for (const HostNumber host : {kHolder, kRival}) cluster.kill_host(host);
-  cluster.world.start(kRival, {.host_id = id});
-  EXPECT_TRUE(cluster.joins(kRival, 5s));
-}
-
-// The same with no power loss, after which A6 would allow 55 s.
-TEST(HonestTwins, OfAFreeIdOnCopiesJoinWhileTheOthersAreCutOff) {
-  Stage cluster({.hosts = 2});
-  cluster.kill_host(kRival);
-  cluster.wait(1min);
-  const HostId id = cluster.unused_id();
-  cluster.hide(kHolder, {kA, kB, kC}, 30s);
-  cluster.world.start(kRival, {.host_id = id});
-  EXPECT_TRUE(cluster.joins(kRival, 5s));
-  cluster.wait(1min);
-  EXPECT_EQ(cluster.resets(), 0);
-}
-
 }  // namespace
 }  // namespace tenure::sim

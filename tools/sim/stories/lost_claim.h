@@ -24,10 +24,12 @@ inline void expect_a_new_epoch_of(HostId id, Stage& cluster, const std::function
   const auto epoch_of = [&](HostNumber host) {
     return cluster.world.boot(host)->daemon().node().vitals().epoch;
   };
-  cluster.hide(kWitness, {kA, kB}, 15s);
-  const Storage old_b = cluster.contents(kB);
   cluster.cut({kHolder}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
   cluster.world.start(kHolder, {.host_id = id});
+  cluster.wait_for_claim(kHolder);
+  const Storage old_b = cluster.contents(kB);
+  // It has just renewed, and must ride out its cut, or A is down for everyone.
+  cluster.hide(kWitness, {kA, kB}, 15s);
   ASSERT_TRUE(cluster.joins(kHolder, 1s));
   const Epoch first = epoch_of(kHolder);
   cluster.kill_host(kHolder);
@@ -47,8 +49,6 @@ inline void expect_a_new_epoch(Stage& cluster, const std::function<void()>& hind
   cluster.kill_host(kRival);
   if (!hidden.empty()) cluster.hide(kRival, hidden);
   cluster.wait(2min);
-  // The witness must ride out its cut, or A is down for everyone.
-  cluster.wait_for_renewal(kWitness);
   expect_a_new_epoch_of(id, cluster, hinder);
 }
 

@@ -56,7 +56,6 @@ TEST_P(RestoredMajority, ANewcomersNextDaemonWaitsToo) {
   ASSERT_THAT(ask(kHolder, {}), granted());
   restore(20s);
   cluster.world.start(kRival);
-  ASSERT_TRUE(cluster.joins(kRival, 5s));
   cluster.wait(2s);
   cluster.kill_daemon(kRival, 10ms);
   cluster.wait(2s);
@@ -117,7 +116,7 @@ TEST(Newcomer, IsGrantedWithinTwoRenewalsOfARunningPeer) {
     cluster.wait(1min);
     cluster.world.start(kRival);
     const Instant started = cluster.now();
-    ASSERT_TRUE(cluster.joins(kRival, 200ms));
+    cluster.wait(200ms);
     EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
     EXPECT_LT(cluster.now() - started, 2500ms);
   }
@@ -129,7 +128,7 @@ TEST(Newcomer, SaysWhyItWaitsAfterAPowerLoss) {
   for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
   cluster.world.start(kRival, {.host_id = id});
   const Instant started = cluster.now();
-  ASSERT_TRUE(cluster.joins(kRival, 200ms));
+  cluster.wait(200ms);
   EXPECT_THAT(cluster.acquire(kRival, "vm").reason, HasSubstr("has just started"));
   EXPECT_THAT(cluster.acquire(kRival, "vm", 1min), granted());
   EXPECT_LT(cluster.now() - started, kFailover);

@@ -74,6 +74,7 @@ TEST_P(RestoredTogether, SoDoesThatOfAHolderThatNoCopyShows) {
   take_copies();
   cluster.wait(5s);
   cluster.world.start(kHolder);
+  cluster.wait_for_claim(kHolder);
   if (GetParam() == 1) ASSERT_TRUE(cluster.joins(kHolder));
   cluster.hide(kRival, cluster.world.all_disks(), 5s);
   ASSERT_THAT(ask(kHolder, {.wait = 4s, .write_every = 100ms}), granted());

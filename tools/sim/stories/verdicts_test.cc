@@ -126,16 +126,16 @@ TEST(Verdicts, ANewcomerNeitherShowsNorWaitsForALongDeadHolder) {
   cluster.wait(1min);
 
   cluster.reboot(kRival);
-  ASSERT_TRUE(cluster.joins(kRival, 1s));
+  cluster.wait(1s);
   EXPECT_FALSE(cluster.holder_of("vm", kRival));
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
 
   // With no peer left, it waits only for its own probation.
   cluster.kill_host(kWitness);
   cluster.reboot(kRival);
-  ASSERT_TRUE(cluster.joins(kRival, 1s));
+  cluster.wait(1s);
   EXPECT_FALSE(cluster.holder_of("other", kRival));
-  EXPECT_THAT(cluster.acquire(kRival, "other", kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, "other", kFailover - 1s), granted());
 }
 
 TEST(Verdicts, ALateRequestDoesNotRestartTheWaitAndALiveHolderCausesNone) {

@@ -18,11 +18,17 @@ Boot::Boot(Context& context, BootName name, std::deque<Array>& arrays, BootOptio
 }
 
 Daemon& Boot::add_daemon() {
+  const auto take_head_start = [this](ClusterId id) -> std::optional<Duration> {
+    const auto given = context_.head_starts.extract(id);
+    if (!given) return std::nullopt;
+    return context_.now() - given.mapped();
+  };
   return daemons_.emplace_back(context_, name_, clock_, arrays_, fence_,
                                NodeConfig{.host_name = options_.name,
                                           .host_id = options_.host_id,
                                           .demands_identities = options_.demands_identities,
-                                          .follows_cordons = options_.follows_cordons},
+                                          .follows_cordons = options_.follows_cordons,
+                                          .take_head_start = take_head_start},
                                [this] { stop_holders(); });
 }
 

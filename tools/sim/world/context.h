@@ -80,6 +80,8 @@ struct Context {
   std::map<HostNumber, Duration> wall_errors;  // How far ahead each host's wall clock is.
   DiskSet destroyed;                           // Arrays that will never write again.
   std::set<std::string> ordered_to_reset;      // By host name.
+  std::map<uint64_t, Instant> head_starts;     // By cluster ID. The first host to ask gets one.
+  std::set<std::string_view> defences_off;
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;
 

@@ -59,6 +59,9 @@ class Maintainer {
   }
 
   Task<> run(MaintenanceOptions options) {
+    options.give_head_start = [this](ClusterId id) {
+      if (world_.setup().head_start) world_.context().head_starts[id] = world_.now();
+    };
     result_ = co_await maintain(runtime_.scheduler(), runtime_.disks(), std::move(options));
     note(*result_ ? "done" : result_->error().reason);
     runtime_.process().emit([this] { kill(); });

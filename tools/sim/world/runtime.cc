@@ -73,7 +73,7 @@ bool Runtime::defends(std::string_view defence) const {
     std::istringstream words(names != nullptr ? names : "");
     return std::set<std::string, std::less<>>(std::istream_iterator<std::string>(words), {});
   }();
-  return !off.contains(defence);
+  return !off.contains(defence) && !context_.defences_off.contains(defence);
 }
 
 bool Runtime::logs(LogLevel level) const {

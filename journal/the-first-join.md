@@ -1,0 +1,23 @@
+# The first join
+
+## The problem
+
+A host that found no peer joined and voted at once. Restored disks can look just so while a holder runs: [S1](bugs/S1.md). A host that did wait still claimed an ID meanwhile, which could be that holder's: [Q1](bugs/Q1.md).
+
+## The choice
+
+No host claims an ID before its [probation](one-probation.md) ends, and empty disks no longer end it. `model/first_join.pml` has the rules.
+
+| Option | Outcome |
+| --- | --- |
+| Hold back only ballots | Not built. A rival that takes the holder's ID writes over its record. |
+| Withhold a newcomer's trust, as after a sign | Not built. Its verdicts would begin only after the wait, and a crowd claims with no trust. |
+| Hold back the claim | Chosen. Verdicts and their drain checks overlap the wait, so a power loss still costs one fence time. |
+| Wait at a cluster's first join too | Needless for one host. For a fence time after the headers are written, no host can have joined by itself, so one may go ahead. |
+| Keep that head start on the disks, or go by the header's date | Not built. A copy would give it to a second host. It is a file in the memory of the machine that wrote the headers, and the daemon that unlinks it has it. |
+| Have waiting hosts read the table to find the first that joins | Not built. 800 hosts would each read 0.5 MiB, again and again. That *pioneer* puts its ID in the marks instead, which are one sector. |
+| Let `disk repair` claim an ID early | Not built, as it reopens Q1. A host that has joined now never waits to repair, so its exemption from the probation is gone: [K103](bugs/K103.md). |
+
+## What it costs
+
+If a disk that its peers need is lost in a host's first two renewals, it cannot repair it before they are reset. That was so already if the disk was lost before it started.
