@@ -29,3 +29,18 @@ The simulator records no fault for a daemon that is killed for good, so those re
 
 Under `fair`, that row's p99 after the trouble is either about 25 ms or 0.6 to 2.6 s, against a limit of 100 ms, and unrelated changes tip it. In the bad case some hosts grant nothing until 6 s after the arrays recover. [R601](bugs/R601.md) has the cause.
 The comparers' longest step was tried at 7, 64 and 251. The row failed with the first and passed with the others, and that is why it is 64.
+
+## Only for a crowd
+
+Those early exceptions caused [most of the soak's resets](bugs/R322.md). These are the failovers of 100 hosts on two arrays of the least capacity, with five or six seeds. The limit is 60 s.
+
+| With a disk missing, pulses thin | Failover |
+| --- | --- |
+| As soon as the rest are slow | 48 to 58 s |
+| Never | 79 to 123 s |
+| Only while work gives way to a takeover | 66 to 74 s |
+| Only to one in 2 s | 62 to 81 s |
+| To one in 2 s, and fully during a takeover | 56 to 66 s |
+| Once a queue has stayed over 1.2 s. Chosen. | 50 to 53 s |
+
+Thinning only after two slots were lost made `one-away` take 50 s. Waiting for a long queue there too, with a disk missing and a write failed, made it 44.4 s.

@@ -27,7 +27,8 @@ A language model that did not write that change checked it:
 
 After an error a host replaces its NBD connection, and uses the new one only once a read on its idle connection has succeeded, so it needs three turns.
 Taking an error there for an answer saved two. The test still reset a host, and that change gave two holders ([T79](T79.md)), so it was undone.
-The next thing to try is a spare connection that is proved beforehand, so that an abort costs no turn at all.
+[R321](R321.md) saves one turn. But two turns of 13 s leave only 8 s of the expiry, so an error may cost none.
+A spare connection would not do, as the first retry in a bout uses it up. The host would have to go on with the failed connection until its replacement is proved, and begin its drain check only then.
 
 ## Cost
 

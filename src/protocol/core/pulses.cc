@@ -301,7 +301,7 @@ Task<Pulses::Write> Pulses::await_a_write(size_t place) {
       co_await disks_.changed().wait(kNever);
     } else if (const Time verified = disks_[place].session_opened() + kSlowAnswer;
                slot_to_verify(place).value_or(next->slot) < next->slot && next->slot > 1 &&
-               verified > scheduler_.now()) {
+               verified > scheduler_.now() && verified < source_.expiry() - kTimeToRecover) {
       // One read's time is cheaper than a spare slot, which few hosts watch.
       co_await disks_.changed().wait(verified);
     } else if (const Time until = held_back_until(place); until > scheduler_.now()) {

@@ -45,17 +45,31 @@ Span SpanChoice::wanted() const {
 
 Duration SpanChoice::needed() const { return lengthened(pulses_.rationed_pause()).fence; }
 
+// In the present spell, or just before it.
+bool SpanChoice::has_met_a_crowd() const {
+  const auto was_crowded = [this](size_t d) {
+    return disks_[d].queue().was_crowded_after(slow_.since - kLongestRespite);
+  };
+  return (disks_.where(was_crowded) & pulses_.slow()).any() ||
+         !disks_.scheduler().defends("only-a-crowd-thins-pulses-early");
+}
+
 // The fleet agrees on a longer span only with every disk. And a slow disk that fails writes needs
-// its room for drain checks at once, while each pulse there risks a slot.
+// its room for drain checks at once, while each pulse there risks a slot. But rarer pulses cost 4 s
+// of what a host rides out, so it takes two of three: a missing disk, a failed write and a long
+// queue.
 bool SpanChoice::can_wait_for_a_span() const {
+  if (!disks_.timers().by_intent || !disks_.scheduler().defends("span-grows-before-pulses-thin"))
+    return false;
   const DiskSet draining = disks_.where([this](size_t d) {
     return disks_[d].has_stray_writes() && disks_[d].latency() > kQuickAnswer;
   });
-  if ((draining & pulses_.slow() & disks_.usable()).any()) return false;
+  if ((draining & pulses_.slow() & disks_.usable()).any() &&
+      (!disks_.is_everything(disks_.answering()) || has_met_a_crowd()))
+    return false;
   // If all the rest are slow, a takeover has no other room than what the pulses leave.
   const bool needs_room = is_slow_for_good() || (disks_.taking_writes() & ~pulses_.slow()).none();
-  if (needs_room && !disks_.is_everything(disks_.taking_writes())) return false;
-  return disks_.timers().by_intent && disks_.scheduler().defends("span-grows-before-pulses-thin");
+  return !needs_room || disks_.is_everything(disks_.taking_writes()) || !has_met_a_crowd();
 }
 
 // Rarer pulses spare a slow disk, but an outage may begin just before the next. So they are only as

@@ -231,6 +231,7 @@ void IoQueue::look_for_a_crowd(Duration delay, Time sent) {
   if (delay_ < kSlow) overloaded_until_ = kLongAgo;
   long_delays_since_ = delay > scaled(kCrowded) ? std::min(long_delays_since_, now) : kNever;
   if (sent < long_delays_since_) return;
+  crowding_seen_ = now;
   wary_until_ = now + scaled(kDefaultTimeToRenew);
   crowded_until_ = now + scaled(kLullEvery);
   if (delay > scaled(kOverloaded)) overloaded_until_ = now + scaled(kDefaultTimeToRenew);

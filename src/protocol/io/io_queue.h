@@ -73,6 +73,7 @@ class IoQueue {
   bool could_give_way() const;
   // Whether its queue has lately stayed over a second long.
   bool is_crowded() const { return scheduler_.now() < crowded_until_; }
+  bool was_crowded_after(Time time) const { return time < crowding_seen_; }
   // How long a new request would be held back, for a takeover or a lull.
   Duration backlog(Lane lane) const;
   // How long the slower requests have lately taken.
@@ -126,6 +127,7 @@ class IoQueue {
   Time long_delays_since_ = kNever;
   Time wary_until_ = kLongAgo;
   Time crowded_until_ = kLongAgo;
+  Time crowding_seen_ = kLongAgo;
   Time fleet_epoch_{};
   Time overloaded_until_ = kLongAgo;
   Cost ramp_ = 0;  // The window that slow start has reached.

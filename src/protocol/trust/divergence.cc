@@ -200,18 +200,22 @@ Task<> Divergence::keep_examining(size_t place) {
     const HostId id = witnesses.begin()->first;
     // The verdict may come during this read.
     const bool claimed = claim(id, place).has_value();
-    if (co_await lacks_what_is_claimed(id, place)) {
+    const auto is_withdrawn = [&] { return claimed && !claim(id, place); };
+    const bool lacks = co_await lacks_what_is_claimed(id, place);
+    // Once the peer has a verdict the disk votes again, though it may lack that peer's record.
+    if (lacks) roster_.hidden().note_bad_record();
+    const bool is_dead = claimed && !roster_.pulse(id).disowned[place] &&
+                         roster_.retired(id, roster_.pulse(id).stamp.epoch) &&
+                         scheduler_.defends("a-dead-host-is-no-witness");
+    if (lacks && !is_dead) {
       scheduler_.reached("divergence: a disk lacks a peer's pulse");
-      // Once the peer has a verdict the disk votes again, though it may lack that peer's record.
-      roster_.hidden().note_bad_record();
       if (!link.unshared()) split_by_[place] = roster_.pulse(id).clock;
       link.set_unshared_with(
           fmt::format("host {} (ID {})", in_quotes(roster_.record(id).host_name), id));
       changed_.notify();
       roster_.changed().notify();
-      co_await look_for_a_running_witness(place);
-      co_await roster_.changed().until([&] { return claimed && !claim(id, place); },
-                                       scheduler_.now() + kLookAgainEvery);
+      co_await unless(roster_.changed(), is_withdrawn, look_for_a_running_witness(place));
+      co_await roster_.changed().until(is_withdrawn, scheduler_.now() + kLookAgainEvery);
       continue;
     }
     std::erase_if(witnesses, [&](const auto& witness) {
