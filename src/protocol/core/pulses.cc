@@ -417,6 +417,17 @@ void Pulses::read_back() {
   disks_.changed().notify();
 }
 
+// A spare slot may next be read back days after the disk has caught up, and would show the same
+// loss as a new one.
+void Pulses::forget_slots_from_before_a_loss(size_t place) {
+  if (with_newest(place).none() || !scheduler_.defends("a-loss-is-reported-once")) return;
+  const Slots needed = covering(place);
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+    if (!needed[slot] && rings_[place].sessions[slot] != disks_[place].session())
+      progress_.disks[place].slots[slot] = {};
+  }
+}
+
 // Every pulse is read back before it is overwritten, so none covers up the loss of another.
 // A new connection is checked at once.
 Task<> Pulses::keep_checking(size_t place) {
@@ -425,6 +436,7 @@ Task<> Pulses::keep_checking(size_t place) {
   for (uint64_t checked = 0;;) {
     co_await disks_.changed().until(
         [&] { return link.session() != 0 && (ring.unchecked || link.session() != checked); });
+    if (link.stale()) forget_slots_from_before_a_loss(place);
     const Progress::Disk& noted = progress_.disks[place];
     const size_t next = next_slot(place, {}).value_or(0);
     const bool is_routine = link.session() == checked && noted.slots[next].is_known();

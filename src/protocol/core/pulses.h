@@ -131,6 +131,7 @@ class Pulses {
   Task<uint64_t> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
   Task<> regain_slots(size_t place);
+  void forget_slots_from_before_a_loss(size_t place);
   Task<> keep_checking(size_t place);
   Task<> check(size_t place, size_t first_slot);
 

@@ -423,17 +423,43 @@ Task<> Recovery::keep_listening() {
   }
 }
 
+// A check is dropped once another host's has succeeded.
 Task<> Recovery::keep_healing(size_t place) {
   const Link& link = disks_[place];
   const Duration patience = 10 * spread();
   for (;;) {
     co_await disks_.changed().until([&] { return link.stale(); });
+    Tasks checking;
+    checking.spawn(keep_checking_stale_disk(place, patience));
+    while (link.stale()) {
+      co_await scheduler_.sleep(kPollMarksEvery);
+      co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
+      roster_.board().mend();
+    }
+  }
+}
+
+// If a whole fleet checked at once, it would fill the arrays, and each host's posts would keep the
+// others from finding the board whole. A host with no ID may need the disk to get one.
+Duration Recovery::turn_to_check() const {
+  if (own_id_ == 0 || audits_first() || !scheduler_.defends("few-hosts-check-a-stale-disk"))
+    return 0us;
+  const auto hosts = static_cast<int64_t>(roster_.live_ids().size());
+  const Duration for_all = IoQueue::time_at_a_share(survey_of(disks_.layout()).sectors());
+  return stagger(scheduler_, hosts, for_all * hosts / roster_.size());
+}
+
+Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
+  const Link& link = disks_[place];
+  const auto is_due = [&] {
+    return link.stale() && link.session() != 0 &&
+           scheduler_.now() >= link.session_opened() + disks_.time_to_settle() + patience;
+  };
+  for (;;) {
     co_await scheduler_.sleep(kPollMarksEvery);
-    co_await roster_.read({disks_.layout().marks()}, {From::kOne, Lane::kHint});
-    roster_.board().mend();
-    if (!link.stale() || link.session() == 0 ||
-        scheduler_.now() < link.session_opened() + disks_.time_to_settle() + patience)
-      continue;
+    if (!is_due()) continue;
+    const auto needless = [&] { return !is_due(); };
+    if (co_await disks_.changed().until(needless, scheduler_.now() + turn_to_check())) continue;
     if (!co_await has_caught_up(place)) continue;
     scheduler_.reached("recovery: a stale disk caught up");
     scheduler_.log(LogLevel::kInfo, "disk {} has caught up", place);
@@ -454,7 +480,7 @@ Task<bool> Recovery::has_caught_up(size_t place) {
     return disks_.is_majority(disks & sound()) || disks_.is_everything(disks);
   };
   if (!is_enough(disks_.answering())) co_return false;
-  auto [reading, on_a_minority] = co_await compare_disks(Lane::kHint);
+  auto [reading, on_a_minority] = co_await compare_disks(audit_lane());
   if (!is_enough(reading.answered())) co_return false;
   // Until then, a second loss could take the only copy of a running host's record.
   co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);

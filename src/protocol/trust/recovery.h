@@ -88,6 +88,8 @@ class Recovery {
   Task<> mark_stale(size_t place);
   Task<> keep_listening();
   Task<> keep_healing(size_t place);
+  Duration turn_to_check() const;
+  Task<> keep_checking_stale_disk(size_t place, Duration patience);
   Task<bool> has_caught_up(size_t place);
   Task<bool> all_heard_of_replacement(size_t place);
   Duration spread() const;
