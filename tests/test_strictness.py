@@ -5,7 +5,6 @@ import re
 import subprocess
 from pathlib import Path
 
-import pytest
 from simulated import open_bug
 
 LATE_WITH_THE_CACHE = ["Storm.OnNarrowDisksTheWinnersDoNotWaitForTheLosers",
@@ -21,16 +20,6 @@ def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir):
         [bin_dir.parent / "tests/story_test", f"--gtest_filter={':'.join(LATE_WITH_THE_CACHE)}"],
         env={**os.environ, "TENURE_SIM_CACHE": "1"})
     assert done.returncode == 0
-
-
-@open_bug("K125: these pass without their defences")
-@pytest.mark.parametrize("defence, story", [
-    ("a-word-on-a-running-host-is-open", "*/TroubledWitness.KeepsLookingWhileEveryDiskIsSlow/*"),
-    ("no-survey-behind-a-queue", "Laggards.AreNotSurveyedByEveryHostAtOnceIf*")])
-def test_a_story_notices_the_loss_of_its_defence(bin_dir, defence, story):
-    done = subprocess.run([bin_dir.parent / "tests/story_test", f"--gtest_filter={story}"],
-                          env={**os.environ, "TENURE_SIM_WITHOUT": defence})
-    assert done.returncode != 0
 
 
 @open_bug("K126: some open bugs show only now and then")

@@ -26,14 +26,16 @@ TEST(Laggards, APausedArrayCostsNoWaitAfterTwoSeconds) {
 }
 
 TEST(Laggards, AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy) {
-  Stage stage({.hosts = 40, .ids = 1200});
-  stage.slow({kA, kB, kC}, {.latency = 60ms}, kForGood);
-  stage.wait(30s);
-  stage.world.array(kA).take_io();
-  stage.stall({kB}, 4s);
-  stage.wait(4s);
-  const uint64_t survey = 2 * stage.layout().host_ids * kSectorBytes;
-  EXPECT_LT(stage.world.array(kA).take_io().read_bytes, 8 * survey);
+  for (const Duration latency : {40ms, 60ms}) {
+    Stage stage({.hosts = 40, .ids = 1200});
+    stage.slow({kA, kB, kC}, {.latency = latency}, kForGood);
+    stage.wait(30s);
+    stage.world.array(kA).take_io();
+    stage.stall({kB}, 4s);
+    stage.wait(4s);
+    const uint64_t survey = 2 * stage.layout().host_ids * kSectorBytes;
+    EXPECT_LT(stage.world.array(kA).take_io().read_bytes, 8 * survey) << latency.count();
+  }
 }
 
 TEST(Laggards, AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots) {

@@ -473,5 +473,17 @@ TEST_F(Replacement, AClaimThatBeganBeforeCannotWinOnTheOldDisk) {
   EXPECT_FALSE(shop.joins(kForgotten));
 }
 
+// A host that was frozen looks at the marks as it wakes. This one runs on, and has no such reason.
+TEST_F(Replacement, AClaimThatWasHeldUpMeanwhileCannotWinOnTheOldDisk) {
+  shop.reboot(kForgotten);
+  const Layout layout = shop.layout();
+  const Range nonces = Range::between(layout.nonce(1), layout.nonce(layout.host_ids) + 1);
+  shop.upon(kForgotten, {Moment::kArm, 1}, [&] { shop.hold_up(kForgotten, nonces); });
+  ASSERT_TRUE(shop.repair(kRival, kC, true));
+  shop.hide(kForgotten, {kB});
+  shop.let_go(kForgotten);
+  EXPECT_FALSE(shop.joins(kForgotten));
+}
+
 }  // namespace
 }  // namespace tenure::sim
