@@ -8,6 +8,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kTimeForAPulse = 5s;
+constexpr size_t kHostsAtOnce = 16;
 
 // Only a host that gets answers at that address, and does not use them, has the new LUN there.
 bool may_have_the_old_disk(const Pulse& pulse, size_t place) {
@@ -59,9 +60,16 @@ Task<Chore<std::optional<std::string>>> find_image(Disks& disks, Roster& roster,
                                                    size_t place) {
   const std::vector<std::string> every_lease;
   const auto ids = co_await hosts_concerned(disks, roster, areas, every_lease, false);
-  const auto leases = co_await read_directory(disks, roster, areas, every_lease, ids);
-  if (!leases) co_return setback(Setback::kUnavailable, leases.error());
-  const std::optional<std::string> lease = leases->writer_to(place);
+  std::optional<std::string> lease;
+  // One is enough, and a busy fleet's areas take minutes to read.
+  for (std::span rest(ids); !lease && !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), kHostsAtOnce));
+    rest = rest.subspan(some.size());
+    const auto leases =
+        co_await read_directory(disks, roster, areas, every_lease, {some.begin(), some.end()});
+    if (!leases) co_return setback(Setback::kUnavailable, leases.error());
+    lease = leases->writer_to(place);
+  }
   if (!lease && !may_miss_a_holder(disks, roster, place)) co_return std::nullopt;
   co_return lease.value_or("").empty() ? "an earlier holder" : in_quotes(*lease);
 }

@@ -17,6 +17,7 @@ constexpr Duration kShortestRest = 100ms;
 constexpr Duration kLongestRest = 4s;
 constexpr uint64_t kListenWhileLoadingOneIn = 3;
 constexpr size_t kFirstAuditors = 3;
+constexpr int kLooksAtTheBoard = 4;
 constexpr size_t kMostSecondSlots = 32;
 // An urgent read gets 256 sectors at a time from a disk that takes 2 s. This leaves some room.
 constexpr Duration kSlowestPerSector = 10ms;
@@ -74,8 +75,8 @@ Duration Recovery::spread() const { return scheduler_.random_up_to(kSpreadPerId 
 
 bool Recovery::audits_first() const {
   const std::vector<HostId>& live = roster_.live_ids();
-  const auto rank = static_cast<size_t>(std::ranges::find(live, own_id_) - live.begin());
-  return rank < std::min(live.size(), kFirstAuditors);
+  const std::span first = std::span(live).first(std::min(live.size(), kFirstAuditors));
+  return std::ranges::count(first, own_id_) > 0;
 }
 
 Lane Recovery::audit_lane() const {
@@ -91,18 +92,23 @@ bool Recovery::could_end_blindness() const {
   return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
 }
 
+// No voucher can spare the fleet its audits of a stale disk, which are void once it has caught up.
+bool Recovery::wants_an_audit() const {
+  if (first_audit_ == kNever) return true;
+  if (unaudited().none() && !could_end_blindness()) return false;
+  return (unproved() & sound()).any() || audit_lane() != Lane::kHint ||
+         !scheduler_.defends("few-hosts-audit-a-stale-disk");
+}
+
 // An audit is dropped once vouchers have made it needless, but for the first, which fills the
 // roster.
 Task<> Recovery::keep_auditing() {
   co_await disks_.changed().until([this] { return !disks_.puts_off_audit(); });
   for (;;) {
-    const auto wanted = [this] {
-      return unaudited().any() || could_end_blindness() || first_audit_ == kNever;
-    };
-    co_await disks_.changed().until(wanted);
+    co_await disks_.changed().until([this] { return wants_an_audit(); });
     Tasks auditing;
     auditing.spawn(audit_until_all_pass());
-    co_await disks_.changed().until([&] { return !wanted(); });
+    co_await disks_.changed().until([this] { return !wants_an_audit(); });
   }
 }
 
@@ -473,17 +479,16 @@ Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
 // Each write that the disk forgot is also on one of any majority of the sound disks.
 Task<bool> Recovery::has_caught_up(size_t place) {
   const uint64_t session = disks_[place].session();
-  const auto sound = [this] {
-    return disks_.where([this](size_t d) { return !disks_[d].stale(); });
-  };
   const auto is_enough = [&](DiskSet disks) {
     return disks_.is_majority(disks & sound()) || disks_.is_everything(disks);
   };
   if (!is_enough(disks_.answering())) co_return false;
+  std::optional<Disks::Hurry> hurry;
+  if (audits_first()) hurry.emplace(disks_);
   auto [reading, on_a_minority] = co_await compare_disks(audit_lane());
   if (!is_enough(reading.answered())) co_return false;
   // Until then, a second loss could take the only copy of a running host's record.
-  co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo);
+  co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo, audit_lane());
   // A host that starts once the marks are lifted has no sign of what these disks forgot.
   co_await disks_.changed().until([&] {
     const DiskSet undrained = roster_.hidden().lost_claims().undrained & disks_.answering();
@@ -493,10 +498,15 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   // A host that cannot join without this disk posts its notices once it has.
   if (!roster_.board().has_joined() && !disks_.is_majority(sound()))
     co_return disks_[place].session() == session;
-  co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
-  const Reading board = co_await roster_.read(disks_.layout().board(), From::kAll);
-  co_return board.answered()[place] && !roster_.board().lacking(place) &&
-      disks_[place].session() == session;
+  // A busy fleet's posts are often under way, and that is no reason to compare the disks again.
+  for (int look = 0; look < kLooksAtTheBoard; ++look) {
+    co_await scheduler_.sleep(100ms + 4 * disks_[place].delay());
+    const Reading board = co_await roster_.read(disks_.layout().board(), From::kEvery);
+    if (board.answered()[place] && !roster_.board().lacking(place))
+      co_return disks_[place].session() == session;
+    roster_.board().mend();
+  }
+  co_return false;
 }
 
 // A claim that began before the replacement has by now left a record, or failed.

@@ -62,12 +62,16 @@ class Recovery {
   DiskSet unaudited() const { return disks_.usable() & ~disks_.audited(false); }
   // Those, and the disks that are trusted only blind.
   DiskSet unproved() const { return disks_.usable() & ~disks_.audited(true); }
+  DiskSet sound() const {
+    return disks_.where([this](size_t d) { return !disks_[d].stale(); });
+  }
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
   Time next_blind_trust() const;
   bool audits_first() const;
   Lane audit_lane() const;
 
+  bool wants_an_audit() const;
   Task<> keep_auditing();
   Task<> audit_until_all_pass();
   Task<> audit();

@@ -97,7 +97,8 @@ Generation highest_saved(const Disks& disks, const Roster& roster, const Reading
   return highest;
 }
 
-Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from) {
+Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from,
+                         Lane lane) {
   Scheduler& scheduler = disks.scheduler();
   const Layout& layout = disks.layout();
   for (Backoff backoff(scheduler, kFirstLook, kSlowestLook); !traces.empty();) {
@@ -110,7 +111,7 @@ Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excus
       if (trace.door != 0) ranges.add(layout.doors(id));
     }
     add_records(add_notices(ranges, layout, ids), layout, ids);
-    const Reading reading = co_await roster.read(ranges, {From::kAll, Lane::kHint});
+    const Reading reading = co_await roster.read(ranges, {From::kAll, lane});
     const bool excused = reading.started() >= excused_from;
     std::erase_if(traces, [&](const auto& traced) {
       const auto& [id, trace] = traced;

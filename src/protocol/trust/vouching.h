@@ -33,7 +33,8 @@ Generation highest_saved(const Disks& disks, const Roster& roster, const Reading
 
 // Returns once each trace is on a majority. From `excused_from`, when the board has stood in for
 // them long enough, it waits only for the records of hosts that have no verdict.
-Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from);
+Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from,
+                         Lane lane = Lane::kHint);
 
 // Whether a majority shows every notice that this host knows of. It writes those that are lacking.
 Task<bool> has_posted_all(Disks& disks, Roster& roster, Lane lane);

@@ -34,6 +34,22 @@ TEST(Healing, IsNotTriedByAWholeFleetAtOnce) {
   EXPECT_LT(healing, bytes_read_in_a_minute() + stage.world.all_hosts().size() * survey);
 }
 
+// K107.
+TEST(Healing, IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile) {
+  Stage stage({.hosts = 40, .ids = 250});
+  const auto bytes_read_over_a_restart = [&](const Storage& contents) {
+    stage.world.array(kA).take_io();
+    stage.swap_disk(kB, contents);
+    stage.wait(30s);
+    return stage.world.array(kA).take_io().read_bytes;
+  };
+  stage.wait(1min);
+  const Storage backup = stage.contents(kB);
+  const uint64_t plain = bytes_read_over_a_restart(backup);
+  const uint64_t survey = survey_of(stage.layout()).sectors() * kSectorBytes;
+  EXPECT_LT(bytes_read_over_a_restart(backup), plain + 20 * survey);
+}
+
 TEST(Healing, FallsToTheOthersIfTheFirstHostsLackTheDisk) {
   Stage stage({.hosts = 8});
   stage.wait(1min);
@@ -44,6 +60,23 @@ TEST(Healing, FallsToTheOthersIfTheFirstHostsLackTheDisk) {
   ASSERT_TRUE(is_stale(stage, kB, hosts.back()));
   stage.wait(1min);
   EXPECT_FALSE(is_stale(stage, kB, hosts.back()));
+}
+
+// K107.
+TEST(Healing, OfAnEmptyDiskWaitsForNoListOfEveryLease) {
+  Stage stage({.hosts = 100, .ids = 125});
+  for (const HostNumber host : stage.world.all_hosts())
+    ASSERT_THAT(stage.acquire(host, fmt::format("vm-{}", host), 1min), granted());
+  stage.wait(1min);
+  stage.swap_disk(kB, stage.world.blank_disk());
+  stage.wait(10s);
+  const auto id_of = [&](HostNumber host) { return *stage.id_of(host); };
+  const auto [first, last] = std::ranges::minmax(stage.world.all_hosts(), {}, id_of);
+  ASSERT_THAT(stage.acquire(last, "newest"), granted());
+  for (const DiskNumber disk : {kA, kC})
+    stage.world.array(disk).hold_sectors(first, {{stage.layout().area(id_of(last))}, Traffic::kAll});
+  const Result<> repaired = stage.repair(first, kB);
+  EXPECT_TRUE(repaired) << repaired.error();
 }
 
 // R930. Errors make a host use its spare slots, once before the restore and once long after.
