@@ -24,11 +24,17 @@ class UsageWithOperands : public CLI::Formatter {
 
 void with_socket(CLI::App& command, Invocation& invocation,
                  std::function<int(const std::string&)> action) {
+  with_config(command, invocation,
+              [action = std::move(action)](const Config& config) { return action(config.socket); });
+}
+
+void with_config(CLI::App& command, Invocation& invocation,
+                 std::function<int(const Config&)> action) {
   const auto config = std::make_shared<Config>();
   add_config_option(command, *config);
   add_socket_option(command, *config, "The daemon's socket");
   command.callback([&invocation, config, action = std::move(action)] {
-    invocation.exit_code = action(config->socket);
+    invocation.exit_code = action(*config);
   });
 }
 

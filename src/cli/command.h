@@ -11,6 +11,7 @@
 #include "base/names.h"
 #include "base/result.h"
 #include "cli/messages.h"
+#include "config/config.h"
 #include "tenure/client.h"
 
 namespace tenure::cli {
@@ -41,6 +42,9 @@ void add_chores(CLI::App& app, Invocation& invocation);  // disk repair, leave a
 // `action` checks its arguments before it connects, so that bad usage never looks like an outage.
 void with_socket(CLI::App& command, Invocation& invocation,
                  std::function<int(const std::string&)> action);
+// The same, for an action that needs the other settings too.
+void with_config(CLI::App& command, Invocation& invocation,
+                 std::function<int(const Config&)> action);
 // It turns the messages on stderr into JSON too.
 void add_json_flag(CLI::App& command, const std::string& description = "Print JSON lines");
 // For a subcommand that takes nothing after "--".

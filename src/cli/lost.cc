@@ -6,8 +6,10 @@
 #include "base/in_quotes.h"
 #include "base/printable.h"
 #include "cli/command.h"
+#include "cli/path_names.h"
 #include "cli/status/status_json.h"
 #include "config/option.h"
+#include "images/leases.h"
 
 namespace tenure::cli {
 namespace {
@@ -69,10 +71,29 @@ int watch(Client& client, const std::vector<std::string>& names) {
   }
 }
 
-int forget(Client& client, const std::vector<std::string>& names) {
+// An image is listed by its identity, whichever path its holder gave.
+std::vector<std::string> with_their_images(std::vector<std::string> names, const Config& config) {
+  for (const Storage& storage : storage_of_names(names, config))
+    std::ranges::copy(identity_leases(storage), std::back_inserter(names));
+  return names;
+}
+
+// It is refused only if none of them is lost.
+Expected<> forget_any(Client& client, const std::vector<std::string>& leases) {
+  Expected<> done = client.forget(leases.front());
+  const auto has_failed = [](const Expected<>& result) {
+    return !result && result.error().code != ErrorCode::kOutdated;
+  };
+  for (size_t i = 1; i < leases.size() && !has_failed(done); ++i) {
+    if (Expected<> next = client.forget(leases[i]); next || has_failed(next)) done = next;
+  }
+  return done;
+}
+
+int forget(Client& client, const std::vector<std::string>& names, const Config& config) {
   int code = kOk;
   for (const std::string& name : names) {
-    Expected<> done = client.forget(name);
+    Expected<> done = forget_any(client, with_their_images({name}, config));
     if (!done) {
       done.error().lease = name;
       done.error().message = fmt::format("{}: {}", in_quotes(name), done.error().message);
@@ -83,13 +104,14 @@ int forget(Client& client, const std::vector<std::string>& names) {
   return code;
 }
 
-int lost(const std::string& socket, const CLI::App& command, const Invocation& invocation) {
-  const std::vector<std::string> names = lease_names(command, invocation.after_dashes);
+int lost(const Config& config, const CLI::App& command, const Invocation& invocation) {
+  std::vector<std::string> names = lease_names(command, invocation.after_dashes);
   const bool forgets = is_on(command, "--forget");
   if (forgets && names.empty()) throw CLI::ValidationError("--forget takes LEASE...");
-  Expected<Client> client = Client::connect(socket);
+  Expected<Client> client = Client::connect(config.socket);
   if (!client) return report(client.error());
-  if (forgets) return forget(*client, names);
+  if (forgets) return forget(*client, names, config);
+  names = with_their_images(std::move(names), config);
   if (is_on(command, "--watch")) return watch(*client, names);
   const Expected<LostList> list = client->lost({.names = names});
   if (!list) return report(list.error());
@@ -113,8 +135,8 @@ void add_lost(CLI::App& app, Invocation& invocation) {
       "  tenure lost --watch --json | jq -r 'select(.lost) | .name'\n"
       "  tenure lost --forget vm-1\n\n"
       "Exit status: 0 done, 69 if the disks cannot say, 76 if a lease to forget is not lost.");
-  with_socket(command, invocation,
-              [&](const std::string& socket) { return lost(socket, command, invocation); });
+  with_config(command, invocation,
+              [&](const Config& config) { return lost(config, command, invocation); });
 }
 
 }  // namespace tenure::cli

@@ -15,7 +15,7 @@ target_link_libraries(clients PUBLIC config images platform protocol wire
   PRIVATE PkgConfig::devmapper PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
-  images/bundle_taker.cc images/bundles.cc images/image_finder.cc images/image_question.cc
+  images/bundle_taker.cc images/bundles.cc images/image_finder.cc
   images/relays.cc
   main.cc rescuers.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
@@ -26,7 +26,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
   wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc
   wards/departure.cc)
-target_link_libraries(tenured PRIVATE clients config disk_list libtenure monitor watchdog)
+target_link_libraries(tenured PRIVATE image_question clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/shared_wait_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc

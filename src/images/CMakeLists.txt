@@ -8,3 +8,6 @@ target_link_libraries(images PUBLIC location PRIVATE md platform)
 
 tenure_test(images_test SOURCES failure_counts_test.cc network_disks_test.cc storage_test.cc
   LIBRARIES images)
+
+add_library(image_question STATIC image_question.cc)
+target_link_libraries(image_question PUBLIC images)

@@ -383,10 +383,6 @@ class Node::Impl {
       read = co_await read_status(leases, scope, status);
       co_return {};
     };
-    Tasks meanwhile;
-    // On slow disks only a whole status reads the cordons, in the time that the leases leave.
-    const bool cordons_wait = is_slowly_served();
-    if (cordons_ && !cordons_wait) meanwhile.spawn(cordons_->read_all());
     if (roster_) std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading());
     if (!read) {
       status.problem = trouble_with(disks_).value_or(
@@ -407,7 +403,8 @@ class Node::Impl {
       co_await cordons_->read_all();
       co_return {};
     };
-    if (cordons_ && cordons_wait && read && leases.empty())
+    // On slow disks only a whole status reads the cordons, in the time that the leases leave.
+    if (cordons_ && read && (leases.empty() || !is_slowly_served()))
       std::ignore = co_await while_wanted(scheduler_, worth_waiting, reading_cordons());
     for (HostStatus& host : status.hosts) host.cordoned = cordons_ && cordons_->has(host.name);
     done(std::move(status));

@@ -9,11 +9,13 @@
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/messages.h"
+#include "cli/path_names.h"
 #include "cli/read_only_disks.h"
 #include "cli/status/status_facts.h"
 #include "cli/status/status_json.h"
 #include "cli/status/status_view.h"
 #include "config/option.h"
+#include "images/image_question.h"
 #include "inspect/observer.h"
 
 namespace tenure::cli {
@@ -58,7 +60,7 @@ class Source {
     }
     if (const Result<> opened = open(); !opened)
       return {.error = look.error.value_or(Error{ErrorCode::kRefused, opened.error()})};
-    look.status = disks_->loop().complete(observer_->look_until_sure(arguments_.leases));
+    look.status = read_disks();
     if (look.error && is_shut_out(*look.status)) look.status.reset();
     return look;
   }
@@ -70,6 +72,16 @@ class Source {
   }
 
  private:
+  Status read_disks() {
+    const std::vector<std::string>& names = arguments_.leases;
+    const std::vector<Storage> storage = storage_of_names(names, arguments_.config);
+    ImageQuestion question;
+    for (size_t i = 0; i < names.size(); ++i) question.add(names[i], names[i], storage[i]);
+    Status status = disks_->loop().complete(observer_->look_until_sure(question.leases()));
+    if (names.empty()) return status;
+    return question.answer(std::move(status));
+  }
+
   // A user who may use neither the socket nor the disks has learned nothing about the cluster.
   bool is_shut_out(const Status& status) const {
     const auto is_unread = [](const Status::Disk& disk) { return disk.state == "unreachable"; };

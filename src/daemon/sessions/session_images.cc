@@ -4,9 +4,9 @@
 #include <set>
 
 #include "base/in_quotes.h"
-#include "daemon/images/image_question.h"
 #include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
+#include "images/image_question.h"
 #include "protocol/requests/refusal.h"
 
 namespace tenure {

@@ -8,7 +8,7 @@
 
 #include "daemon/holders/users.h"
 #include "daemon/host.h"
-#include "daemon/images/image_question.h"
+#include "images/image_question.h"
 #include "wire/messages.h"
 
 namespace tenure {

@@ -34,6 +34,23 @@ TEST(Cordons, RefuseAWriterOfWhatTheHostSharesButNoFurtherReader) {
   EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "base", .shared = true})), granted());
 }
 
+// T789.
+TEST(Cordons, ShowInAStatusThoughTheyAreReadLast) {
+  Cordoned cluster;
+  cluster.reboot(kWitness, {.follows_cordons = true});
+  ASSERT_THAT(cluster.acquire(kWitness, "vm", 2min), granted());
+  cluster.hold_up(kWitness, Layout::kCordons, Traffic::kAll);
+  cluster.cordon();
+  std::optional<ClusterStatus> status;
+  Daemon& daemon = cluster.world.boot(kWitness)->daemon();
+  daemon.process().run([&] { daemon.node().status({}, [&](auto found) { status = found; }); });
+  cluster.wait(100ms);
+  cluster.let_go(kWitness);
+  cluster.wait(5s);
+  ASSERT_TRUE(status);
+  EXPECT_EQ(std::ranges::count_if(status->hosts, &HostStatus::cordoned), 1);
+}
+
 TEST(Cordons, LeaveSlowDisksTimeToSayWhoHoldsALease) {
   Stage cluster({.hosts = 6});
   cluster.reboot(kRival, {.follows_cordons = true});

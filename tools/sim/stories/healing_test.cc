@@ -74,7 +74,8 @@ TEST(Healing, OfAnEmptyDiskWaitsForNoListOfEveryLease) {
   const auto [first, last] = std::ranges::minmax(stage.world.all_hosts(), {}, id_of);
   ASSERT_THAT(stage.acquire(last, "newest"), granted());
   for (const DiskNumber disk : {kA, kC})
-    stage.world.array(disk).hold_sectors(first, {{stage.layout().area(id_of(last))}, Traffic::kAll});
+    stage.world.array(disk).hold_sectors(first,
+                                         {{stage.layout().area(id_of(last))}, Traffic::kAll});
   const Result<> repaired = stage.repair(first, kB);
   EXPECT_TRUE(repaired) << repaired.error();
 }

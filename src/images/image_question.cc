@@ -1,4 +1,4 @@
-#include "daemon/images/image_question.h"
+#include "images/image_question.h"
 
 #include <algorithm>
 
