@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 5
-- **Test:** `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`; `test_a_story_notices_the_loss_of_its_defence` in `tests/test_strictness.py`
+- **Test:** `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
 - **Known issue:** Some defences may have no test that would notice their loss.
 

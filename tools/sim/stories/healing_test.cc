@@ -64,20 +64,18 @@ TEST(Healing, FallsToTheOthersIfTheFirstHostsLackTheDisk) {
 
 // K107.
 TEST(Healing, OfAnEmptyDiskWaitsForNoListOfEveryLease) {
-  Stage stage({.hosts = 100, .ids = 125});
+  Stage stage({.hosts = 200, .ids = 250});
   for (const HostNumber host : stage.world.all_hosts())
-    ASSERT_THAT(stage.acquire(host, fmt::format("vm-{}", host), 1min), granted());
+    stage.ask(host, fmt::format("vm-{}", host), 1min);
   stage.wait(1min);
   stage.swap_disk(kB, stage.world.blank_disk());
   stage.wait(10s);
-  const auto id_of = [&](HostNumber host) { return *stage.id_of(host); };
-  const auto [first, last] = std::ranges::minmax(stage.world.all_hosts(), {}, id_of);
-  ASSERT_THAT(stage.acquire(last, "newest"), granted());
-  for (const DiskNumber disk : {kA, kC})
-    stage.world.array(disk).hold_sectors(first,
-                                         {{stage.layout().area(id_of(last))}, Traffic::kAll});
-  const Result<> repaired = stage.repair(first, kB);
+  stage.slow({kA, kC}, {.latency = 1s}, kForGood);
+  stage.wait(30s);
+  const Instant began = stage.now();
+  const Result<> repaired = stage.repair(kHolder, kB);
   EXPECT_TRUE(repaired) << repaired.error();
+  EXPECT_LT(to_seconds(stage.now() - began), 48);
 }
 
 // R930. Errors make a host use its spare slots, once before the restore and once long after.
