@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-695 fixed, 92 open, 13 no fix possible.
+752 fixed, 85 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K202](K202.md) | 1 | fixed | `tenure run --shared F --shared-image F` ends another reader's share | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py` |
 | [K203](K203.md) | 1 | fixed | Two hosts share one ID after two fences of that ID | `EarlyVerdicts.LetNoOldClaimantReopenADoor`, `EarlyVerdicts.DoNotFollowASlowClaimUnderShortTimers` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K205](K205.md) | 1 | fixed | Two spellings of one network disk are both granted | `test_a_network_disk_has_one_writer_however_it_is_spelt`, `test_an_address_that_may_be_only_a_server_is_refused` in `tests/test_image_spellings.py`; `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes` in `src/images/network_disks_test.cc` |
-| [K206](K206.md) | 1 | fixed | A hard link or a rename gives a file a second writer | `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py` |
+| [K206](K206.md) | 1 | fixed | A hard link or a rename gives a file a second writer | `test_a_link_or_a_rename_gives_a_file_no_second_writer`, `test_nor_a_guests_file` in `tests/test_image_spellings.py`; `test_a_file_is_refused_if_only_its_alias_is_known` in `tests/test_aliases.py` |
 | [K207](K207.md) | 1 | fixed | A `forkserver` child writes on after its thread's `with` block has freed the lease | `test_a_process_from_another_threads_fork_server_keeps_the_lease` in `tests/test_scopes.py` |
 | [K208](K208.md) | 1 | fixed | A LUN that `vgextend` added is granted whole to another host, under an active volume | `test_a_volumes_lock_comes_to_guard_a_lun_that_is_added`, `test_no_volume_grows_while_another_host_writes_to_the_whole_new_lun` in `tests/test_lvm_changes.py` |
 | [K215](K215.md) | 1 | fixed | After `--add-disks`, a restore of one disk lets in a host with the old list | `test_running_hosts_close_a_disk_from_before_others_were_added`, `test_a_host_that_was_refused_for_its_list_joins_no_restored_disk`, `test_no_host_joins_beside_one_that_runs_on_the_old_list` in `tests/test_restored_backups.py` |
@@ -58,7 +58,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R101](R101.md) | 1 | open | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
-| [R501](R501.md) | 1 | open | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
+| [R123](R123.md) | 1 | open | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
+| [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -91,13 +92,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T260](T260.md) | 1 | fixed | A guest's definition goes stale under a libvirtd that marks no changes | `test_a_change_is_marked_though_the_lock_manager_has_been_turned_off`, `test_it_is_changing_for_as_long_as_libvirtd_lacks_the_preloaded_library` in `tests/test_libvirt_definitions.py` |
 | [T330](T330.md) | 1 | fixed | The audit of pages skips an unpaged host's, and the cache later hides that holder | `PageAudit.FindsTheLostPageOfAHostThatIsUnpagedForNow` in `tools/sim/stories/page_audits_test.cc` |
 | [T333](T333.md) | 1 | fixed | An heir that joins in a crowd drops the drain for a record that every disk has lost | `BootingCrowd.InheritsTheDrainOfARecordThatOnlyTheBoardTellsOf` in `tools/sim/stories/boots_test.cc` |
-| [T620](T620.md) | 1 | fixed | `Proxy` frees a lease while its process's child writes on | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
+| [T620](T620.md) | 1 | fixed | `Proxy` frees a lease while its process's child writes on | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants`, `test_so_is_one_that_cannot_be_marked` in `tests/test_proxies.py` |
 | [T626](T626.md) | 1 | fixed | Two hosts hold an image by the same path, and both write | `test_a_waiter_gets_the_image_that_its_path_leads_to_by_then` in `tests/test_image_paths.py` |
 | [T632](T632.md) | 1 | fixed | A whole LUN is granted under a volume if its metadata is ignored, or its group has a long name | `test_luns_are_found_though_lvmlockd_has_cut_the_groups_name`, `test_no_volume_is_locked_until_some_lun_shows_the_groups_metadata` in `tests/test_lvm_changes.py` |
 | [T640](T640.md) | 1 | fixed | Unreleased fixes changed format 3 without changing its number | `test_no_guest_and_no_generation_is_lost` in `tests/test_released_disks.py` |
 | [T662](T662.md) | 1 | fixed | A file that moves to another named folder gets a second lease | `StorageTest.AFileKeepsItsIdentityInAnotherNamedFolder` in `src/images/storage_test.cc` |
 | [T663](T663.md) | 1 | fixed | Some URLs get a lease of their own | `NetworkDisks.EachSpellingHasTheIdentityThatAGuestTakes`, `NetworkDisks.WhatShowsNoDiskHasNoIdentity` in `src/images/network_disks_test.cc` |
 | [T720](T720.md) | 1 | fixed | A waiter writes another host's drive, if that has got the number of the one that it asked for | `test_a_waiter_gets_the_volume_that_has_its_devices_number_by_then` in `tests/test_bundles.py` |
+| [T760](T760.md) | 1 | fixed | `Proxy` frees a lease while a child that already had a mark writes on | `test_so_it_does_for_one_that_was_marked_before_it`, `test_a_guest_with_too_many_of_those_is_refused` in `tests/test_proxies.py` |
+| [T761](T761.md) | 1 | fixed | LVM's locks guard an array's snapshot of a LUN, and not the LUN | `test_a_snapshot_does_not_pass_for_the_first_lun`, `test_nor_hide_another_that_lvm_uses` in `tests/test_lvm_luns.py` |
+| [T764](T764.md) | 1 | fixed | A guest gets a group's whole LUN as `<shareable/>` over another host's volume | `test_a_volume_and_a_sharer_of_its_whole_lun_keep_each_other_out` in `tests/test_lvm_luns.py` |
+| [T766](T766.md) | 1 | fixed | `Proxy::list` shows a lease that an open hold later gives back | `test_a_hold_gives_nothing_until_it_has_succeeded` in `tests/test_proxies.py` |
+| [T768](T768.md) | 1 | fixed | After a crash at the end of `lvchange -asy`, a volume is exclusive on one host and active on another | `test_a_volume_is_shared_once_its_gate_may_be_open` in `tests/test_lvm_conversions.py` |
+| [T771](T771.md) | 1 | fixed | A scope ends under a worker of a fork server that is in the background | `test_so_does_one_from_a_fork_server_in_the_background` in `tests/test_scopes.py` |
+| [T780](T780.md) | 1 | fixed | A reload that edits `[image_names]` frees an image that is held | `test_a_folder_keeps_its_name_until_its_host_leaves`, `test_and_so_does_a_partition` in `tests/test_renamed_images.py` |
+| [T785](T785.md) | 1 | fixed | A daemon that resumes drops all of `[image_names]` for one refused line | `Config.ASuccessorKeepsEveryImagesName` in `src/config/config_test.cc` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -136,7 +145,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
-| [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk`, `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
 | [G6d](G6d.md) | 2 | fixed | A suspended `tenure maintain` that wakes can damage a disk | `test_a_run_that_is_suspended_as_it_writes_dies_before_another_could_finish` in `tests/test_maintenance.py`; `PausedMaintenance.LeavesTheOnlyDiskWhole`, `PausedMaintenance.IsTakenOverOnTheOperatorsWord`, `PausedMaintenance.HostsMendItsLateAnnouncement` in `tools/sim/stories/paused_maintenance_test.cc` |
 | [G6e](G6e.md) | 2 | fixed | Multipath resends an image's write, and the first copy lands after the lease has moved | `ResentWrites.AReleaseWaitsForADrainSinceThePathBroke`, `ResentWrites.SoDoesAHandover` in `tools/sim/stories/resent_writes_test.cc`; `BreakWatchTest.SeesEachKindOfConnectionBreak` in `src/platform/disks/break_watch_test.cc`; `release_after_a_break_on_iscsi`, `release_after_a_break_on_nvme` in `tools/san/resent_writes.py` |
@@ -215,16 +224,23 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
-| [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc` |
+| [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc`; `OldCopies.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `HeadStarts.AreNotHiddenFromAWaitingHostByABriefBreak` in `tools/sim/stories/first_hosts_test.cc` |
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
 | [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
-| [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py` |
-| [R502](R502.md) | 2 | open | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once` in `tests/test_lvm_changes.py` |
-| [S1](S1.md) | 2 | open | A host starts on disks that were all restored, under a running holder, to when no host ran | `RestoredTogether.AHolderThatNoCopyShowsKeepsItsLease` in `tools/sim/open_bugs/restored_together_test.cc` |
+| [R120](R120.md) | 2 | open | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder` in `tests/test_aliases.py` |
+| [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
+| [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
+| [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
+| [R502](R502.md) | 2 | fixed | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py` |
+| [R520](R520.md) | 2 | open | Machines that have not run since a backup take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py` |
+| [R521](R521.md) | 2 | open | With no WWIDs, a maintenance takes a list in which most disks are retired LUNs | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
+| [R522](R522.md) | 2 | open | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do` in `tests/test_lvm_changes.py` |
+| [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -263,14 +279,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T622](T622.md) | 2 | fixed | An image's generations fall, and `who` names a waiter as its holder | `test_a_waiter_for_an_image_does_not_hold_its_name`, `test_nor_does_it_keep_the_image_from_a_holder_of_the_name` in `tests/test_image_paths.py` |
 | [T627](T627.md) | 2 | fixed | A handover on one host keeps the definition | `test_a_handover_on_one_host_passes_no_definition` in `tests/test_rescues.py` |
 | [T642](T642.md) | 2 | fixed | A disk that returns after the others were restored stops all grants, and a maintenance then erases the lost guests | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
-| [T647](T647.md) | 2 | open | After a restore of every disk, `tenure-ha` starts a guest that was stopped, from an old definition | `test_a_backups_guests_are_not_taken_for_lost`, `test_but_those_of_a_power_loss_are` in `tests/test_restored_backups.py` |
+| [T647](T647.md) | 2 | fixed | After a restore of every disk, `tenure-ha` starts a guest that was stopped, from an old definition | `test_a_backups_guests_are_not_taken_for_lost`, `test_but_those_of_a_power_loss_are` in `tests/test_restored_backups.py` |
 | [T660](T660.md) | 2 | fixed | An image's generations fall if only its alias was in the way | `test_its_generation_is_from_after_its_wait` in `tests/test_aliases.py` |
 | [T668](T668.md) | 2 | fixed | In a cluster that was upgraded from 0.4.0, generations still fall after a restore of every disk | `test_a_daemon_that_takes_over_with_no_note_makes_one` in `tests/test_restored_backups.py` |
 | [T669](T669.md) | 2 | fixed | One disk that is restored to a history that was given up stops all grants | `RestoredBackups.OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp` in `tools/sim/stories/restored_backups_test.cc` |
 | [T684](T684.md) | 2 | fixed | A guest that still waits for its image counts as started, and is never run | `test_a_command_takes_its_rescue_only_once_it_has_its_other_leases` in `tests/test_rescues.py` |
-| [T721](T721.md) | 2 | open | After a majority is restored, a maintenance leaves the true wills on one disk | `RestoredWills.AreBroughtUpToDateByAMaintenance` in `tools/sim/open_bugs/restored_wills_test.cc` |
+| [T721](T721.md) | 2 | fixed | After a majority is restored, a maintenance leaves the true wills on one disk | `RestoredWills.AreBroughtUpToDateByAMaintenance`, `RestoredWills.GetTheirReceiptsWhereverTheRunIsKilled`, `RestoredWills.SoAreCordonsAndEvents` in `tools/sim/stories/restored_wills_test.cc` |
 | [T724](T724.md) | 2 | fixed | A host that leaves as restored disks return spares a newcomer its probation | `RestoreSigns.AreNotUndoneByAHostThatLeaves` in `tools/sim/stories/restore_signs_test.cc` |
-| [T725](T725.md) | 2 | open | An image's generations can fall if a request with a name and an image waits for the name | `test_a_waiter_for_a_name_follows_the_images_last_holder` in `tests/test_relays.py` |
+| [T725](T725.md) | 2 | fixed | An image's generations can fall if a request with a name and an image waits for the name | `test_a_waiter_for_a_name_follows_the_images_last_holder` in `tests/test_relays.py`; `test_an_images_generation_is_from_after_its_alias_was_won` in `tests/test_aliases.py`; `PausedWinner.GetsAGenerationFromAfterItsPause` in `tools/sim/stories/paused_winners_test.cc` |
+| [T783](T783.md) | 2 | fixed | After most disks are restored, a stopped guest is started if its host lacked the other disk | `RestoredWills.AreNotKeptIfAHostLackedTheDiskThatWasNotRestored`, `RestoredWills.ButAreIfThatDiskSawTheHostToItsEnd` in `tools/sim/stories/restored_wills_test.cc` |
+| [T784](T784.md) | 2 | fixed | Forgotten guests come back from a disk that was left sealed | `RestoredWills.DoNotComeFromADiskThatWasLeftSealed` in `tools/sim/stories/restored_wills_test.cc` |
+| [T788](T788.md) | 2 | fixed | A change of size erases a lost guest that a disk of another history hides | `RestoredWills.OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize` in `tools/sim/stories/restored_wills_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -367,7 +386,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H39](H39.md) | 3 | fixed | A host that asks for one ID does not get it back while two of five disks are lost | `BadSlots.KeepNoHostFromItsIdWhileTwoOfFiveDisksAreLost`, `BadSlots.LetLeasesMoveWithinAMinuteWhileADiskIsLost` in `tools/sim/stories/bad_slots_test.cc` |
 | [H52](H52.md) | 3 | fixed | A blind claimant's late record opens a dispute if its judge stops before the drain | `LateRecords.HoldUpNoGrantIfTheJudgeStopsBeforeTheDrain` in `tools/sim/stories/late_records_test.cc` |
 | [H54](H54.md) | 3 | fixed | A dispute opens if no disk that answers shows that a blind claimant has ended | `RollingArrays.HoldUpNoGrantAfterManyBlindClaims` in `tools/sim/stories/rolling_arrays_test.cc` |
-| [I2](I2.md) | 3 | open | Status cannot list the leases of a stray record | `RepeatedEpochs.LetStatusFromTheDisksShowTheLiveHostsLease` in `tools/sim/open_bugs/stray_records_test.cc` |
+| [I2](I2.md) | 3 | fixed | Status cannot list the leases of a stray record | `StraysInStatus.ShowTheirLeasesIfTheyRun`, `StraysInStatus.AreOutOfTheWayOnceAHostHasOutwaitedThem`, `StraysInStatus.StayInTheWayUntilEveryDiskHasDrained` in `tools/sim/stories/strays_in_status_test.cc` |
 | [I50](I50.md) | 3 | fixed | A lease that was granted before a restored disk's sweep is listed as lost again | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie`, `LostLeases.AHostThatBootsWithAPathDownWaitsNoFenceTimeToReadWills` in `tools/sim/stories/lost_leases_test.cc` |
 | [I51](I51.md) | 3 | fixed | Rescues of one lease that queue on a host each wait 12 s past their deadline | `Rescues.ThoseThatQueueDoNotEachWaitForTheListInTurn` in `tools/sim/stories/rescues_test.cc` |
 | [J5](J5.md) | 3 | fixed | A host that has waited for its ID leaps to the wall clock in a running cluster | `WallClocks.MoveNothingAfterALongWaitForAnId` in `tools/sim/stories/wall_clocks_test.cc` |
@@ -382,7 +401,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K16](K16.md) | 3 | fixed | The manual gives results of old commits as if they still held | `test_the_manual_gives_no_result_of_an_old_commit` in `tests/test_docs.py` |
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [K104](K104.md) | 3 | fixed | A guest that stops while libvirtd hangs is restarted as lost | `test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again` in `tests/libvirt/comeback_stories.py` |
-| [K115](K115.md) | 3 | open | A revert can fail after its guest has been killed, and two other late refusals | `test_so_is_one_to_a_base_that_another_guest_reads` in `tests/test_libvirt_writes.py`; `test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark` in `tests/test_libvirt_definitions.py` |
+| [K115](K115.md) | 3 | fixed | A revert can fail after its guest has been killed, and two other late refusals | `test_so_is_one_to_a_base_that_another_guest_reads`, `test_or_another_host_unless_the_base_gets_a_new_overlay`, `test_a_tpm_is_set_up_under_its_guests_lease_throughout` in `tests/test_libvirt_writes.py`; `test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark`, `test_an_unguarded_libvirtd_waits_for_as_long_as_the_disks_stall` in `tests/test_libvirt_definitions.py` |
 | [K117](K117.md) | 3 | open | A host that waited for its ID leaps to its wall clock beside one that joined meanwhile | `LateLeaps.AreNotMadeBesideAHostThatJoinedDuringTheWait` in `tools/sim/open_bugs/late_leaps_test.cc` |
 | [K301](K301.md) | 3 | fixed | `who_holds` with an empty name crashes the daemon | `test_a_status_with_an_empty_name_beside_an_image_is_refused` in `tests/test_user_limits.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
 | [K302](K302.md) | 3 | fixed | A client that keeps crashing the daemon gets the host reset | `SpentRings.OutlastAClientThatCrashesEveryDaemonInMidPulse` in `tools/sim/stories/spent_rings_test.cc`; `test_a_daemon_that_is_short_of_slots_serves_no_client_until_it_has_drained` in `tests/test_crash_loops.py` |
@@ -460,11 +479,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R105](R105.md) | 3 | fixed | The daemon uses freed memory when a grant ends in two ways at once | `test_a_grant_may_end_by_its_scope_and_by_its_holders_exit_at_once` in `tests/test_request_sequences.py` |
 | [R106](R106.md) | 3 | fixed | An image that has aliases cannot be handed over | `test_a_file_is_handed_over_with_its_aliases`, `test_so_is_one_that_was_offered_with_a_name` in `tests/test_image_paths.py` |
 | [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py` |
+| [R121](R121.md) | 3 | fixed | A path on a hung file server blocks every thread of its client | `test_a_lookup_holds_up_no_other_thread` in `tests/test_slow_paths.py` |
+| [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R401](R401.md) | 3 | open | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R402](R402.md) | 3 | fixed | A guest whose TPM is set up at each start is never rescued | `test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu` in `tests/test_rescues.py`; `test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back` in `tests/libvirt/write_stories.py` |
+| [R420](R420.md) | 3 | fixed | A lost guest that is started by hand loses its definition if that start is cut short | `test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own` in `tests/test_rescues.py`; `Starts.OneWhoseHostDiesAtAnyStepLeavesTheDefinition` in `tools/sim/stories/starts_test.cc` |
+| [R421](R421.md) | 3 | fixed | A rescue that is given back late can write over another lease's receipt | `FullWill.ThatLendsTheSlotOfAnOpenRescueLosesNoReceipt` in `tools/sim/stories/full_wills_test.cc` |
+| [R422](R422.md) | 3 | open | A rescued guest whose holder vanishes while the daemon is away is started again | `test_so_does_one_whose_holder_is_killed` in `tests/test_rescues.py` |
+| [R423](R423.md) | 3 | open | A revert lets its guest's leases go between the old QEMU and the new | `test_a_revert_keeps_the_leases_between_its_two_qemus` in `tests/test_libvirt_writes.py` |
+| [R426](R426.md) | 3 | open | Free huge pages count as room for a guest without libvirt that uses none | `test_but_not_for_a_guest_that_used_none` in `tests/test_ha_room.py` |
+| [R428](R428.md) | 3 | open | A guest whose host dies at the switch of a migration, or during a snapshot, is not listed | `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py` |
+| [R429](R429.md) | 3 | open | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
+| [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -540,9 +569,19 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T667](T667.md) | 3 | fixed | A death that release 0.4 judged holds up its leases after every reload | `VerdictsThatNameAnotherHost.CountIfAnEarlierReleaseGaveThem`, `VerdictsThatNameAnotherHost.OtherwiseCostOneWait` in `tools/sim/stories/undone_restores_test.cc` |
 | [T680](T680.md) | 3 | fixed | A reload during an image's handover makes its open offer outdated | `test_the_offer_can_still_be_taken` in `tests/test_relays.py` |
 | [T681](T681.md) | 3 | fixed | A user fills the host with shares of one name and many images | `test_each_alias_of_a_shared_image_takes_a_place` in `tests/test_user_limits.py` |
-| [T683](T683.md) | 3 | open | A rescued guest that is stopped while the daemon is away is started again | `test_one_that_is_stopped_then_after_its_start_succeeded_stays_so` in `tests/test_rescues.py` |
+| [T683](T683.md) | 3 | fixed | A rescued guest that is stopped while the daemon is away is started again | `test_one_that_is_stopped_then_after_its_start_succeeded_stays_so` in `tests/test_rescues.py` |
 | [T703](T703.md) | 3 | fixed | With a long `--drain`, a reload leaves the daemon deaf for a minute, and `--notice` jobs are killed | `SpentRings.ShutNoClientOutForALongDrain`, `SpentRings.ShutNoClientOutForGoodIfTheDisksNeverDrain` in `tools/sim/stories/spent_rings_test.cc` |
-| [T723](T723.md) | 3 | open | A candidate that wins its name and then lacks its image is shown as leader for a moment | `test_a_candidate_that_lacks_its_image_is_never_shown_as_leader` in `tests/test_aliases.py` |
+| [T723](T723.md) | 3 | fixed | A candidate that wins its name and then lacks its image is shown as leader for a moment | `test_a_candidate_that_lacks_its_image_is_never_shown_as_leader` in `tests/test_aliases.py` |
+| [T742](T742.md) | 3 | fixed | After a handover, the giver is named as leader again once its taker has a verdict | `DeadTakers.LeaveNoGiverShownAsTheHolder` in `tools/sim/stories/dead_takers_test.cc` |
+| [T765](T765.md) | 3 | fixed | A guest that QEMU resumes by itself runs on an offer, and is never restarted | `test_one_that_resumes_by_itself_gets_its_leases_back` in `tests/test_libvirt_pauses.py`; `test_a_dump_keeps_no_guest_from_coming_back` in `tests/libvirt/comeback_stories.py` |
+| [T769](T769.md) | 3 | fixed | A guest whose host dies during a dump is not restarted | `test_a_guest_that_is_stopped_for_a_dump_stays_listed` in `tests/test_libvirt_pauses.py`; `test_a_dump_keeps_no_guest_from_coming_back` in `tests/libvirt/comeback_stories.py` |
+| [T770](T770.md) | 3 | fixed | A guest with a `<transient/>` disk never comes back | `test_it_has_a_transient_disks_base_in_the_place_of_its_overlay` in `tests/test_libvirt_definitions.py`; `test_a_guest_with_a_transient_disk_comes_back_on_a_new_overlay` in `tests/libvirt/write_stories.py` |
+| [T781](T781.md) | 3 | fixed | No program can read a status from the daemon of 0.4.0 | `ReleasedMessages.EveryRequestIsUnderstoodBothWays`, `ReleasedMessages.SoIsEveryReply` in `src/wire/released_test.cc` |
+| [T782](T782.md) | 3 | fixed | After a maintenance, a fleet that has grown cannot use its spare IDs while an array is down | `GrownFleets.KeepTheirIdsThroughAMaintenanceWhileAnArrayIsDown` in `tools/sim/stories/grown_fleets_test.cc` |
+| [T787](T787.md) | 3 | fixed | A host leaves before its last releases are saved, so guests that were stopped come back | `LastReleases.AreSavedBeforeTheirHostLeaves`, `LastReleases.ThatCannotBeSavedGetNoHostReset` in `tools/sim/stories/last_releases_test.cc` |
+| [T789](T789.md) | 3 | fixed | A status shows old cordons | `Cordons.ShowInAStatusThoughTheyAreReadLast` in `tools/sim/stories/cordons_test.cc` |
+| [T791](T791.md) | 3 | fixed | Status from the disks calls a held image's path free, and `lost` misses it | `test_status_from_the_disks_shows_the_holder_of_a_paths_image`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py` |
+| [T792](T792.md) | 3 | fixed | Disks that were only replaced pass for a backup | `RestoredWills.AreNotSuspectedOfDisksThatWereOnlyReplaced` in `tools/sim/stories/restored_wills_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -570,9 +609,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z2](Z2.md) | 3 | fixed | Each guest's end asks for the leases of all its images | `test_a_guests_own_processes_and_a_change_of_owner_ask_for_nothing` in `tests/test_libvirt_writes.py`; `test_a_guest_that_leaves_asks_for_no_lease_of_its_images` in `tests/libvirt/write_stories.py` |
 | [Z3](Z3.md) | 3 | fixed | A commit from the middle of a chain leaves its file behind | `test_and_remove_a_closed_backing_file_unless_another_guest_reads_it` in `tests/test_libvirt_writes.py`; `test_a_commit_from_the_middle_of_a_chain_removes_its_file` in `tests/libvirt/write_stories.py` |
 | [Z4](Z4.md) | 3 | fixed | A start hangs when `swtpm_setup` is refused a TPM's state | `test_a_start_that_would_set_up_that_tpm_again_is_refused` in `tests/libvirt/write_stories.py` |
-| [Z20](Z20.md) | 3 | open | In a will that is over half full, a refused request can take a lost lease off the list | `FullWill.KeepsALeaseListedWhoseRequestWasRefused` in `tools/sim/open_bugs/full_wills_test.cc` |
+| [Z20](Z20.md) | 3 | fixed | In a will that is over half full, a refused request can take a lost lease off the list | `FullWill.KeepsALeaseListedWhoseRequestWasRefused`, `FullWill.ListsNoLeaseThatIsHeldThoughItHasNoReceipt`, `FullWill.ListsALeaseAgainWhoseRescueFailed` in `tools/sim/stories/full_wills_test.cc` |
 | [Z21](Z21.md) | 3 | fixed | A host that dies just after taking a lost guest's lease leaves the old definition listed | `LateReceipt.ThatIsNeverWrittenLeavesNoOldDefinition` in `tools/sim/stories/late_receipts_test.cc` |
-| [Z22](Z22.md) | 3 | open | A host that dies just before it takes a lost guest's lease leaves it with no definition | `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc` |
+| [Z22](Z22.md) | 3 | no fix possible | An ordinary request for a lost guest's lease can end its definition, though it was not granted | `DeadAsker.ThatWasRefusedLeavesALostGuestItsDefinition` in `tools/sim/open_bugs/dead_askers_test.cc` |
 | [Z23](Z23.md) | 3 | fixed | A rescued guest that dies before it hears of its grant stays down | `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
 | [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
@@ -603,7 +642,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripOnceADeadHostHasItsVerdict` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
-| [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc` |
+| [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc`; `OldCopies.LetNoNewcomerBeginASecondRepair` in `tools/sim/stories/first_hosts_test.cc` |
 | [K107](K107.md) | 4 | open | In the soak a repair is late to catch up, and busy daemons grow | `test_a_soak_recovers_by_each_calm`, `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
 | [K108](K108.md) | 4 | open | Guests restart late after the whole fleet loses power | `test_a_fleet_that_loses_power_runs_its_guests_in_time_three_times` in `tests/slow/test_mass_restarts.py` |
 | [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc` |
@@ -661,7 +700,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P8](P8.md) | 4 | fixed | Waiters on a hot lease starve when hosts reach different majorities | `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities` in `tools/sim/stories/hot_lease_test.cc` |
 | [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc` |
 | [P21](P21.md) | 4 | fixed | With a long `drain`, a stall soon after two errors resets a host early | `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc` |
-| [P22](P22.md) | 4 | open | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
+| [P22](P22.md) | 4 | fixed | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [P24](P24.md) | 4 | fixed | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately`, `YoungSnapshots.AreNoticedAfterTwoRenewalsOfTheOnlyPeer` in `tools/sim/stories/young_snapshots_test.cc` |
 | [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/stories/second_paths_test.cc` |
@@ -676,22 +715,29 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
 | [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
-| [R303](R303.md) | 4 | open | With `--fence` and a long `--drain`, a stall soon after two errors resets a host early | `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/open_bugs/fixed_fences_test.cc` |
+| [R303](R303.md) | 4 | fixed | With `--fence` and a long `--drain`, a stall soon after two errors resets a host early | `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/stories/fixed_fences_test.cc` |
+| [R320](R320.md) | 4 | fixed | Long after two restores, a new daemon can take both disks for snapshots, and its host is reset | `OldRestores.MakeNoDiskLookUnsharedToANewDaemon` in `tools/sim/stories/old_restores_test.cc` |
+| [R321](R321.md) | 4 | fixed | Over NBD, a host spends a needless round trip before it renews after an outage | `NbdDiskTest.AFirstRequestWaitsForNoProbe`, `NbdDiskTest.AfterErrorsOnlyTheIdleConnectionMustAnswer` in `src/platform/disks/nbd_disk_test.cc` |
+| [R322](R322.md) | 4 | fixed | On arrays that are merely busy, hosts ride out 4 s less while another is down, or after an error | `BusyArrays.LetHostsRideOutACutOrAHangWhileTheThirdIsDown`, `BusyArrays.LetADaemonBeAwayAsLongAfterWriteErrors` in `tools/sim/stories/busy_arrays_test.cc` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
+| [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
+| [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R601](R601.md) | 4 | open | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
 | [R700](R700.md) | 4 | fixed | Two seconds of write errors on a slow array can reset a host | `LinkTest.AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered` in `src/protocol/io/link_test.cc` |
-| [R701](R701.md) | 4 | open | A call for all or none can go unanswered for over 15 s after its wait | `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/open_bugs/late_refusals_test.cc` |
+| [R701](R701.md) | 4 | fixed | A call for all or none can go unanswered for over 15 s after its wait | `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/stories/late_refusals_test.cc` |
 | [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
 | [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
-| [R910](R910.md) | 4 | open | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/open_bugs/offered_shares_test.cc` |
+| [R910](R910.md) | 4 | fixed | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc` |
 | [R911](R911.md) | 4 | open | On overloaded arrays, a dead host's last guest sometimes restarts late | `test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw` in `tests/test_past_seeds.py` |
 | [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py` |
+| [R930](R930.md) | 4 | fixed | A disk that has caught up is marked stale again for the same loss | `Healing.IsNotUndoneByASpareSlotThatShowsTheOldLoss` in `tools/sim/stories/healing_test.cc` |
+| [R931](R931.md) | 4 | fixed | In a large fleet a stale disk takes minutes to vote again | `Healing.IsNotTriedByAWholeFleetAtOnce`, `Healing.IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile`, `Healing.OfAnEmptyDiskWaitsForNoListOfEveryLease` in `tools/sim/stories/healing_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -736,8 +782,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T607](T607.md) | 4 | fixed | `tenure cordon` fails on a host that holds 4,096 leases | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [T629](T629.md) | 4 | fixed | A taken offer of a partition keeps its LUN shared for good | `test_a_taken_offer_keeps_no_share_of_its_lun` in `tests/test_bundles.py` |
 | [T633](T633.md) | 4 | fixed | An idle `lvm` shell keeps deactivated volumes locked | `test_an_lvm_shell_keeps_them_only_while_it_runs_a_command` in `tests/test_lvm_changes.py` |
-| [T634](T634.md) | 4 | open | A cordoned host cannot extend, rename or remove an inactive volume | `test_a_cordoned_host_can_change_an_inactive_volume` in `tests/test_lvm_changes.py` |
-| [T666](T666.md) | 4 | open | A dead host's image stays listed as lost after it has been granted by another spelling | `test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling` in `tests/test_aliases.py` |
+| [T634](T634.md) | 4 | fixed | A cordoned host cannot extend, rename or remove an inactive volume | `test_a_cordoned_host_can_change_an_inactive_volume` in `tests/test_lvm_changes.py` |
+| [T666](T666.md) | 4 | fixed | A dead host's image stays listed as lost after it has been granted by another spelling | `test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling` in `tests/test_aliases.py`; `test_its_files_alias_stays_unlisted_through_that` in `tests/test_libvirt_pauses.py` |
 | [T682](T682.md) | 4 | fixed | A released share keeps its image while the client has another share of that name | `test_a_client_shares_one_image_under_one_name` in `tests/test_aliases.py` |
 | [T685](T685.md) | 4 | fixed | In a small cluster, the third try at a guest comes after 40 s | `Fleet.InASmallClusterTheFirstThreeTriesFollowAtOnce` in `src/ha/fleet_test.cc` |
 | [T700](T700.md) | 4 | open | With an array down, a fence takes a whole fence time just after the daemons reload | `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc` |
@@ -745,7 +791,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes 41 to 42 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [T722](T722.md) | 4 | fixed | Readers starve an image's writer if they spell the image in two ways | `test_a_writer_gets_into_the_line_that_every_reader_sees` in `tests/test_aliases.py` |
 | [T726](T726.md) | 4 | open | A giver cannot take its image back if a presenter was cut short and its host then died | `test_the_giver_can_take_it_back_if_the_presenters_host_then_dies` in `tests/test_relays.py` |
-| [T727](T727.md) | 4 | open | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
+| [T727](T727.md) | 4 | fixed | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
+| [T740](T740.md) | 4 | fixed | `tenure fence` never reaches a healthy host if the operator's host lacks the quickest array | `ResetOrders.AreHeardThoughTheirGiverLacksTheQuickestArray` in `tools/sim/stories/reset_orders_test.cc` |
+| [T762](T762.md) | 4 | fixed | A LUN that has left its group stays shared | `test_a_lun_that_leaves_the_group_is_freed` in `tests/test_lvm_luns.py` |
+| [T763](T763.md) | 4 | fixed | An active clone of a volume keeps the original's lock | `test_an_active_clone_keeps_no_lock` in `tests/test_lvm_luns.py` |
+| [T767](T767.md) | 4 | fixed | A `Proxy::hold` that fails as disconnected keeps what it had won | `test_a_hold_gives_nothing_until_it_has_succeeded` in `tests/test_proxies.py` |
+| [T786](T786.md) | 4 | fixed | The doctor finds nothing when a host refuses restored disks | `test_a_host_that_was_refused_for_its_list_joins_no_restored_disk` in `tests/test_restored_backups.py` |
+| [T790](T790.md) | 4 | fixed | `maintain --timers` puts the renewal interval back to 1 s | `test_new_timers_keep_the_renewal_interval` in `tests/test_maintained_sizes.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -797,7 +849,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
-| [K125](K125.md) | 5 | open | Three mutations survive, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py`; `test_a_story_notices_the_loss_of_its_defence` in `tests/test_strictness.py` |
+| [K125](K125.md) | 5 | open | Three mutations survive, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and two LVM stories have never run to their end | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
