@@ -69,13 +69,15 @@ TEST(Healing, OfAnEmptyDiskWaitsForNoListOfEveryLease) {
     stage.ask(host, fmt::format("vm-{}", host), 1min);
   stage.wait(1min);
   stage.swap_disk(kB, stage.world.blank_disk());
+  stage.world.array(kB).relink();
   stage.wait(10s);
   stage.slow({kA, kC}, {.latency = 1s}, kForGood);
   stage.wait(30s);
   const Instant began = stage.now();
   const Result<> repaired = stage.repair(kHolder, kB);
-  EXPECT_TRUE(repaired) << repaired.error();
-  EXPECT_LT(to_seconds(stage.now() - began), 48);
+  ASSERT_FALSE(repaired);
+  EXPECT_THAT(repaired.error(), HasSubstr("add --vacated"));
+  EXPECT_LT(stage.now() - began, kDefaultTimers.fence);
 }
 
 // R930. Errors make a host use its spare slots, once before the restore and once long after.
