@@ -16,7 +16,14 @@ No acquire waits for the will, which takes three writes in turn.
 
 ## Fix
 
-Not built. Each answer could wait for the will, as a take-back of a guest does. That makes an acquire five requests in turn in the place of two, and rewrites the index for each brief grant, on every lease and for the sake of those that no service restarts.
+One was built, and taken out again: a winner listed the lease in its will, and only then granted it. The story passed, and so did eight rows of the simulated benchmark, with no reset.
+
+It swaps this wrong answer for another. A host that dies just before the grant then lists a lease that it never held, even one whose last holder released it: seed 147 of 300 failed so.
+The disks look the same on either side of a grant, so one of the two windows must stay. Today's is the one that the manual states.
+
+It also failed 2 of about 470 stories. In one, a lease did not move after a release whose answer was lost, since every release must then wait for the will. A lone acquire took 3.17 ms, up from 1.35 ms.
+
+Left to try: grant first, and hold back only the daemon's answer, as for [K356](K356.md). The simulator would have to do the same, or it would no longer show the product's load.
 
 ## Cost
 
