@@ -19,4 +19,4 @@ They first ask for the open rescues. They leave one alone that no process has, u
 
 ## Cost
 
-One more call to the daemon, which reads no disk, before each change of a definition.
+One more call to the daemon, which reads no disk, before each change of a definition. By reading, a rescue that is won in the instant between the two calls is still exposed. No test reaches that.
