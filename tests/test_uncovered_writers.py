@@ -131,3 +131,31 @@ def test_a_write_that_another_server_has_received_keeps_the_lease(cluster, hosts
     server = cluster.add_disk("elsewhere")
     holder = python(hosts[0], f'client.acquire("vm"); {WRITE}; os._exit(1)', path_of(server))
     expect_kept_for_its_write(cluster, holder, server, hosts[1])
+
+
+# No host can tell these from the cases above, so they are what a fix must not break.
+
+
+def test_a_helper_may_outlive_a_plain_release(hosts, python):
+    holder = python(hosts[0], """
+        import subprocess
+        with client.acquire("vm", wait=60) as lease:
+            helper = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+            lease.release()
+        print(); input()
+        """)
+    assert holder.stdout.readline() == "\n"
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.mark.parametrize("holder", ["command", "block"])
+def test_a_clean_end_frees_the_lease_while_one_array_is_stalled(cluster, hosts, python, holder):
+    assert all(host.gets("first", wait=PATIENCE) for host in hosts)
+    if holder == "command":
+        process = hosts[0].hold("vm")
+    else:
+        process = python(hosts[0], 'with client.acquire("vm"): print(); sys.stdin.read()')
+        assert process.stdout.readline() == "\n"
+    with paused(cluster.servers[cluster.disks[2]]):
+        process.stdin.close()
+        assert hosts[1].gets("vm", wait=PATIENCE)

@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A process that writes for a holder without descending from it, such as a service, does not keep the lease. Let it take the lease itself, or hand it the socket.
+- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has open, and it began after the grant. Let it take the lease itself, or hand it the socket.
 
 ## How it showed
 
@@ -16,8 +16,14 @@ The service does not descend from the holder, and has nothing of it.
 
 ## Fix
 
-`tenure run` refuses the commands that it knows to hand work to a service. For the rest, a holder that asks a service to write looks just like one that asks it the time. Left to try is to keep a lease that names a block device until no process has that open for writing.
+`tenure run` refuses the commands that it knows to hand work to a service. A lease that names its image now also stays while a process that is younger than the grant has that open for writing:
+`test_a_services_worker_keeps_the_image` in `tests/test_image_writers.py`.
+
+A daemon was built that counts older processes too. `test_no_older_process_reader_or_waiter_does` then failed: one that only keeps the image open kept the lease for good. So that was dropped.
+Left to try is to note at each grant which processes have the image open already.
+
+For a lease that is only a name, and for a service that opens the image later, no rule can work. A holder that has asked a service to write looks just like one that has asked it the time.
 
 ## Cost
 
-None.
+One walk of `/proc` at the end of an image's lease, unless the program has released it plainly or the device mapper shows the image closed.

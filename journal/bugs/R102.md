@@ -16,7 +16,11 @@ Success is taken for the command's word that its writes have ended. Linux report
 
 ## Fix
 
-A drain after every command would close it. Each `tenure run` would then take 2 s more, and none with an unmapped lease could end while an array is down. That has not been tried.
+A `tenure run` was built that drains after every command. The test passed. But `test_a_clean_end_frees_the_lease_while_one_array_is_stalled` then failed: while one array of three was down, no command
+with an unmapped lease could free it, though it had written nothing. The cluster must go on with a majority, so it was dropped.
+
+In both tests an array falls silent, and then a command exits with 0. They differ only in what that array has received, which it alone knows. A limit on the wait would bring the late write back.
+Left to try is to have the ledger note each connection that a holder makes to an array, and to drain only after those.
 
 ## Cost
 

@@ -18,7 +18,8 @@ Linux shows no running task's requests, so a release is taken at its word.
 
 ## Fix
 
-[K204](K204.md) closed it for `tenure::Guard`. Doing the same for Python would cost every block a drain, as in [R102](R102.md), and has not been tried.
+[K204](K204.md) closed it for `tenure::Guard`. The same was built for Python's blocks, and the test passed. But it failed as [R102](R102.md)'s attempt did: while one array was down, no block could free
+an unmapped lease. So it was dropped, and the same is left to try.
 
 ## Cost
 

@@ -16,7 +16,10 @@ A drain check needs a lock disk on that server. Only the server knows what it st
 
 ## Fix
 
-`--image` is refused if its array is seen to have no lock disk. A lease that is only a name, or a network disk, shows no array. Refusing those unless they name a disk is left to try.
+`--image` is refused if its array is seen to have no lock disk. A daemon was built that also refuses one whose array does not show, unless it names a disk. The test still failed, as its lease is only a name,
+and the documented `--image nbd://SERVER/EXPORT` stopped working. Naming a disk would not have drained that server either. So it was dropped.
+
+No wait can do better. The host cannot ask a server on which it has no disk, and a stall has no bound.
 
 ## Cost
 

@@ -16,7 +16,8 @@ The [relayed](T680.md) offer is void once its host is dead, and a free image cou
 
 ## Fix
 
-Taking a free image afresh is [K216](K216.md). Left to try is to believe a relay that the dead host's last record still shows.
+Taking a free image afresh is [K216](K216.md). So is believing a relay that the dead host's last record still shows: after its verdict, a third host can take the image, write and let go, and that leaves no trace.
+Neither was built. Left to try is for the giver's host to take a relayed offer back before that verdict.
 
 ## Cost
 
