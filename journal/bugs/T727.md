@@ -15,7 +15,7 @@ A host that [relays](T680.md) an offer looks at the giver's only once a second.
 
 ## Fix
 
-The giver's close returns only once no relay shows. It waits for at most 15 s: a host that is frozen or dead keeps a relay as it keeps any lease, until its verdict.
+The giver's close returns only once no relay shows. A host that is frozen or dead keeps a relay until its verdict, and the call may then time out. At first it reported success after 15 s, which a host on slow disks outlasted once in 24 runs.
 
 ## Cost
 

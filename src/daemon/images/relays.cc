@@ -7,8 +7,8 @@ namespace {
 
 constexpr Notebook::Kind kKind = Notebook::Kind::kBundle;
 constexpr Duration kLookEvery = 1s;
-// A client gives up on the daemon after 30 s.
-constexpr Duration kGiversPatience = 15s;
+// By then its client has timed out, so none is told that a busy image is free.
+constexpr Duration kGiversPatience = 60s;
 
 // A client's bundles have keys that start with random bytes.
 std::string key_of(const std::string& lease, Generation won) {
