@@ -1,24 +1,24 @@
-# K117. A host that waited for its ID leaps to its wall clock beside one that joined meanwhile
+# K117. A host's leap to its wall clock makes one that has just joined look silent
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `LateLeaps.AreNotMadeBesideAHostThatJoinedDuringTheWait` in `tools/sim/open_bugs/late_leaps_test.cc`
+- **Test:** `LateLeaps.MakeNoRunningHostLookSilent`, `LateLeaps.NorInStatusFromTheDisks` in `tools/sim/stories/late_leaps_test.cc`
 - **Found by:** a reader of the journal, who wrote none of the code
-- **Known issue:** After a power loss, a host whose date is far ahead can make a host that joined before it look silent for up to 10 s. Keep the hosts' dates right.
 
 ## How it showed
 
-[J5](J5.md) admitted it. In the simulator, a host with a wrong date moved a running cluster's generation clock on by 51 days. The same reader found a remainder in [T205](T205.md), which is [T501](T501.md).
+[J5](J5.md) admitted it. In the simulator, a host with a wrong date moved the generation clock on by 51 days, and its running peers looked silent for that long. The same reader found a remainder in [T205](T205.md), which is [T501](T501.md).
 
 ## Cause
 
-Before it leaps, a joiner reads the pulses of only those hosts that it saw before its wait. A probation that outlasts every host leaps too.
+Silence was estimated by the generation clock. Hosts that start together each leap to their own wall clock, and follow the furthest only once they have read its pulse.
 
 ## Fix
 
-None yet. The joiner was made to read the table first, and the story still failed. The other host does not vote yet, so the probation probably leapt, which it must do to keep generations rising after a restore.
-What is left to try is an estimate of silence that a leap does not move.
+A renewal that is dated before the last leap is timed from when the reader first saw it. Hosts know of a leap from their own clocks, or from the date of the last pioneer in the marks.
+
+Having the joiner read the table before it leaps did not help. The leap comes at the end of a probation, before any of those hosts has an ID, and generations need it after a restore.
 
 ## Cost
 
-None.
+A host that died before a leap, and has no verdict yet, looks silent to a new reader only from when that reader started.

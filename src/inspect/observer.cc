@@ -262,13 +262,15 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
     records.emplace(id, std::move(*record));
   }
   using State = HostStatus::State;
+  const Generation pioneer = group.marks().pioneer;
   std::vector<HostStatus> hosts;
   for (const auto& [id, record] : records) {
     const Epoch epoch = record.stamp.epoch;
     const State unless_left = is_retired(group, id, epoch) ? State::kDead : State::kLive;
     const Pulse pulse = group.pulse(id);
     hosts.push_back({id, epoch, record.host_name, record.left ? State::kLeft : unless_left,
-                     silence_of(id, record, pulse), pulse.lacks});
+                     silence_of(id, record, pulse, unless_left == State::kLive ? pioneer : 0),
+                     pulse.lacks});
   }
   for (HostStatus& host : hosts) {
     if (!seen_a_renewal_ && host.state == State::kLive) host.state = State::kUnknown;
@@ -287,7 +289,8 @@ void Observer::hear_vouchers(const Group& group) {
                     scheduler_.defends("observer-needs-vouchers");
 }
 
-Duration Observer::silence_of(HostId id, const Record& record, const Pulse& pulse) {
+Duration Observer::silence_of(HostId id, const Record& record, const Pulse& pulse,
+                              Generation leapt_to) {
   const Time now = scheduler_.now();
   const Stamp renewal = std::max(pulse.stamp, {record.stamp.epoch, 0});
   const Generation renewed = std::max(pulse.clock, record.renewed);
@@ -296,6 +299,8 @@ Duration Observer::silence_of(HostId id, const Record& record, const Pulse& puls
     sighting = {renewal, now, true};
     seen_a_renewal_ = true;
   }
+  // See Roster::silence.
+  if (renewed < leapt_to && scheduler_.defends("a-leap-is-no-silence")) return now - sighting.since;
   return std::max(Duration(static_cast<int64_t>(clock_->at(now) - renewed)), now - sighting.since);
 }
 

@@ -43,7 +43,7 @@ class Observer {
   bool may_revive_a_stray(const Status& status) const;
   Result<std::vector<HostStatus>> list_hosts(const Group& group);
   void hear_vouchers(const Group& group);
-  Duration silence_of(HostId id, const Record& record, const Pulse& pulse);
+  Duration silence_of(HostId id, const Record& record, const Pulse& pulse, Generation leapt_to);
 
   Scheduler& scheduler_;
   const std::vector<Disk*> disks_;

@@ -98,6 +98,7 @@ Task<Reading> Roster::read_past_new_gates(Ranges ranges, ReadOptions options) {
 
 Task<Reading> Roster::read(Ranges ranges, ReadOptions options) {
   const bool had_joined = board_.has_joined();
+  if (had_joined) clock_.note_caught_up();
   Reading reading = co_await read_past_new_gates(std::move(ranges), std::move(options));
   const Layout& layout = disks_.layout();
   const Time now = scheduler_.now();
@@ -350,6 +351,10 @@ Time Roster::verdict_due(HostId id) const {
 
 Duration Roster::silence(HostId id, Time time) const {
   const Generation renewed = std::max(pulse(id).clock, record(id).renewed);
+  // A pioneer may have leapt to its wall clock, and a running host may have yet to follow.
+  if (renewed < std::max(clock_.leapt_to(), board_.marks().pioneer) && in_use(id) &&
+      scheduler_.defends("a-leap-is-no-silence"))
+    return time - std::min(time, renewals(id).newest());
   const Generation since = std::max(renewed, disks_.cluster().floor);
   const Duration by_clock(static_cast<int64_t>(clock_.at(time) - since));
   // That clock lags on a host that has only just started.
