@@ -17,7 +17,7 @@ Each such kill spends one of six slots. A slot comes back only after a drain che
 ## Fix
 
 None yet. A daemon that is short of slots now sends few pulses, which only puts the reset off. Adding up the rounds of several daemons, or freeing a slot whose pulse is seen to have landed, would weaken the Drain assumption, so neither was built.
-A check by a process that outlives the daemon would not, and is left to try.
+More slots would not help either: the story kills each daemon before any pulse is answered. A process that outlives the daemon would have to hold the connections, and that is left to try.
 
 ## Cost
 

@@ -31,3 +31,6 @@ The idle fleet had also hidden [O10](O10.md) for a while. In `one-away` at 100 h
 In the one that was traced, its own holders' requests filled its turn for 29 s after a bout of errors. With 240 s of trouble it was 2 of 18, against 1 of 18. No run at 800 hosts had a reset.
 
 The fix also delayed rescues. With it, `MassRestarts.OneHostDiesOnOverloadedArrays` missed its 50 s on 28 seeds of 40, by up to 11 s. Without it, 2 miss ([R911](R911.md)).
+
+A variant looks for the verdict only from 13 s after the fence time. That story then passed on 8 seeds of 8, and `one-away` had a p99 of 9 ms in four runs of four.
+It missed this bug's own story by 0.07 s, and its resets at 100 hosts were not counted. It is not in the product.
