@@ -5,12 +5,22 @@ namespace {
 
 constexpr Duration kLookEvery = 50ms;
 constexpr Duration kTimeToReadBack = 1s;
+constexpr Duration kTimeToDisarm = 1s;
 
 DiskSet writing(const Disks& disks) {
   return disks.where([&](size_t d) { return disks[d].is_writing(); });
 }
 
-Task<bool> let_go(Disks& disks) {
+// A short try must abort the writes too, and leave them time to fail.
+Task<bool> let_go(Disks& disks, Time limit) {
+  Scheduler& scheduler = disks.scheduler();
+  const auto abort_halfway = [&]() -> Task<> {
+    co_await scheduler.sleep((limit - scheduler.now()) / 2);
+    for (const size_t place : places_in(writing(disks))) disks[place].abort();
+  };
+  Tasks aborting;
+  if (limit < scheduler.now() + kTimeToDisarm && scheduler.defends("a-late-leave-disarms-in-time"))
+    aborting.spawn(abort_halfway());
   co_await disks.let_go_of_writes();
   co_return true;
 }
@@ -23,7 +33,7 @@ Task<> end_writes(Disks& disks, Roster& roster, Membership& member) {
     member.withhold_from(disks.all());
     const Time now = scheduler.now();
     const Time limit = member.live() ? now + (member.expiry() - now) / 2 : kNever;
-    if (co_await with_deadline(scheduler, limit, let_go(disks))) co_return;
+    if (co_await with_deadline(scheduler, limit, let_go(disks, limit))) co_return;
     DiskSet stuck = writing(disks);
     for (const size_t place : places_in(stuck)) {
       scheduler.log(LogLevel::kWarning,
@@ -38,15 +48,7 @@ Task<> end_writes(Disks& disks, Roster& roster, Membership& member) {
   }
 }
 
-}  // namespace
-
-Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member,
-                               const Probation& probation) {
-  // A host that has said that it left cannot resume after a crash, so a known wait comes first.
-  if ((writing(disks) & ~disks.answering()).any()) {
-    co_await end_writes(disks, roster, member);
-    member.withhold_from({});
-  }
+Task<bool> sign_off(Disks& disks, Membership& member, const Probation& probation) {
   // On restored disks, this host's record may be all that makes a newcomer wait for the others.
   Scheduler& scheduler = disks.scheduler();
   const auto doubts = [&] {
@@ -59,6 +61,22 @@ Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member,
     return doubts() && (!has_looked || probation.may_hide_hosts());
   };
   if (!must_not()) co_await unless(disks.changed(), must_not, member.sign_off());
+  co_return true;
+}
+
+}  // namespace
+
+Task<> sign_off_and_end_writes(Disks& disks, Roster& roster, Membership& member,
+                               const Probation& probation) {
+  // A host that has said that it left cannot resume after a crash, so a known wait comes first.
+  if ((writing(disks) & ~disks.answering()).any()) {
+    co_await end_writes(disks, roster, member);
+    member.withhold_from({});
+  }
+  // Without that word the host only looks dead, which is better than a reset.
+  const bool hurries = disks.scheduler().defends("a-late-leave-disarms-in-time");
+  co_await with_deadline(disks.scheduler(), hurries ? member.expiry() - kTimeToDisarm : kNever,
+                         sign_off(disks, member, probation));
   co_await end_writes(disks, roster, member);
 }
 

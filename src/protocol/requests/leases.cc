@@ -64,7 +64,7 @@ Task<bool> Leases::await_idle(Time deadline) {
     co_await idle_.wait(scheduler_.now() + 100ms);
     deadline = std::min(scheduler_.now() + patience, last());
   }
-  co_return co_await idle_.until([this] { return leases_.empty(); }, deadline);
+  co_return co_await idle_.until([this] { return leases_.empty(); }, std::min(deadline, last()));
 }
 
 Leases::Lease& Leases::find_or_add(const std::string& name) {
