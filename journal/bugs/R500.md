@@ -22,7 +22,7 @@ The steps of release 0.4.0 are now covered. The line lies 2<sup>51</sup> higher,
 
 A wall clock that is behind leaves no guide at all, as in [H19](H19.md): the restored disks and the date are those of a first run.
 
-The step for a disk that is left out can only be traded. That run must allow for a leap that it cannot see, or generations fall in `WallClocks.AreOutdoneByAMaintenanceHoweverFarAhead`. A run on the restored disks reads what a first run would.
+The step for a disk that is left out can only be traded. That run must allow for a leap that it cannot see: with the step taken out, generations fell in `WallClocks.AreOutdoneByAMaintenanceHoweverFarAhead`. A run on the restored disks reads what a first run would.
 If it steps above that, then so does a first run, and one with a disk left out can follow it. So the line would have to rise by a leap in each fence time, which uses up the generations in a week.
 A shorter leap shortens the 17 days, and H19's 51 days in proportion.
 

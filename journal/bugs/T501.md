@@ -2,13 +2,13 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py`
+- **Test:** `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc`; `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py`
 - **Found by:** a check of the promises
 - **Known issue:** While every array takes nearly 2 s a request, a status can say only that "the disks are too slow to be read in time". Ask again.
 
 ## How it showed
 
-With 12 real hosts and every array at 1.9 s, 2 of 120 answers had no leases. In one run with the cache on, 5 of 12 had none. None was wrong. At `462efb08`, without the cache, none of 192 failed. The simulator does not show it.
+With 12 real hosts and every array at 1.9 s, 2 of 120 answers had no leases. In one run with the cache on, 5 of 12 had none. None was wrong. At `462efb08`, without the cache, none of 192 failed. In the simulator, 3 of 1,000 do.
 
 ## Cause
 

@@ -19,7 +19,9 @@ A report had a fixed 3 s. It writes its host's record, and reads the table, the 
 In part. While a majority answers and one of them is slow, a report has 14 s, which the command's own patience allows, and its failure names the slowness. A small
 cluster now reports at 1.9 s a request. On real processes with the large table, `leader` took 4 to 6 s at 0.3 s, and 9 to 16 s at 0.5 s. At 1 s, a trial with 25 s was not enough.
 
-Left to try: read only the records that a named lease's filter could be in, and no pulses for `who` and `leader`.
+Reading only the live hosts' pulses was built. In the simulator it halved the time at 0.3 to 0.7 s, but at 1 s the table alone takes over 14 s, so it was not kept. Any record may have the lease, so none can be left out.
+
+Left to try: a report that goes on while the disks answer, with clients that wait for it. That gives up the manual's 14 s, and at 2 s a request also C7's 30 s.
 
 ## Cost
 

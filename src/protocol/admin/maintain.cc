@@ -233,7 +233,8 @@ class Maintenance {
       co_return setback(
           Setback::kRefused,
           fmt::format("the disks are from a backup, so guests such as {} would be started as they "
-                      "were then. Add --forget-lost, and start the guests yourself",
+                      "were then. Add --forget-lost, and start the guests yourself. If none was "
+                      "restored, let the hosts run first",
                       in_quotes(**lost)));
     }
     co_return setback(

@@ -15,5 +15,18 @@ TEST(SlowReports, AreGivenOfALargeTable) {
   EXPECT_EQ(story.status(0, {"vm"}).value().problem, "");
 }
 
+// T501.
+TEST(SlowReports, AreAlwaysGivenOnTheSlowestArrays) {
+  Stage cluster({.hosts = 12});
+  cluster.reboot(kRival, {.follows_cordons = true});
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+  cluster.wait(1min);
+  cluster.slow({kA, kB, kC}, {.latency = 1950ms}, kForGood);
+  for (int turn = 0; turn < 5000; ++turn) {
+    cluster.wait(5s + turn % 200 * 100ms);
+    ASSERT_EQ(cluster.view(kRival, {"vm"}).problem, "");
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
