@@ -1,5 +1,6 @@
 #include "protocol/admin/repair.h"
 
+#include "protocol/admin/dependants.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/vacancy.h"
 #include "protocol/io/other_data.h"
@@ -121,6 +122,8 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
     if (done && disk.wwid().empty() && disks[place].demands_identity() &&
         !label.cluster.allows_no_wwid)
       done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
+    Dependants dependants(disks, roster, place);
+    if (done && disks.scheduler().defends("repair-spares-dependants")) co_await dependants.look();
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
     if (done && disks[place].disk().is_numbered()) done = co_await mark(disk, label, newest);
     // An earlier repair may have writes on their way, its headers among them.
@@ -128,6 +131,7 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
       done =
           as(Setback::kUnavailable, co_await disk.drain(label.cluster.timers.drain,
                                                         Layout::scratch(), disks.deepest_queue()));
+    if (done) done = co_await dependants.check_none_renews();
     if (done) done = co_await examine(disk, label, newest);
     co_return done;
   };

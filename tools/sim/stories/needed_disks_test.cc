@@ -1,0 +1,26 @@
+// T793. A repair retires no disk that a host needs for its majority.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(NeededDisks, AreNotReplacedUnderAHostThatLacksAnother) {
+  Stage cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  cluster.wait(1min);
+  cluster.hide(kHolder, {kB}, 3min);
+  cluster.divert({kRival}, kC, cluster.world.blank_disk(), kForGood);
+  cluster.wait(20s);
+  const Result<> early = cluster.repair(kRival, kC, true);
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error(), HasSubstr("needs the old disk 2"));
+
+  cluster.wait(4min);
+  EXPECT_TRUE(cluster.repair(kRival, kC, true));
+  cluster.wait(2min);
+  EXPECT_TRUE(cluster.up(kHolder));
+}
+
+}  // namespace
+}  // namespace tenure::sim
