@@ -41,7 +41,7 @@ def test_nor_hide_another_that_lvm_uses(machines):
     (alpha.root / f"proc/{command.pid}/fd/4").unlink()
     assert alpha.lock(OTHER_LV, "ex") == 0
     for volume in LV, OTHER_LV:
-        assert 2 in alpha.lease(f"lvm/vg/{volume}")["image_disks"]
+        assert alpha.lease(f"lvm/vg/{volume}")["image_disks"] == [1, 2]
 
 
 def test_a_lun_that_leaves_the_group_is_freed(machines):

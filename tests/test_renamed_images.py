@@ -1,8 +1,10 @@
 """T780. No edit of [image_names] frees an image that is held."""
 
+import json
+
 import pytest
 from shared_luns import ARRAY, join_lun_hosts
-from small_cluster import eventually
+from small_cluster import Host, eventually
 from test_image_spellings import hosts_with_a_pool
 from test_images import BUSY
 from test_libvirt_library import library_path
@@ -29,6 +31,9 @@ def test_a_folder_keeps_its_name_until_its_host_leaves(cluster, join_lun_hosts):
         assert refused.returncode != 0 and "[image_names]" in refused.stderr
         assert beta.attempt("--image", file) == BUSY
         assert "held by host alpha" in beta.launch("vm", file).outcome
+    beta.environment["TENURE_LIBVIRT_ROOT"] = str(root := beta.libvirtd.root)
+    words = ["status", file, "--from-disks", "--json", "--config", root / "etc/tenure/tenure.toml"]
+    assert json.loads(beta.tenure(*words).stdout)["leases"][0]["state"] == "held"
 
     beta.daemon.kill()
     beta.daemon.wait()
@@ -48,3 +53,21 @@ def test_and_so_does_a_partition(join_lun_hosts, path):
     (beta.dev / "z-link").symlink_to(beta.nameless_part)
     beta.configure(f'[image_names]\n"{beta.nameless_part}" = "data"\n"{beta.dev / path}" = "more"')
     assert "[image_names]" in beta.tenure("restart").stderr
+
+
+def test_and_across_the_upgrade_from_a_daemon_that_noted_no_names(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings, pool = host.folder / "tenure.toml", host.folder / "pool"
+    settings.write_text(names := f'[image_names]\n"{pool}" = "pool-9"\n')
+    host.start_daemon("--config", settings, under=["env", f"RUNTIME_DIRECTORY={host.folder}"])
+    eventually(lambda: host.event("voting"))
+    host.socket.with_suffix(".names").unlink()
+    (host.folder / "settings-in-use.toml").write_text(names + '"/mistyped " = "slip"\n')
+
+    for line, refusal in [(f'"{pool}/gold" = "gold"', "other leases"),
+                          (f'"{pool}2" = "pool-10"', 'sorts after "pool-9"')]:
+        settings.write_text(names + line)
+        assert refusal in host.tenure("restart").stderr
+    settings.write_text(names + f'"{pool}2" = "pool-9b"')
+    eventually(lambda: host.tenure("restart").returncode == 0)

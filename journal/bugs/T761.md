@@ -15,8 +15,8 @@ The LUN was found by udev's link for its UUID, which goes to the newest device t
 
 ## Fix
 
-A device under `lvmlock` is sure to be the real one. For the group's other LUNs, every device with the UUID is guarded that is found by udev's link, by the metadata's hint, among those that LVM's command has open, or among those found before. A search for the metadata takes the newest copy.
+A LUN is looked for under `lvmlock`, then among the devices that LVM's command has open, and then among those found before. Only then do udev's link and the metadata's hint count, both together. A search for the metadata takes the newest copy.
 
 ## Cost
 
-A snapshot of such a further LUN can be guarded as well, so that nobody gets it whole. A group on several LUNs takes a search of `/proc` for each lock, and a read of each other physical volume.
+After a restart of `lvmlockd`, a snapshot of a group's further LUN can be shared beside the LUN, so that nobody gets it whole. A group on several LUNs takes a search of `/proc` for each lock, and a read of other groups' physical volumes.

@@ -130,15 +130,6 @@ Result<> read_image_map(const toml::node& node, Config& config) {
   });
 }
 
-Result<> check_image_name(const std::string& path, const std::string& name) {
-  if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
-    return failure("must be one path that starts with /, and no pattern");
-  if (has_outer_blank(path)) return failure("ends with a blank");
-  if (Result<> visible = check_visible(path); !visible) return visible;
-  if (name.empty()) return failure(R"(needs a name in quotes, or "local")");
-  return check_letters(name).map_error([](const auto& why) { return "has a name that " + why; });
-}
-
 Result<> read_image_names(const toml::node& node, Config& config) {
   if (!node.is_table())
     return failure(
@@ -267,6 +258,15 @@ Result<> check_sockets(const toml::table& table, std::string_view text, const Co
 }
 
 }  // namespace
+
+Result<> check_image_name(const std::string& path, const std::string& name) {
+  if (!path.starts_with('/') || path.find_first_of(std::string("*?\0", 3)) != std::string::npos)
+    return failure("must be one path that starts with /, and no pattern");
+  if (has_outer_blank(path)) return failure("ends with a blank");
+  if (Result<> visible = check_visible(path); !visible) return visible;
+  if (name.empty()) return failure(R"(needs a name in quotes, or "local")");
+  return check_letters(name).map_error([](const auto& why) { return "has a name that " + why; });
+}
 
 // A build folder has an empty file beside its programs, which hides the machine's from tests.
 std::string machine_config_file() {

@@ -53,6 +53,9 @@ struct Config {
 // What to do about a key that is unknown or has a bad value. One that is skipped has its default.
 enum class BadKeys { kRefuse, kSkip };
 
+// For a line of [image_names]. The reason can follow "which".
+Result<> check_image_name(const std::string& path, const std::string& name);
+
 // Errors start with `path` and the line.
 Result<Config> parse_config(std::string_view text, std::string_view path,
                             BadKeys bad_keys = BadKeys::kRefuse);

@@ -282,6 +282,8 @@ int main(int argc, char** argv) {
   if (!parsed && !inherited) return 2;
   if (inherited) options = *inherited;
   remember_feeders_settings(options);
+  drop_mistyped(options.image_disks.names);
+  note_last_daemons_names(options.socket);
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
   if (inherited) {

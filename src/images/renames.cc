@@ -22,10 +22,14 @@ bool overrides(const ImageNames::value_type& added, const ImageNames::value_type
            storage_of_device(device, named_drives({old, added}, root)).identity;
   }
   const fs::path inside = fs::path(added.first).lexically_relative(old.first);
-  if (!inside.empty() && *inside.begin() != "..") return true;
-  // The first name of a mount's folders stands for them all.
+  return !inside.empty() && *inside.begin() != "..";
+}
+
+// The first name of a mount's folders stands for them all.
+bool comes_first(const ImageNames::value_type& added, const ImageNames::value_type& old,
+                 const fs::path& root) {
   return added.second != ImageMap::kLocal && added.second < old.second &&
-         named_drives({added}, root).empty() &&
+         named_drives({added, old}, root).empty() &&
          mount_of(added.first, root).folder == mount_of(old.first, root).folder;
 }
 
@@ -33,17 +37,24 @@ bool overrides(const ImageNames::value_type& added, const ImageNames::value_type
 
 Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
                           const fs::path& root) {
+  ImageNames added;
+  std::ranges::set_difference(wanted, in_use, std::inserter(added, added.end()));
   for (const auto& old : in_use) {
-    const auto is_in_the_way = [&](const auto& line) {
-      return std::ranges::count(in_use, line) == 0 && overrides(line, old, root);
-    };
-    if (old.second == ImageMap::kLocal ||
-        (std::ranges::count(wanted, old) > 0 && std::ranges::none_of(wanted, is_in_the_way)))
-      continue;
-    return failure(
-        "[image_names] would give the images at {} other leases than their users have. Undo that "
-        "edit, or stop those users on every host, and then have each host leave and join again",
-        in_quotes(old.first));
+    if (old.second == ImageMap::kLocal) continue;
+    const auto is_in_the_way = [&](const auto& line) { return overrides(line, old, root); };
+    if (std::ranges::count(wanted, old) == 0 || std::ranges::any_of(added, is_in_the_way)) {
+      return failure(
+          "[image_names] would give the images at {} other leases than their users have. Undo that "
+          "edit, or stop those users on every host, and then have each host leave and join again",
+          in_quotes(old.first));
+    }
+    for (const auto& line : added) {
+      if (!comes_first(line, old, root)) continue;
+      return failure(
+          "[image_names] needs a name for {} that sorts after {}, as the files of one mount go by "
+          "its first name",
+          in_quotes(line.first), in_quotes(old.second));
+    }
   }
   return {};
 }

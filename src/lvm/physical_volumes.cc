@@ -134,8 +134,8 @@ std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_
 
 using Devices = decltype(PhysicalVolumes::devices);
 
-// An array's snapshot has its LUN's UUID, and takes over udev's link. Only a device under `lvmlock`
-// is sure to be the one that LVM uses. For the rest, every likely device counts.
+// An array's snapshot has its LUN's UUID, and takes over udev's link. So what shows which device
+// LVM uses comes first.
 Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::path>& below,
                      const Devices& last, const fs::path& root) {
   Devices found;
@@ -145,11 +145,12 @@ Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::pa
     std::erase(plain, '-');
     unsure[plain] = found.try_emplace(volume.uuid).first->first;
   }
-  std::set<fs::path> seen;
+  std::map<fs::path, std::string> uuids;  // By folder.
   const auto consider = [&](const fs::path& device) {
     const fs::path folder = folder_behind(device, root);
-    if (folder.empty() || !seen.insert(folder).second) return;
-    if (const auto volume = unsure.find(uuid_in_label(device)); volume != unsure.end())
+    if (folder.empty()) return;
+    if (!uuids.contains(folder)) uuids[folder] = uuid_in_label(device);
+    if (const auto volume = unsure.find(uuids[folder]); volume != unsure.end())
       found[volume->second].insert(folder);
   };
   const auto are_all_found = [&] {
@@ -159,16 +160,19 @@ Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::pa
   std::ranges::for_each(below, consider);
   if (are_all_found()) return found;
 
-  for (const auto& [plain, uuid] : unsure) {
-    const fs::path folder = folder_behind(root / "dev/disk/by-id" / ("lvm-pv-uuid-" + uuid), root);
-    if (!folder.empty()) found[uuid].insert(*seen.insert(folder).first);
-  }
-  // udev has no link to one that another host has made since this one booted.
-  for (const Listed& volume : listed) consider(root / fs::path(volume.hint).relative_path());
+  const auto link_to = [&](const std::string& uuid) {
+    return root / "dev/disk/by-id" / ("lvm-pv-uuid-" + uuid);
+  };
+  for (const auto& [plain, uuid] : unsure) uuids[folder_behind(link_to(uuid), root)] = plain;
   for (const fs::path& device : devices_of_commands()) consider(root / device.relative_path());
+  if (are_all_found()) return found;
   for (const auto& [uuid, folders] : last) {
     for (const fs::path& folder : folders) consider(root / "dev" / folder.filename());
   }
+  if (are_all_found()) return found;
+  // udev has no link to one that another host has made since this one booted.
+  for (const Listed& volume : listed) consider(root / fs::path(volume.hint).relative_path());
+  for (const auto& [plain, uuid] : unsure) consider(link_to(uuid));
   if (are_all_found()) return found;
   for (const fs::path& device : all_devices(root)) {
     if (!are_all_found()) consider(device);

@@ -6,6 +6,8 @@
 #include <optional>
 #include <string>
 
+#include "images/storage.h"
+
 #include "base/result.h"
 
 namespace tenure {
@@ -15,5 +17,10 @@ std::optional<std::string> kept_settings();
 
 // Replaces the copy. After a failure there is none.
 Result<> keep_settings(const std::string& text);
+
+// An earlier release accepted more. Such a line must be free to go, unless it does name something.
+void drop_mistyped(ImageNames& names);
+// Release 0.4.0 left its names only in that copy.
+void note_last_daemons_names(const std::string& socket);
 
 }  // namespace tenure

@@ -208,14 +208,19 @@ bool may_have_lost_a_hosts_writes(std::span<const Remains> disks) {
   for (const Remains& disk : disks) {
     if (progress(disk) >= lately) current.push_back(&disk);
   }
-  if (current.size() >= majority_of(cluster.disks)) return false;
-  for (size_t index = 0; index < furthest.hosts.size(); ++index) {
-    const auto missed_it = [&](const Remains* disk) {
-      if (index >= disk->hosts.size()) return true;
-      const Remains::Host& host = disk->hosts[index];
-      return host.lags_its_verdict || (host.may_live && host.highest < lately);
-    };
-    if (std::ranges::all_of(current, missed_it)) return true;
+  if (furthest.sealed() || current.size() >= majority_of(cluster.disks)) return false;
+  for (const Remains& any : disks) {
+    for (size_t index = 0; any.label.cluster.id == cluster.id && index < any.hosts.size();
+         ++index) {
+      const Remains::Host& seen = any.hosts[index];
+      const auto missed_it = [&](const Remains* disk) {
+        if (index >= disk->hosts.size()) return seen.may_live;
+        const Remains::Host& host = disk->hosts[index];
+        return host.lags_its_verdict || (host.may_live && host.highest < lately) ||
+               (seen.may_live && host.highest < seen.highest);
+      };
+      if (std::ranges::all_of(current, missed_it)) return true;
+    }
   }
   return false;
 }

@@ -97,6 +97,20 @@ TEST(RestoredWills, AreNotKeptIfAHostLackedTheDiskThatWasNotRestored) {
   }
 }
 
+// T843.
+TEST(RestoredWills, NorIfThatDiskNeverSawTheHost) {
+  Backup cluster;
+  cluster.hide(kHolder, {kC});
+  cluster.reboot(kHolder, {.host_id = cluster.unused_id()});
+  cluster.run_guest(kHolder, image_on(kA), "x");
+  cluster.wait(1min);
+  cluster.take();
+  ASSERT_TRUE(cluster.release(kHolder, image_on(kA)));
+  cluster.wait(1min);
+  cluster.restore();
+  EXPECT_THAT(cluster.refusal(), HasSubstr("from a backup"));
+}
+
 TEST(RestoredWills, ButAreIfThatDiskSawTheHostToItsEnd) {
   Backup cluster;
   cluster.take();
