@@ -15,7 +15,7 @@ A repair retired the old disk with no look at who needed it.
 
 ## Fix
 
-It reads every host's pulse, and is refused if one that needs the old disk goes on renewing. A host that has stopped renewing has lost that disk already, and needs the repair.
+Unless the old device itself is being repaired, it reads every host's pulse, and is refused if one that needs the old disk goes on renewing. A host that has stopped renewing has lost that disk already, and needs the repair.
 
 ## Cost
 

@@ -50,7 +50,7 @@ void drop_mistyped(ImageNames& names) {
 void note_last_daemons_names(const std::string& socket) {
   const std::optional<std::string> copy = kept_settings();
   if (!copy || !names_in_use(socket).empty()) return;
-  Result<Config> last = load_config(*copy, BadKeys::kSkip);
+  Result<Config> last = load_config(copy, BadKeys::kSkip);
   if (!last) return;
   drop_mistyped(last->image_disks.names);
   std::ignore = note_names_in_use(socket, last->image_disks.names);

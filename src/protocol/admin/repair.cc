@@ -122,9 +122,11 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
     if (done && disk.wwid().empty() && disks[place].demands_identity() &&
         !label.cluster.allows_no_wwid)
       done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
-    Dependants dependants(disks, roster, place);
-    if (done && disks.scheduler().defends("repair-spares-dependants")) co_await dependants.look();
     if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
+    Dependants dependants(disks, roster, place);
+    if (done && !disks[place].is_where_it_was() &&
+        disks.scheduler().defends("repair-spares-dependants"))
+      co_await dependants.look();
     if (done && disks[place].disk().is_numbered()) done = co_await mark(disk, label, newest);
     // An earlier repair may have writes on their way, its headers among them.
     if (done)

@@ -11,6 +11,7 @@ TEST(NeededDisks, AreNotReplacedUnderAHostThatLacksAnother) {
   cluster.wait(1min);
   cluster.hide(kHolder, {kB}, 3min);
   cluster.divert({kRival}, kC, cluster.world.blank_disk(), kForGood);
+  cluster.world.array(kC).relink();
   cluster.wait(20s);
   const Result<> early = cluster.repair(kRival, kC, true);
   ASSERT_FALSE(early);
