@@ -507,3 +507,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 | `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` waits for all its hosts to join, as they had by luck. | Yes. Without that, its cut met [R920](bugs/R920.md), and missed by 0.05 s. |
 | Crossed runs 58, 319 and 616 are no longer excused. | Stricter. |
 | [K117](bugs/K117.md)'s story checks that no running host looks silent, and no longer that no leap is made. | Yes, for the wrong answer. The leap comes before any host has joined, and a restore needs it. |
+
+## A slow array's last word
+
+`OneSlowDisk.HardlyDelaysAFailover` loses its latencies of 9 s and 14 s to the rest of [Z10](bugs/Z10.md)'s fix. They keep their limit, as an expected failure of [R201](bugs/R201.md).

@@ -18,6 +18,12 @@ No host claims an ID before its [probation](one-probation.md) ends, and empty di
 | Have waiting hosts read the table to find the first that joins | Not built. 800 hosts would each read 0.5 MiB, again and again. That *pioneer* puts its ID in the marks instead, which are one sector. |
 | Let `disk repair` claim an ID early | Not built, as it reopens Q1. A host that has joined now never waits to repair, so its exemption from the probation is gone: [K103](bugs/K103.md). |
 
+## What went wrong
+
+At first each waiting host gave verdicts and checked their drains, as nobody had joined who could post them. After a power loss, the last of 800 simulated hosts joined after 57 s. They now leave that to the first hosts, and take 45 to 48 s.
+
 ## What it costs
+
+After a power loss, the last of 300 simulated hosts joins about 3 s later than before. With two arrays at 450 ms, the last of 20 takes 66 s in place of 55.
 
 If a disk that its peers need is lost in a host's first two renewals, it cannot repair it before they are reset. That was so already if the disk was lost before it started.

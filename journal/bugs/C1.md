@@ -22,4 +22,5 @@ is intact there, since the verdict says how high a generation the record may hid
 
 An ID whose holder never pulsed has granted nothing in that epoch, so its verdict now needs no record. That closes the case that CI met.
 
-For a dead host, the generation could be bounded by the clock. But that host's clock may have leapt since its last pulse, so this would risk a lower generation to end a wait. That needs a model first.
+For a dead host, the generation could be bounded by the clock. But that host's clock may have leapt since its last pulse, so this would risk a lower generation to end a wait. A host could be made to pulse after each leap before it grants, which release 0.4 does not do.
+That was not built. The record would then count as hidden, so each grant would wait for a drain check of the missing disk, and leases with default image disks would gain nothing.

@@ -17,7 +17,7 @@ Any verdict on its epoch, and any higher record, counted as the end of a host th
 ## Fix
 
 Every verdict names its host, and counts for no other's record. Nor do its drain checks. A verdict that is only implied by a later epoch names nobody. A record with lower generations is no heir, and Y's are above all that the disks lost, as it [followed the wall clock](H19.md).
-So Y is a stray, and keeps its leases. If it reads the verdict it still expires, and they move after its reset. [Z11](Z11.md) is what remains.
+So Y is a stray, and keeps its leases. If it reads the verdict it still expires, and they move after its reset. [Z11](Z11.md) closed the rest.
 
 The first fix gave each verdict a date. That needed a right wall clock, and [did not fit the released format](T640.md). Verdicts that release 0.4 gave name nobody but blind hosts, and count as they did.
 

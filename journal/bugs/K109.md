@@ -15,7 +15,7 @@ The host sent one pulse to two snapshots and the real third disk, and counted it
 
 ## Fix
 
-Only disks that have a WWID can show that a pulse missed its majority, since no snapshot passes for one. `scripts/test-all shifted` now runs every story on other seeds, and fails on any breach of safety. The lesser failures on other seeds were not traced, but for [R200](R200.md).
+Only disks that have a WWID can show that a pulse missed its majority, since no snapshot passes for one. `scripts/test-all shifted` now runs every story on other seeds, and fails on any breach of safety. The lesser failures on other seeds are [R200](R200.md) and [R220](R220.md).
 
 ## Cost
 

@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc`
+- **Test:** `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem` in `tools/sim/stories/missing_arrays_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** If one array is down, a second loses its last writes, and a holder that the third never saw dies, its last write to the first can land after the next grant. Restore no disk while another is down.
+- **Known issue:** If one array is down, a second loses its last writes, and a holder dies that joined, or lost its path to the third, within the lost time, its last write to the first can land after the next grant. Restore no disk while another is down.
 
 ## How it showed
 
@@ -16,8 +16,11 @@ Since [K17](K17.md), grants do not wait for an array that is down for every host
 
 ## Fix
 
-None has been tried. To undo K17 would stop every lease with default image disks, until the array is back, after any restart of a second one.
+A missing array is no longer passed over if a dead host that has not been drained for needed it for its majority, as its last pulse says. The second story showed a late write without that.
+
+What is left is a holder whose lack of the third array is itself among the lost writes. If another host lost a pulse too, the disk is caught and nothing is granted. Otherwise the disks read as after a plain restart, which is the first story.
+Only undoing K17 would cover that. Any restart of a second array would then stop every lease with default image disks until the first is back, against promises A2 and A11.
 
 ## Cost
 
-None so far.
+After such a death and a restart of a second array, leases that have the missing one among their image disks wait until it is back, or is declared gone.

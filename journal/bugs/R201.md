@@ -1,14 +1,14 @@
-# R201. With a slow array, the failover of a host that lacked another is late
+# R201. With a slow array, a failover is late
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`
+- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`
 - **Found by:** the fix of [Z10](Z10.md)
-- **Known issue:** If a host dies while it lacks one array and another takes seconds to answer, its leases move about that many seconds late. Mend lost paths promptly.
+- **Known issue:** If a host dies while an array takes seconds to answer, its leases move about that many seconds late.
 
 ## How it showed
 
-The array takes 3 s for a request, and the failover 40.5 s, where the manual allows 39.
+The array takes 3 s for a request, and the failover 40.5 s, where the manual allows 39. At 9 s and 14 s it takes 46 s and 51 s, where 44 are allowed.
 
 ## Cause
 

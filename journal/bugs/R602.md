@@ -14,7 +14,7 @@ In the story, with 100 hosts and no load, a request was still not granted after 
 ## Cause
 
 No daemon is left to vouch for the disks, so each must audit them blind. That takes the table twice, and then every ring. All hosts do so at once, 32 sectors or so in each round trip of over 2 s.
-In the trace, the host that asked was still at those reads after 7 minutes, and ended with no disk trusted. It is the same without check-ins, so the probation is not the cause. Why the reads never end is not traced further.
+In the trace, the host that asked was still at those reads after 7 minutes, and ended with no disk trusted. It is the same without check-ins, so the probation is not the cause. The audit shares its window with the watch for deaths, voters and vouchers, and gets about 5 sectors a second. One read of the table took 98 s.
 
 ## Fix
 

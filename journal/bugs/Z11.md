@@ -1,10 +1,9 @@
 # Z11. A restore is undone under a host whose wall clock was behind
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `UndoneRestores.BringBackNoHeirThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc`
+- **Test:** `WrongWallClocks.LetNoUndoneRestoreBringBackAnHeir` in `tools/sim/stories/undone_restores_test.cc`
 - **Found by:** the fix of [I1](I1.md)
-- **Known issue:** A lease can be granted twice if most disks are restored, a host joins with its wall clock behind or the copies over 50 days old, and one disk is then restored to a later copy from before that. Run `tenure maintain` after restoring a majority, which makes every older copy unusable.
 
 ## How it showed
 
@@ -12,12 +11,12 @@ It is I1's story, with Y's wall clock two hours behind, and two holders of its I
 
 ## Cause
 
-The second has a later epoch than Y, and then higher generations too, which [no protocol can prevent](H19.md). So it passes for Y's heir. That does not force two holders, so this is open.
+The second has a later epoch than Y, and then higher generations too, which [no protocol can prevent](H19.md). So it passes for Y's heir.
 
 ## Fix
 
-With one lost holder, I1's names have closed it. Left to try: believe in an heir only if a majority shows it, as for a blind host. An array that returns with old records would then hold up their leases whenever another is down.
+A record that no verdict names is a stray until a majority shows its heir, as a blind host's always was. What one disk brings back is on a minority.
 
 ## Cost
 
-None so far.
+An array may have missed two holders of an ID. A daemon that first reads its record while another array is down then waits a fence time for the leases in it, and for drain checks of their image disks.

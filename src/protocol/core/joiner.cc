@@ -277,13 +277,14 @@ Task<> Joiner::open_a_gate() {
 }
 
 // Hosts that have joined post their verdicts and drains. A crowd's own checks would only slow
-// those.
+// those, and the first hosts to end their probation.
 Duration Joiner::turn_to_judge() const {
   const auto runs = [this](HostId id) {
     return roster_.in_use(id) &&
            roster_.renewals(id).newest() > scheduler_.now() - roster_.span(id).fence / 2;
   };
-  return std::ranges::any_of(crowd_.group(), runs) ? kLeadOfLookouts + disks_.timers().drain : 0us;
+  const bool follows = is_held_back() || std::ranges::any_of(crowd_.group(), runs);
+  return follows ? kLeadOfLookouts + disks_.timers().drain : 0us;
 }
 
 // After a power loss nobody else is watching, so a joiner gives verdicts of its own.

@@ -64,6 +64,20 @@ Time Recovery::blind_trust_from(size_t place) const {
   return disks_[place].session_began() + disks_.time_to_settle();
 }
 
+// One disk that is trusted blind makes every grant wait for drains. Of five, three others may do.
+bool Recovery::needs_blind_trust() const {
+  return !disks_.is_majority(disks_.audited(true) & disks_.trusted() & disks_.taking_writes()) ||
+         disks_.is_everything(disks_.answering()) || !scheduler_.defends("no-needless-blind-trust");
+}
+
+// Whether no grant would wait for those drains. It starts them.
+bool Recovery::has_drained_to_trust(DiskSet places) {
+  Time from = kLongAgo;
+  for (const size_t place : places_in(places)) from = std::max(from, blind_trust_from(place));
+  return from != kNever &&
+         disks_.drain_since(from - disks_.timers().drain, heard_disks(disks_)).none();
+}
+
 Time Recovery::next_blind_trust() const {
   Time next = kNever;
   for (const size_t place : places_in(unaudited())) next = std::min(next, blind_trust_from(place));
@@ -160,6 +174,13 @@ Task<> Recovery::audit() {
   const DiskSet waited = passing(reading.answered()) &
                          disks_.where([&](size_t d) { return began >= blind_trust_from(d); });
   if (waited.none()) co_return;
+  const auto is_worth_it = [&] { return needs_blind_trust() || has_drained_to_trust(waited); };
+  if (!is_worth_it()) {
+    hurry.reset();
+    while (!is_worth_it() && sessions() == before)
+      co_await disks_.changed().wait(scheduler_.now() + kPollMarksEvery);
+    co_return;
+  }
   Traces saved;
   const Time rings_asked = scheduler_.now();
   const auto last_disk_returned = [this, before = disks_.answering()] {
@@ -288,6 +309,7 @@ Task<> Recovery::accept_a_voucher(size_t place) {
   Link& link = disks_[place];
   const auto before = std::pair(link.session(), link.standing().audited());
   const bool fully = co_await await_voucher(disks_, roster_, place);
+  if (!fully) co_await disks_.changed().until([this] { return needs_blind_trust(); });
   co_await roster_.read(disks_.layout().board(), From::kAll);
   if (std::pair(link.session(), link.standing().audited()) != before || link.stale()) co_return;
   scheduler_.reached(fully ? "recovery: took a voucher's word"

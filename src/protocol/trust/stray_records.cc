@@ -57,6 +57,13 @@ bool StrayRecords::is_stray_beside(const Record& record, const Record& highest) 
          (!succeeds(highest, record) && scheduler_.defends("an-older-record-is-no-heir"));
 }
 
+// If a wall clock was wrong, it can have higher ones too. So unless a verdict names the
+// record's host, a majority must show its heir.
+bool StrayRecords::doubts_the_heir(const Reading& reading, HostId id, const Record& record) const {
+  return disks_.is_majority(reading.answered()) && !roster_.board()[id].has_verdict_on(record) &&
+         scheduler_.defends("a-lone-heir-is-doubted");
+}
+
 // For the ID's highest record, once its epoch is retired. An heir's pulse may bring that news.
 bool StrayRecords::is_known_to_have_ended(HostId id) const {
   const Record& record = roster_.record(id);
@@ -74,7 +81,8 @@ void StrayRecords::look_at(const Reading& reading, HostId id) {
   const auto host_on = [&](size_t d) { return stamp_of(reading.copy(d, sector)).incarnation(); };
   const std::vector<uint32_t> outranked = places_in(disks_.where([&](size_t d) {
     return intact[d] && host_on(d) != roster_.incarnation(id) &&
-           is_stray_beside(record_on(d), roster_.record(id));
+           (is_stray_beside(record_on(d), roster_.record(id)) ||
+            doubts_the_heir(reading, id, record_on(d)));
   }));
   for (const size_t place : outranked) add(id, record_on(place));
   for (auto [next, end] = of_id(strays_, id); next != end;) {

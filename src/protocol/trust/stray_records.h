@@ -74,6 +74,7 @@ class StrayRecords {
   };
 
   bool is_stray_beside(const Record& record, const Record& highest) const;
+  bool doubts_the_heir(const Reading& reading, HostId id, const Record& record) const;
   bool is_known_to_have_ended(HostId id) const;
   void add(HostId id, const Record& record);
   void post_if_stranded(HostId id, Incarnation host);

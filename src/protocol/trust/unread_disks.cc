@@ -51,6 +51,20 @@ DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
   return disks.scheduler().defends("a-peers-disk-is-not-down") ? reached : heard_disks(disks);
 }
 
+// A dead host that lacked one of `used` made its claims on the others, and if one of those has
+// forgotten its last, nothing here shows it. Returns the disks on which it may still have writes.
+DiskSet owed_to_unseen_claims(const Disks& disks, const Roster& roster, DiskSet used) {
+  DiskSet owed;
+  for (const HostId id : roster.ids()) {
+    const std::optional<Pulse::Reach>& reach = roster.pulse(id).reach;
+    const bool runs =
+        roster.in_use(id) && roster.silence(id, disks.scheduler().now()) < roster.span(id).fence;
+    if (!runs && !roster.record(id).left && reach && !disks.is_majority(reach->in_use & used))
+      owed |= roster.pulse(id).heard & ~roster.drained(id);
+  }
+  return disks.scheduler().defends("a-missing-disk-drains-for-its-dependants") ? owed : DiskSet();
+}
+
 // A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
 // trips. That is needless if every running host can renew without those disks. One that needs them
 // renews seldom, so a host counts unless its whole span had passed when the rings were read.
@@ -161,7 +175,7 @@ Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastRe
     }
     if ((used & ~read()).none() && are_down(rest)) {
       scheduler.reached("recovery: found a disk down for everyone");
-      co_return rest;
+      co_return rest & ~owed_to_unseen_claims(disks, roster, used);
     }
   }
 }

@@ -147,6 +147,15 @@ bool must_look_for_objectors(const Disks& disks, const Roster& roster, DiskSet a
                              [&](HostId peer) { return peer != id && is_unheard(peer); });
 }
 
+// Whether a judge may do without a disk that lags here. A host that seemed to have a disk to spare
+// may have lost it since, and renew only there.
+bool may_go_unheard(const Disks& disks, const Roster& roster) {
+  const Duration awaited = disks.latency() + Link::kLongestLag * 2 / 3;
+  const DiskSet behind = disks.where([&](size_t d) { return disks[d].latency() > awaited; });
+  return disks.scheduler().defends("any-host-is-heard-out") &&
+         ((behind | roster.use_of_disks().not_by_all) & lagging_disks(disks)).any();
+}
+
 Task<> read_every_pulse(const Disks& disks, Roster& roster, ReadOptions options) {
   const std::vector<HostId> peers = running_ids(roster);
   if (peers.empty()) co_return;
@@ -177,14 +186,14 @@ DiskSet worth_rushing(const Disks& disks, size_t rings) {
 
 Time hearing_out_due(const Disks& disks, const Roster& roster, HostId id) {
   const Time now = disks.scheduler().now();
-  if (disks_of(roster, id).count() > disks.majority() || disks.size() == 1 ||
-      !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
+  if (disks.size() == 1 || !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
       !disks.scheduler().defends("a-slow-witness-hears-a-host-out"))
     return kNever;
   // While the other disks are down for all, every judge must hear the same ones as this host.
   const auto is_bare = [&](DiskSet some) { return some.count() <= disks.majority(); };
   const DiskSet own = disks.answering() | lagging_disks(disks);
   if (is_bare(own) && is_bare(own | roster.use_of_disks().by_some)) return kNever;
+  if (!is_bare(disks_of(roster, id)) && !may_go_unheard(disks, roster)) return kNever;
   const Span span = roster.span(id);
   const Time renewed = now - roster.silence(id, now);
   const Time expired = renewed + span.expiry_with_drift();

@@ -13,7 +13,7 @@ TEST(LoneNewcomer, IsGrantedALongDeadHoldersLeaseAtOnce) {
   cluster.kill_host(kWitness);
 
   cluster.reboot(kRival);
-  ASSERT_TRUE(cluster.joins(kRival, 1s));
+  cluster.wait(1s);
   EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
 }
 

@@ -1,4 +1,4 @@
-// R201. A host that has lost one path dies, and another of its disks becomes slow.
+// R201. A host dies, and one of its disks is slow.
 
 #include "sim/stories/stage.h"
 
@@ -17,6 +17,22 @@ TEST(SlowSecondPaths, DelayNoImageOnAnotherArray) {
   const Instant died = cluster.now();
   ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
   EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
+}
+
+TEST(OneVerySlowDisk, HardlyDelaysAFailover) {
+  for (const Duration latency : {9000ms, 14000ms}) {
+    SCOPED_TRACE(to_seconds(latency));
+    Stage cluster({.hosts = 6});
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    cluster.slow({kA}, {.latency = latency}, kForGood);
+    cluster.wait(2min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    const Instant died = cluster.now();
+    const Story::Call& call = cluster.ask(kRival, image_on(kB), 5min);
+    EXPECT_THAT(cluster.await(call), granted());
+    EXPECT_LT(call.returned - died, kFailover + 5s);
+  }
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ namespace tenure::sim {
 namespace {
 
 TEST(OneSlowDisk, HardlyDelaysAFailover) {
-  for (const Duration latency : {1200ms, 2500ms, 6000ms, 9000ms, 14000ms}) {
+  for (const Duration latency : {1200ms, 2500ms, 6000ms}) {
     SCOPED_TRACE(to_seconds(latency));
     Stage cluster({.hosts = 6});
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());

@@ -1,0 +1,52 @@
+// What the wait before a claim does not cover.
+
+#include "sim/stories/stage.h"
+#include "sim/world/maintainer.h"
+
+namespace tenure::sim {
+namespace {
+
+class OlderCopies : public testing::Test {
+ protected:
+  void take_copies() {
+    copies = {cluster.contents(kA), cluster.contents(kB), cluster.contents(kC)};
+  }
+  void expect_the_holder_to_be_outlasted() {
+    for (const DiskNumber disk : {kA, kB, kC}) cluster.swap_disk(disk, copies[disk]);
+    cluster.hide(kHolder, {kA, kB, kC});
+    cluster.wait(1s);
+    cluster.world.start(kRival);
+    cluster.acquire(kRival, "vm", 3min);
+    EXPECT_TRUE(cluster.reset_at(kHolder));
+  }
+
+  Stage cluster{{.hosts = 2, .hostility = kHostile}};
+  std::vector<Storage> copies;
+};
+
+// T800.
+TEST_F(OlderCopies, OfShorterTimersGiveNoSecondHolder) {
+  cluster.kill_host(kRival);
+  cluster.wait(1min);
+  take_copies();
+  cluster.clients(kHolder).set_timers(70s, [](auto) {});
+  cluster.wait(2min);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  expect_the_holder_to_be_outlasted();
+}
+
+// T801.
+TEST_F(OlderCopies, HideNoHostThatIgnoredTheHeadStart) {
+  for (const HostNumber host : {kHolder, kRival}) cluster.kill_host(host);
+  ASSERT_TRUE(Maintainer(cluster.world, kRival, {}).await());
+  take_copies();
+  const auto kept = std::exchange(cluster.world.context().head_starts, {});
+  cluster.world.start(kHolder);
+  ASSERT_TRUE(cluster.world.with_no_wait_to_join([&] { return cluster.joins(kHolder); }));
+  cluster.world.context().head_starts = kept;
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  expect_the_holder_to_be_outlasted();
+}
+
+}  // namespace
+}  // namespace tenure::sim

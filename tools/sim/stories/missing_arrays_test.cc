@@ -1,0 +1,49 @@
+// When a grant waits for an array that is away.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+// K123. B forgets only the holder's claim, so nobody catches it.
+TEST(MissingArrays, AreDrainedForADeadHostThatNeededThem) {
+  Stage cluster({.hosts = 2, .timers = kRareRenewals, .hostility = kHostile});
+  cluster.hide(kHolder, {kC});
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kRival);
+  cluster.wait(1s);
+  const Storage old_b = cluster.contents(kB);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  cluster.stall({kA}, 10min);
+  const Instant back = cluster.now() + 10min;
+  cluster.wait(1s);
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(1s);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 2min), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 15min), granted());
+  EXPECT_GT(cluster.now(), back);
+}
+
+// T741.
+TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
+  Stage cluster({.disks = 5});
+  const auto ask = [&](const std::string& lease, Duration wait) {
+    return cluster.await(cluster.ask(kHolder, {.lease = lease, .wait = wait, .names_disk = false}));
+  };
+  cluster.wait(1min);
+  cluster.kill_disk(4);
+  cluster.crash_disk(3, 1ms, 500ms);
+  cluster.wait(3s);
+  cluster.stall({3}, 2min, Traffic::kWrites);
+  for (int lease = 0; lease < 15; ++lease) {
+    cluster.wait(10s);
+    ASSERT_THAT(ask(std::to_string(lease), 0s), granted()) << lease;
+  }
+  // Now it does need the fourth.
+  cluster.kill_disk(kC);
+  EXPECT_THAT(ask("last", kFailover + 3s), granted());
+}
+
+}  // namespace
+}  // namespace tenure::sim
