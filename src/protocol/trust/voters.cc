@@ -27,10 +27,13 @@ Task<> Voters::find_the_pioneer() {
 }
 
 Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
-  // Hosts that died just before this one started look no older than the rest until then. A fleet
-  // with a cache could not afford this read.
+  // Hosts that died just before this one started look no older than the rest until then. A large
+  // fleet with a cache could not afford this read.
+  const bool is_cheap =
+      !disks_.layout().has_cache() || (roster_.live_ids().size() <= kMostIdsOfASmallFleet &&
+                                       scheduler_.defends("few-hosts-look-for-a-survivor"));
   if (turns_ == 1 && scheduler_.now() >= turn_ends_ && !std::exchange(has_looked_round_, true) &&
-      !disks_.layout().has_cache() && !roster_.live_ids().empty() && disks_.slow().none())
+      is_cheap && !roster_.live_ids().empty() && disks_.slow().none())
     co_await roster_.read(pulses_in_use(roster_, disks_.layout()), {From::kOne, Lane::kHint});
   choose_hosts(at_the_first);
   for (const HostId id : pioneers_) {

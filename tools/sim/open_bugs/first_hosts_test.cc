@@ -48,5 +48,21 @@ TEST_F(OlderCopies, HideNoHostThatIgnoredTheHeadStart) {
   expect_the_holder_to_be_outlasted();
 }
 
+// R222.
+TEST(LoneSurvivors, AreSoonHeardByALargeFleetWithACache) {
+  constexpr HostNumber kHosts = 270;
+  World world({.hosts = 1000});
+  Story cluster(world);
+  for (HostNumber host = 0; host < kHosts; ++host) world.start(host);
+  ASSERT_TRUE(world.run_until([&] { return world.members().size() == kHosts; }, 1min));
+  cluster.wait(3s);
+  for (HostNumber host = 1; host < kHosts; ++host) {
+    cluster.kill_host(host);
+    world.start(host);
+  }
+  cluster.wait(8s);
+  EXPECT_EQ(world.members().size(), kHosts);
+}
+
 }  // namespace
 }  // namespace tenure::sim

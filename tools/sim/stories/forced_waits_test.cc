@@ -86,11 +86,10 @@ TEST(ForcedWaits, DoNotBeginAgainAsTheSurvivorsRestartByTurns) {
   EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
 }
 
-// T701.
-TEST(ForcedWaits, EndSoonBesideTheOnlyHostThatDidNotReboot) {
+void expect_a_survivor_to_be_heard(uint32_t formatted_for) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     constexpr HostNumber kHosts = 20;
-    World world({.seed = seed, .hosts = 300});
+    World world({.seed = seed, .hosts = formatted_for});
     Story cluster(world);
     for (HostNumber host = 0; host < kHosts; ++host) world.start(host);
     cluster.wait(45s);
@@ -105,6 +104,12 @@ TEST(ForcedWaits, EndSoonBesideTheOnlyHostThatDidNotReboot) {
     EXPECT_THAT(cluster.failures(), testing::IsEmpty());
   }
 }
+
+// T701.
+TEST(ForcedWaits, EndSoonBesideTheOnlyHostThatDidNotReboot) { expect_a_survivor_to_be_heard(300); }
+
+// T805.
+TEST(ForcedWaits, EndSoonBesideItWithACacheToo) { expect_a_survivor_to_be_heard(1000); }
 
 // T600. No peer has one of the first IDs, whose vouchers a crowd listens for.
 TEST(ForcedWaits, DoNotIncludeALoneJoinersForAnArrayThatIsDown) {
