@@ -485,9 +485,10 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 - The seeds excuse no missing definition after a start that is a rescue. After an ordinary request they do only if its host died before it took its trial back, which is [Z22](bugs/Z22.md) and no more.
 - libvirt's stories check which lease refuses: the image's for the guest, and `guests/vm` for one that has only that `<lease>`.
 - The tests of starts in `tests/test_rescues.py` wait until a process's parent has seen its end, since the order of two ends is what they test.
-## The relay of a closed offer
+## Names, images and relays
 
 - [T727](bugs/T727.md)'s test kept the relaying daemon frozen, and wanted its lease free all the same, which no host may assume. It now thaws that daemon once the giver's offer has closed. The image must still be free as soon as the giver's call returns.
+- [T725](bugs/T725.md)'s test polled until the name showed as held, which on slow disks it now may never do before its release. It polls until the command has run, and takes the image only when that is free.
 
 ## The list of an open hold
 

@@ -12,11 +12,16 @@ from test_image_paths import hosts, pool  # noqa: F401
 # flake8: noqa: F811
 
 OPEN = f"{DROP_MARK}; import sys; image = open(*sys.argv[1:3]); print(flush=True); sys.stdin.read()"
+FROM_A_THREAD = f"""{DROP_MARK}; import ctypes, sys, threading
+image = open(*sys.argv[1:3])
+threading.Thread(target=sys.stdin.read).start()
+print(flush=True)
+ctypes.CDLL(None).pthread_exit(0)"""
 
 
-def start_worker(cluster, image, mode="r+"):
+def start_worker(cluster, image, mode="r+", code=OPEN):
     """As a service does."""
-    worker = cluster.start(sys.executable, "-c", OPEN, image, mode, start_new_session=True,
+    worker = cluster.start(sys.executable, "-c", code, image, mode, start_new_session=True,
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert worker.stdout.readline()
     return worker
@@ -54,12 +59,16 @@ def test_a_services_worker_keeps_the_image(cluster, hosts, pool, python, ending)
     check_kept_until(worker.kill, hosts, pool / "old")
 
 
-def test_so_it_does_after_a_command_that_succeeded(cluster, hosts, pool):
-    holder = hosts[0].hold("--image", pool / "old")
-    worker = start_worker(cluster, pool / "old")
+@pytest.mark.parametrize("case", ["plain", "offer", "rename", "thread"])
+def test_so_it_does_after_a_command_that_succeeded(cluster, hosts, pool, case):
+    image = pool / "old"
+    holder = hosts[0].hold("--image", image, *(["--offer", "60"] if case == "offer" else []))
+    worker = start_worker(cluster, image, code=FROM_A_THREAD if case == "thread" else OPEN)
+    if case == "rename":
+        image = image.rename(pool / "renamed")
     holder.stdin.close()
-    assert holder.wait(PATIENCE) == 0
-    check_kept_until(worker.kill, hosts, pool / "old")
+    assert holder.wait(PATIENCE) == (75 if case == "offer" else 0)
+    check_kept_until(worker.kill, hosts, image)
 
 
 @needs_cgroups
@@ -75,13 +84,15 @@ def test_so_does_a_descendant_that_has_shed_every_link(cluster, hosts, pool, pyt
     check_kept_until(holder.stdin.close, hosts, pool / "old")
 
 
-def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool):
+@pytest.mark.parametrize("wrapper", ["", "timeout 60", "setsid -w"])
+def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool, wrapper):
     image = pool / "old"
     start_worker(cluster, image)
     holder = hosts[0].hold("--image", image)
     start_worker(cluster, image, "r")
     start_worker(cluster, pool / "new")
-    waiter = cluster.start("sh", "-c", 'exec 3>>"$1"; "$0" run --image "$1" --wait 60 -- true; exit',
+    waiter = cluster.start("sh", "-c",
+                           f'exec 3>>"$1"; {wrapper} "$0" run --image "$1" --wait 60 -- true; exit',
                            cluster.bin_dir / "tenure", image, env=hosts[0].environment,
                            start_new_session=True, stderr=subprocess.PIPE)
     assert waiter.stderr.readline()

@@ -1,5 +1,6 @@
 """A presenter is cut short when it has won the image, and not yet the name."""
 
+import select
 import time
 
 import pytest
@@ -123,7 +124,8 @@ def test_a_waiter_for_a_name_follows_the_images_last_holder(cluster):
     reader.stdin.close()
     # If it is free, the image is taken and released for each generation of the name's claim.
     earlier = 0
-    while (name := alpha.status("meta")["leases"][0])["state"] != "held":
+    while not select.select([waiter.stdout], [], [], 0)[0]:
+        name = alpha.status("meta")["leases"][0]
         assert time.monotonic() < deadline + 2 * PATIENCE
         is_claimed_anew = any(each["generation"] > earlier for each in name["claimants"])
         if is_claimed_anew and (generation := ask_for_the_image(writer)):

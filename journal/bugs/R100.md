@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has open, and it began after the grant. Let it take the lease itself, or hand it the socket.
+- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has open, it began after the grant, and no other client is in its session. Let it take the lease itself, or hand it the socket.
 
 ## How it showed
 

@@ -17,9 +17,31 @@ namespace {
 
 constexpr Duration kLookAgainAfter = 1s;
 
+uint64_t digest_of(uint64_t inode, const std::filesystem::path& path) {
+  return XXH3_64bits_withSeed(path.c_str(), path.native().size(), inode) | 1;
+}
+
+bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
+  std::filesystem::path path = open.path;
+  if (digest_of(open.inode, path.filename()) == file.with_name) return true;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (digest_of(open.inode, path) == file.with_mount) return true;
+  }
+  return false;
+}
+
+// Once its first thread has ended, only the others show its descriptors.
+std::vector<OpenImage> images_of(pid_t pid) {
+  for (const std::filesystem::path& task : procfs::listing_of(fmt::format("/proc/{}/task", pid))) {
+    if (!procfs::listing_of(task / "fd").empty()) return images_open_in(std::stoi(task.filename()));
+  }
+  return {};
+}
+
 // One query's part in a walk of /proc.
 struct Search {
-  bool is_open() const { return writer == 0 && (devices || query.file != 0); }
+  bool is_open() const { return writer == 0 && (devices || query.file.with_name != 0); }
 
   // No user can slow the search for a device that it may not open.
   bool concerns(pid_t pid, uid_t user) {
@@ -31,8 +53,7 @@ struct Search {
 
   bool is_for(const OpenImage& open) const {
     if (!open.is_writable) return false;
-    return devices ? devices->all().contains(open.device)
-                   : ImageWriters::digest_of(open.inode, open.path) == query.file;
+    return devices ? devices->all().contains(open.device) : is_same_file(open, query.file);
   }
 
   const ImageWriters::Query& query;
@@ -52,11 +73,15 @@ std::vector<pid_t> all_processes() {
   return all;
 }
 
+bool descends_from(pid_t pid, pid_t ancestor) {
+  while (pid != 0 && pid != ancestor) pid = procfs::parent(pid).value_or(0);
+  return pid != 0;
+}
+
 bool is_beside_another_client(pid_t pid, const std::optional<wire::Mark>& holders) {
-  return std::ranges::any_of(all_processes(), [&, group = getpgid(pid)](pid_t other) {
-    if (getpgid(other) != group) return false;
+  return std::ranges::any_of(all_processes(), [&, session = getsid(pid)](pid_t other) {
     const std::optional<wire::Mark> mark = wire::read_mark(other).value_or(std::nullopt);
-    return mark && mark != holders;
+    return mark && mark != holders && (getsid(other) == session || descends_from(other, pid));
   });
 }
 
@@ -68,7 +93,7 @@ void inspect(pid_t pid, std::vector<Search>& searches) {
     if (!user || !search.concerns(pid, *user)) continue;
     if (!birth) birth = {procfs::started(pid).value_or(0), pid};
     if (!search.query.granted.is_before(*birth)) continue;
-    if (!images) images = images_open_in(pid);
+    if (!images) images = images_of(pid);
     if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
         !is_beside_another_client(pid, search.query.mark))
       search.writer = pid;
@@ -99,9 +124,9 @@ std::optional<std::vector<pid_t>> find(const std::vector<ImageWriters::Query>& q
 
 }  // namespace
 
-uint64_t ImageWriters::digest_of(uint64_t inode, const std::string& path) {
-  const std::string name = std::filesystem::path(path).filename();
-  return XXH3_64bits_withSeed(name.data(), name.size(), inode) | 1;
+ImageWriters::File ImageWriters::File::at(const Location& location) {
+  return {digest_of(location.inode, std::filesystem::path(location.file).filename()),
+          digest_of(location.inode, location.mount.folder)};
 }
 
 void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) {

@@ -4,7 +4,8 @@
 // worker, or a descendant that a login has taken away. Only a lease that names its image shows any.
 //
 // Such a *writer* began after the grant, and has the image open for writing. An older process may
-// keep it open for good. One in a process group with another client may be waiting for the lease.
+// keep it open for good. One that has another client in its session or among its descendants may be
+// waiting for the lease.
 
 #include <functional>
 #include <optional>
@@ -21,9 +22,16 @@ namespace tenure {
 
 class ImageWriters {
  public:
+  // Digests of a file's inode, which are 0 if there is no file.
+  struct File {
+    static File at(const Location& location);
+
+    uint64_t with_name = 0;   // The same in every mount namespace.
+    uint64_t with_mount = 0;  // The same for every link.
+  };
   struct Query {
     BlockDevice device;
-    uint64_t file = 0;  // From digest_of.
+    File file;
     Birth granted;
     pid_t holder = 0;
     std::optional<wire::Mark> mark;  // The holder's.
@@ -32,9 +40,6 @@ class ImageWriters {
   using Report = std::function<void(pid_t)>;
 
   ImageWriters(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {}
-
-  // Stands for a file in every mount namespace. It is never 0.
-  static uint64_t digest_of(uint64_t inode, const std::string& path);
 
   // `report` never runs from inside this call, nor once `owner` has expired.
   void await(Query query, std::weak_ptr<void> owner, Report report);

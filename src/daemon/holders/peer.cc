@@ -311,7 +311,8 @@ void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> ow
                                ImageWriters::Report report) {
   query.holder = pid();
   if (!marks_.empty()) query.mark = marks_.front();
-  ImageWriters& writers = query.file != 0 ? peers_.files_writers_ : peers_.devices_writers_;
+  ImageWriters& writers =
+      query.file.with_name != 0 ? peers_.files_writers_ : peers_.devices_writers_;
   writers.await(query, std::move(owner), std::move(report));
 }
 

@@ -77,7 +77,7 @@ class Session {
     bool has_value = false;  // Now or earlier.
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
-    uint64_t file = 0;  // The same, as in ImageWriters.
+    ImageWriters::File file;  // The same.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;

@@ -216,8 +216,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   made.image_disks = asked.image_disks.value_or(~DiskSet());
   if (const Location& image = won.lease.location; won.lease.naming != WantedLease::Naming::kLease) {
     if (image.kind == Location::Kind::kDevice) made.image = image.device;
-    if (image.kind == Location::Kind::kFile)
-      made.file = ImageWriters::digest_of(image.inode, image.file);
+    if (image.kind == Location::Kind::kFile) made.file = ImageWriters::File::at(image);
   }
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.

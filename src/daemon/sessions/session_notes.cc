@@ -46,12 +46,12 @@ void Session::note_client() {
 
 void Session::note_grant(const std::string& lease, const Grant& grant) {
   const own_mounts::Claim claim = grant.claim ? *grant.claim : own_mounts::Claim();
-  host_.notebook().put(Kind::kGrant, numbered(key_, grant.number), lease, grant.generation,
-                       grant.request, grant.index, grant.shared, grant.number, grant.has_image,
-                       grant.ending, grant.offering, grant.has_value, grant.image_disks,
-                       claim.since, claim.device, grant.offspring.granted.ticks,
-                       grant.offspring.granted.pid, grant.offspring.given_up.ticks,
-                       grant.offspring.given_up.pid, grant.image, grant.file, grant.is_vouched_for);
+  host_.notebook().put(
+      Kind::kGrant, numbered(key_, grant.number), lease, grant.generation, grant.request,
+      grant.index, grant.shared, grant.number, grant.has_image, grant.ending, grant.offering,
+      grant.has_value, grant.image_disks, claim.since, claim.device, grant.offspring.granted.ticks,
+      grant.offspring.granted.pid, grant.offspring.given_up.ticks, grant.offspring.given_up.pid,
+      grant.image, grant.file.with_name, grant.is_vouched_for, grant.file.with_mount);
   if (!noted_) note_client();
 }
 
@@ -96,8 +96,8 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
-             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image, grant.file,
-             grant.is_vouched_for);
+             grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image,
+             grant.file.with_name, grant.is_vouched_for, grant.file.with_mount);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});

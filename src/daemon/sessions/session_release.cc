@@ -108,9 +108,10 @@ void Session::handle(wire::Offer& request) {
     Grant& grant = *picked[place];
     const bool wrote = request.written && grant.has_image && !grant.shared;
     if (grant.claim) {
-      grant.offering = grant.is_vouched_for = true;
-      end_after_kernel(lease, grant, wrote ? std::optional(scope) : std::nullopt,
-                       ImageWrites::kEnded, reply, step_done);
+      grant.offering = true;
+      grant.is_vouched_for = !has_run_a_command_;
+      end_after_writers(lease, grant, wrote ? std::optional(scope) : std::nullopt,
+                        ImageWrites::kEnded, reply, step_done);
     } else {
       offer_now(lease, *take_out(lease, grant.number), *reply, step_done);
     }

@@ -8,7 +8,8 @@ namespace tenure {
 void Session::after_other_writers(const std::string& lease, const Grant& grant,
                                   const std::function<void()>& found,
                                   const std::function<void()>& ended) {
-  if (grant.shared || grant.is_vouched_for || (grant.image.serial == 0 && grant.file == 0))
+  if (grant.shared || grant.is_vouched_for ||
+      (grant.image.serial == 0 && grant.file.with_name == 0))
     return ended();
   const auto report = [this, lease, generation = grant.generation, found, ended,
                        any = std::make_shared<bool>()](pid_t writer) {
@@ -34,8 +35,16 @@ void Session::end_after_writers(const std::string& lease, Grant& grant,
   grant.ending = true;
   note_grant(lease, grant);
   const auto outlived = std::make_shared<bool>(false);
-  const auto found = [outlived, done] {
+  const auto found = [=, this, number = grant.number] {
     *outlived = true;
+    if (const auto held = find_grant(lease, number);
+        held != held_.end() && std::exchange(held->second.offering, false)) {
+      note_grant(lease, held->second);
+      host_.notebook().commit();
+      reply->error = Error{ErrorCode::kBusy,
+                           "no offer is made, since a process still has the image open: see "
+                           "`tenure status`"};
+    }
     done();
   };
   after_other_writers(lease, grant, found, [=, this, number = grant.number] {
