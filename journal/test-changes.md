@@ -506,6 +506,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 | The crossed faults allow a fence time to any host that starts while none runs, also after a clean stop. | No. That is the fix's cost. |
 | In [K117](bugs/K117.md)'s story one host starts earlier, and [Z11](bugs/Z11.md)'s has one more. | Yes. The wait hid those bugs. |
 | `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` waits for all its hosts to join, as they had by luck. | Yes. Without that, its cut met [R920](bugs/R920.md), and missed by 0.05 s. |
+| Nine mutations name a new backup as `given`. | Yes. They had come to survive, and are caught again. |
 | Crossed runs 58, 319 and 616 are no longer excused. | Stricter. |
 | [K117](bugs/K117.md)'s story checks that no running host looks silent, and no longer that no leap is made. | Yes, for the wrong answer. The leap comes before any host has joined, and a restore needs it. |
 
