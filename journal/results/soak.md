@@ -47,3 +47,18 @@ Seed 1, 800 hosts and 12 rounds, with no cache, on a 32-core machine whose load 
 | The daemons' mean memory, KiB | **6,221 to 7,077** |
 | The busy ones' | **6,861 to 8,026** |
 | p50 in the calms | 8 to 17 ms |
+
+## At `b1a09ad2`, and with a first fix of the healing
+
+Seed 1 and 800 hosts, on 8 of 32 virtual cores while the other 24 were full. Those 8 were 70 to 90% busy even in a calm, and stayed full after a disk's loss, so the waits say more about the machine than about Tenure. Both runs failed, and were stopped.
+
+| | `b1a09ad2`, for 1,570 s | With [few hosts checking](../bugs/R931.md), for 1,050 s |
+| --- | --- | --- |
+| Needless resets: [R320](../bugs/R320.md) to [R322](../bugs/R322.md) | **4 of 83** | **12** |
+| Hosts that outlived 36 s of an outage | 2 | 1, whose span had grown by 4 s on the slow arrays |
+| The first repair | 33 s | **135 s** |
+| That disk was then stale for | **260 s** | **83 s** |
+| p50 in the first two calms, and in the later ones | 6 to 8 ms, **5 to 26 s** | 13 to 14 ms, **5 to 15 s** |
+
+In the first, a restored disk was still stale when another was emptied, and the cluster granted nothing from then on.
+Walks of the daemons' heaps showed that what they gained was mostly the buffers of reads under way: 1.6 MiB for each disk in an audit, and 0.6 MiB in a ballot.
