@@ -347,7 +347,7 @@ def test_a_release_drains_only_if_a_write_has_failed(machines, cluster):
     assert alpha.unlock(OTHER_LV) == 0
     alpha.put("sys/class/block/sdb/device/iotmo_cnt", "0x1")
     alpha.send("unlock", LV)
-    eventually(lambda: beta.lease()["undrained"] == [1])
+    eventually(lambda: beta.lease().get("undrained") == [1])
 
 
 def test_another_programs_calls_fail_with_a_line_that_names_them(library, capfd):  # noqa: F811

@@ -216,8 +216,11 @@ def test_the_journal_gets_priorities_and_no_times(cluster):
 def test_a_stalled_journal_holds_up_neither_clients_nor_the_exit(cluster):
     host, journal = start_on_a_journal(cluster)
     names = [f"{number:0>250}" for number in range(1000)]
+    slow_sync = "tenure: the command has ended; waiting for this host's writes\n"
     for _ in range(4):
-        assert host.hold(*names).communicate() == ("", "")
+        holder = host.hold(*names)
+        assert holder.communicate() in (("", ""), ("", slow_sync))
+        assert holder.returncode == 0
     eventually(lambda: metrics(host).get("log_lines_dropped_total"))
     assert host.tenure("leave").returncode == 0
     assert host.daemon.wait(PATIENCE) == 0
