@@ -20,4 +20,4 @@ Having every host listen on a majority made the failover of `one-away` a second 
 
 ## Cost
 
-Those hosts make one more small read every 3 s. They hear of a lost path from its host's pulses, so an order that is given within seconds of the loss can be late, or lapse.
+Those hosts make one more small read every 3 s. [R323](R323.md) is what remains.

@@ -161,15 +161,25 @@ Chore<> report(OrderWatch::Outcome outcome, const std::string& host) {
              "did not obey, so it keeps its leases until a fence time after it stops renewing");
 }
 
-// A read of one disk seldom or never goes to one that is much slower than another.
+DiskSet unwritten_by_some(const Disks& disks, const Roster& roster) {
+  DiskSet lacked = roster.use_of_disks().not_by_all;
+  for (const HostId id : roster.live_ids()) {
+    const DiskSet lacks = roster.pulse(id).lacks;
+    if (lacks.any() && roster.silence(id, disks.scheduler().now()) < roster.span(id).expiry)
+      lacked |= lacks;
+  }
+  return lacked;
+}
+
+// A read of one disk seldom or never goes to one that is slower than another.
 bool favours_a_disk_that_a_peer_lacks(const Disks& disks, const Roster& roster) {
   Duration least = 24h;
   for (const size_t place : places_in(disks.answering()))
     least = std::min(least, disks[place].latency());
-  const DiskSet favoured = disks.answering() & disks.where([&](size_t d) {
-    return disks[d].latency() <= 2 * least + 100us;
-  });
-  return favoured != disks.answering() && (favoured & ~roster.use_of_disks().not_by_all).none();
+  const Duration as_quick = least + std::min<Duration>(least / 8 + 200us, 1ms);
+  const DiskSet favoured =
+      disks.answering() & disks.where([&](size_t d) { return disks[d].latency() <= as_quick; });
+  return favoured != disks.answering() && (favoured & ~unwritten_by_some(disks, roster)).none();
 }
 
 // In a large fleet only a few hosts know what the operator's host lacks, so they pass its order on.

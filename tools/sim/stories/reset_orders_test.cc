@@ -62,6 +62,34 @@ TEST(ResetOrders, AreHeardThoughTheirGiverLacksTheQuickestArray) {
   }
 }
 
+// T803 and T804.
+TEST(ResetOrders, AreHeardIfThatArrayIsOnlyALittleQuickerOrHoldsTheirWrites) {
+  for (const auto& [latency, traffic] :
+       {std::pair(12ms, Traffic::kAll), std::pair(1ms, Traffic::kWrites)}) {
+    for (Duration phase = 0s; phase < 3s; phase += 300ms) {
+      Fleet fleet;
+      fleet.slow({kA, kB}, {.latency = 20ms}, kForGood);
+      fleet.slow({kC}, {.latency = latency}, kForGood);
+      fleet.cut({kWitness}, {kC}, Cut::kLoseRequests, kForGood, traffic);
+      fleet.wait(20s + phase);
+      EXPECT_THAT(fleet.await_answer(fleet.order()), succeeded()) << latency.count();
+    }
+  }
+}
+
+TEST(ResetOrders, AreHeardIfItIsUnderAMillisecondQuicker) {
+  for (Duration phase = 0s; phase < 6s && !HasFailure(); phase += 300ms) {
+    Stage cluster;
+    cluster.slow({kA, kB}, {.latency = 1900us}, kForGood);
+    cluster.slow({kC}, {.latency = 1ms}, kForGood);
+    cluster.hide(kWitness, {kC});
+    cluster.wait(20s + phase);
+    cluster.clients(kWitness).fence(cluster.world.boot(kHolder)->options().name, [](auto) {});
+    cluster.wait(1min);
+    EXPECT_TRUE(cluster.reset_at(kHolder));
+  }
+}
+
 TEST(ResetOrders, ArePassedOnToThatArrayIfTheOthersAreSlow) {
   Fleet fleet({.hosts = 80, .hostility = kHostile});
   fleet.slow({kA, kB}, {.latency = 400ms}, kForGood);
