@@ -7,7 +7,7 @@ from test_image_paths import hosts, pool  # noqa: F401
 from test_lost import lost
 
 
-def test_status_from_the_disks_shows_the_holder_of_a_paths_image(cluster, hosts, pool):  # noqa: F811
+def test_status_from_the_disks_shows_a_paths_holder(cluster, hosts, pool):  # noqa: F811
     hosts[0].hold("--image", pool / "old")
     done = cluster.tenure("status", "--config", cluster.folder / "tenure.toml", "--json",
                           *(f"--disk={disk}" for disk in cluster.disks),

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_status_from_the_disks_shows_the_holder_of_a_paths_image`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py`
+- **Test:** `test_status_from_the_disks_shows_a_paths_holder`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py`
 - **Found by:** a tester of the operator's tools, who wrote none of the code
 
 ## How it showed
