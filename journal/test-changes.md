@@ -399,9 +399,11 @@ Seed 1405 on LUNs lost a disk for good, and then demanded the first claim behind
 - A file on a server has one more lease ([K206](bugs/K206.md)), so four tests of libvirt count one more.
 - A guest's file with no identity is refused ([K112](bugs/K112.md)). Six tests that started such a guest now name its folder, expect the refusal, do without that guest, or set `require_lease_for_disks = 0`. The libvirt suite names its images with or without automatic leases, so its guest with no `<lease>` can now be adopted by its image, and its refusals name the image's lease. Three stories take the names away again, and one takes the image's offer too.
 - The fixtures wait until a host votes ([K102](bugs/K102.md)).
+
 ## An upgrade's floor
 
 `Upgrade.KeepsTheClusterAndItsTimersAndGenerationsStillRise` demanded a floor of 2<sup>45</sup> above the old disks' generations, which is the cause of [K212](bugs/K212.md). It now demands exactly the floor that a format of that date has.
+
 ## Crossed faults that the one probation delays
 
 K251's fix makes 9 of the 800 runs miss a time: see [its cost](one-probation.md#what-it-costs). No limit changed. Each is now a strict expected failure of U20, and must pass without that one defence. Run 674 is no longer excused its refusal.
@@ -424,6 +426,7 @@ Q1's fix adds two renewals after any break of most connections. `Audit.IsComplet
 `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` and six crossed runs are unchanged, as expected failures of U20. So is run 269, in which a reboot cuts short the second that T724's fix adds to a leave.
 
 Seed 1246 then met a fault of the simulator's check: it demanded a drain after a dead holder that had named no image disk, and so cannot have written. That was a `lost --forget`. The next grant must still follow its fence deadline.
+
 ## A guest that kills every host
 
 `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` demanded that the death of the last host count against the guest. The disks look the same after a power cut of that host, which must not count ([K357](bugs/K357.md)).
@@ -475,16 +478,38 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 - The black box times a silently cut host's failover in a check of its own, with the old limit. That is the expected failure of [R920](bugs/R920.md), and every other check must still hold.
 - The test of an unverified disk expects no disk to be `ok`, and not one. Since [Q1](bugs/Q1.md)'s fix, a break of most connections ends the trust in all. Both are `ok` again after 18 s.
 
+## A second reader's verdicts on the changes after `b1a09ad2`
+
+The reader wrote none of them, and read each change to an existing test, fixture, checker, workload, mutation and model. The authors' notes follow.
+It ran 28 switches against their stories, but no mutation that needs a build, no model and no test on real processes. The story of `a-word-on-a-running-host-is-open` was stopped before it ended.
+
+| Change | Verdict |
+| --- | --- |
+| `ForcedWaits.HoldUpNoRepairByANewcomer` loses its disk after the newcomer's wait, and not just after its start | **Looser.** The old timing was the point of [K103](bugs/K103.md). |
+| `HonestTwins.OfAFreeIdOnCopies*` are gone. The crossed faults, `tests/test_usage.py` and the fixtures allow a lone host a fence time to join. | **Looser** for the first two, and set-up for the rest. [K131](bugs/K131.md) now lists the wait after a clean stop, and A6's new words. |
+| `OneSlowDisk.HardlyDelaysAFailover` loses 9 s and 14 s | **Looser,** and open as [R201](bugs/R201.md). That expected failure would not notice a far later failover. |
+| `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim` waits for a claim | Set-up, but `hidden-record-becomes-a-suspect` then **survived.** It is caught with `no-claim-on-probation` off too. |
+| Other stories wait for a claim, or drop a limit on a join that only set the stage. `BlindTrust.IsNotResortedToForADiskThatIsOnlySlow` gets a head start. | Set-up. The limits on grants stay. |
+| `BootingCrowd.JoinsWithNoAudit*` | The join has 1 s more, for the wait, and grants are due no later. Both mutations are caught. |
+| A `TestCluster` joins with the wait off | Set-up. No fault comes before it ends. |
+| The tests of [K117](bugs/K117.md), [T727](bugs/T727.md), [T725](bugs/T725.md) and [T634](bugs/T634.md) changed as their bugs were fixed | Each still checks its bug's wrong answer. K117's and T727's had demanded something unsafe. |
+| Other expected failures moved among the passing tests | As strict, or stricter. |
+| The seeds' check of definitions, libvirt's refusals, three crossed runs, `Laggards`, `wills.pml` and `incarnations.pml` | Stricter. The seeds also draw pauses, and starts with no head start. |
+| The test of a stalled journal allows one line about a slow sync | As strict. That line is no error, and the exit status is now checked. |
+| `no-verdict-ends-a-newcomers-wait` is dropped, and other mutations follow their code or name a backup | As strict. That switch has gone, and its story stays. |
+
 ## Tests of maintenance and LVM
 
 - [T647](bugs/T647.md)'s expected failure keeps its assertions as [R520](bugs/R520.md)'s. Its twin for a power loss now also runs on a machine with no notes, and its joiner has the dead host's.
 - [T634](bugs/T634.md)'s test now starts the command whose lock it asks for. Without one, it made the calls that `tests/test_lvm.py` expects a cordon to refuse.
 - Since [T764](bugs/T764.md) a host has four shares of a LUN, and not two. Since [T761](bugs/T761.md), the helper that finds a LUN's lease can no longer give two devices one UUID.
+
 ## Lost guests, made as strict again
 
 - The seeds excuse no missing definition after a start that is a rescue. After an ordinary request they do only if its host died before it took its trial back, which is [Z22](bugs/Z22.md) and no more.
 - libvirt's stories check which lease refuses: the image's for the guest, and `guests/vm` for one that has only that `<lease>`.
 - The tests of starts in `tests/test_rescues.py` wait until a process's parent has seen its end, since the order of two ends is what they test.
+
 ## Names, images and relays
 
 - [T727](bugs/T727.md)'s test kept the relaying daemon frozen, and wanted its lease free all the same, which no host may assume. It now thaws that daemon once the giver's offer has closed. The image must still be free as soon as the giver's call returns.
@@ -493,6 +518,7 @@ It ran 227 switches against their stories, but no mutation that needs a build, a
 ## The list of an open hold
 
 - The test of a hold that fails across a restart waited for `list()` to show the open hold's grant, which is [T766](bugs/T766.md). It now waits for `tenure who` to show it.
+
 ## The wait before a claim
 
 [S1](bugs/S1.md)'s fix has each host wait before it claims an ID.

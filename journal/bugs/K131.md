@@ -4,11 +4,12 @@
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** A first grant after every host has died takes 38 s, as restored disks would look the same. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` cannot foresee an operator's `tenure fence`.
+- **Known issue:** A join or a first grant while no other host runs takes 38 s, even after a clean stop, as restored disks would look the same. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` cannot foresee an operator's `tenure fence`.
 
 ## How it showed
 
 A1, AJ and F8 came to allow 38 s after every host has died. F1 allows 21 s more on a coarse chip or iSCSI. C10 excepts `tenure fence`, and A10 the first 2 s of a silent array.
+Since [S1](S1.md)'s fix, A6 promises its 5 s on free IDs only beside a running host, and the tests allow a fence time otherwise.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `LoneSurvivors.AreSoonHeardByALargeFleetWithACache` in `tools/sim/open_bugs/first_hosts_test.cc`
 - **Found by:** the fix of [T805](T805.md)
-- **Known issue:** In a cluster formatted for over 960 hosts, if over 256 run and nearly all reboot at once, they can take as long to join as after a power loss.
+- **Known issue:** In a cluster formatted for over 960 hosts, if over 256 run and nearly all reboot at once, they can take as long to join as after a power loss. Fewer can take 8 s, where 5 are promised.
 
 ## How it showed
 

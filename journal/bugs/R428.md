@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py`
 - **Found by:** a tester of guests, who wrote none of the code, as part of [T769](T769.md)
-- **Known issue:** A guest is neither listed as lost nor restarted if its host dies while libvirt has paused it for a migration or a snapshot. Start it by hand.
+- **Known issue:** A guest is neither listed as lost nor restarted if its host dies while libvirt has paused it for a migration or a snapshot, or up to 11 s after QEMU has resumed it by itself. Start it by hand.
 
 ## How it showed
 

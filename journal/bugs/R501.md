@@ -29,6 +29,11 @@ Neither reads anything that the other wrote after the backup, so no wait or rule
 | Withdraw `--add-disks` | A new format on three disks has the same two runs once disk 0 is restored. |
 | A host joins only on an operator's word | The fleet must come back from a power loss by itself. |
 
+## Checked
+
+A second reader, who wrote none of this, checked it against the brief alone. It stands. The brief's hosts talk only through the disks, and it wants leases moved after a power loss, which is what R reads.
+H has done nothing but lose a minority, and R has no way to hear of it. The brief does not ask for added disks, but any move to other disks leaves the same backup.
+
 ## Cost
 
 None.

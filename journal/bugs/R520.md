@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`
 - **Found by:** the work on T647
-- **Known issue:** After every disk is restored, `tenure-ha` starts the backup's guests as they were then, if neither its host nor the maintenance's has run since the backup. Give that maintenance `--forget-lost`.
+- **Known issue:** After every disk is restored, `tenure-ha` starts the backup's guests as they were then, if neither its host nor the maintenance's has run since the backup. It can also do so after most are restored, if a host lacked the others for the cluster's last 10 s. Give that maintenance `--forget-lost`.
 
 ## How it showed
 

@@ -29,3 +29,8 @@ Hosts talk only through the disks, which are the same in both. The old definitio
 | **End it** | The asker gets the effect that it asked for, with no grant. |
 
 The seeds excuse a missing definition only if such an asker's host died before it had taken its trial back. A start that is a rescue has no excuse.
+
+## Checked
+
+A second reader, who wrote none of this, checked it against the brief. It stands. Holding starts when the acquire returns, and no write can tell the disks whether its own reply arrived.
+Keeping the definition was the product's behaviour, and failed as [Z21](Z21.md). Refusing ordinary requests for a lost guest's lease would end the bug, but the brief wants a dead host's leases to move to those who race for them.
