@@ -48,6 +48,24 @@ TEST_F(OlderCopies, HideNoHostThatIgnoredTheHeadStart) {
   expect_the_holder_to_be_outlasted();
 }
 
+// R223. Neither peer can renew without B, so neither can end the witness's probation.
+TEST(EarlyRepairs, WaitForNoProbation) {
+  Stage cluster;
+  cluster.kill_host(kWitness);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kA});
+  cluster.wait(2min);
+  cluster.world.start(kWitness);
+  cluster.wait(100ms);
+  cluster.swap_disk(kB, cluster.world.blank_disk());
+  const Instant lost = cluster.now();
+  cluster.wait(kReconnect);
+  EXPECT_TRUE(cluster.repair(kWitness, kB));
+  EXPECT_LT(cluster.now() - lost, 10s);
+  cluster.wait(2min);
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
 // R222.
 TEST(LoneSurvivors, AreSoonHeardByALargeFleetWithACache) {
   constexpr HostNumber kHosts = 270;
