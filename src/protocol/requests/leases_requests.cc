@@ -20,6 +20,11 @@ constexpr Duration kPatienceWithRivals = 3s;
 constexpr Duration kPatienceWithAudits = 12s;
 constexpr Duration kLeastPatienceWithWills = 2s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
+// A call returns within this long of its wait's end, unless a disk is slow. At its last look before
+// then, there is no time left to see whether a short silence is a stall.
+constexpr Duration kAnswerWithin = 15s;
+constexpr Duration kLastLook = kAnswerWithin - kCheckObstaclesEvery - 50ms;
+constexpr Duration kShortSilence = 250ms;
 constexpr const char* kNoWills =
     "the list of lost leases cannot be read or written on a majority of disks";
 
@@ -217,6 +222,13 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
   if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
+  if (now >= request.deadline + kLastLook && now < request.deadline + kAnswerWithin &&
+      disks_.slow().none()) {
+    const DiskSet silent =
+        missing | disks_.where([&](size_t d) { return disks_[d].longest_wait() > kShortSilence; });
+    if (silent != missing && !disks_.is_majority(disks_.all() & ~silent))
+      return unavailable("no majority of disks has answered in time", silent);
+  }
   return std::nullopt;
 }
 
