@@ -13,6 +13,9 @@ constexpr Duration kSilenceIsTrouble = 3s;
 // An array may queue larger writes apart from small ones, where probes would not overtake them.
 constexpr uint32_t kLargestWrite = 64;
 constexpr size_t kRoundForASlot = 2;
+constexpr size_t kWideRound = 16;
+constexpr Duration kSlowDelay = 150ms;
+constexpr Duration kHeadStartForAPulse = 1ms;
 constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestRetry = 1s;
 constexpr Duration kFirstLabelPatience = 4s;
@@ -478,13 +481,20 @@ Task<> Link::keep_draining() {
     }
     const uint64_t session = session_;
     const auto [backlog, lane, since] = *due_drain();
-    if (const Time next = drain(backlog).check.next_round(since); next > scheduler_.now()) {
+    const Time now = scheduler_.now();
+    if (const Time next = drain(backlog).check.next_round(since); next > now) {
       co_await drain_asked_.wait(next);
       continue;
     }
     const size_t count = co_await await_room_for_a_round(*due_drain());
     while (count > 0 && session == session_ && !gate_.is_open()) co_await gate_.knock();
     if (count == 0 || session != session_ || !due()) continue;
+    // The pulse that has waited for this session has no time left to queue behind a wide round.
+    if (count >= kWideRound && queue().delay() > kSlowDelay &&
+        now < session_began_ + kHeadStartForAPulse) {
+      co_await scheduler_.sleep(kHeadStartForAPulse);
+      continue;
+    }
     if (co_await probe(count, lane)) {
       backoff.reset();
     } else {

@@ -331,6 +331,20 @@ TEST_F(LinkTest, GivesTheRoomOfARoundOfProbesToNoOtherWrite) {
   EXPECT_THAT(disk.written, testing::Each(testing::Lt(Layout::scratch().end())));
 }
 
+TEST_F(LinkTest, LetsAPulseGoBeforeAWideRoundOnASlowDisksNewSession) {
+  disk.reads.takes = disk.writes.takes = 400ms;
+  read(kRecord);
+  env.run_for(1s);
+  link.expect(kCluster);
+  link.drain_since(env.scheduler().now(), Lane::kUrgent);
+  env.run_for(10us);
+  const SectorNo slot = kCluster.layout.pulse(1, 0);
+  link.send_pulse({slot, std::make_shared<const Bytes>(kSectorBytes)}, [](bool) {});
+  env.run_for(100ms);
+  ASSERT_GT(disk.written.size(), 17);
+  EXPECT_EQ(disk.written.front(), slot);
+}
+
 TEST_F(LinkTest, TellsOfADiskThatFailsNowAndThen) {
   for (int bouts = 0; bouts < 3; ++bouts) {
     EXPECT_EQ(link.fault(), std::nullopt);
