@@ -27,6 +27,10 @@ def test_a_definition_that_comes_to_light_during_a_rescue_is_copied_afresh(bin_d
     test_the_seed_passes(bin_dir, 2135)
 
 
+def test_the_last_checks_wait_for_a_guest_that_is_about_to_move(bin_dir):
+    test_the_seed_passes(bin_dir, 13326)
+
+
 @pytest.mark.parametrize("seed", [12825, 714324])
 def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
     test_the_seed_passes(bin_dir, seed)

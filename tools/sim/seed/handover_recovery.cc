@@ -10,6 +10,10 @@ std::string Recovery::open_offer() {
   std::string wrong;
   for (const HostNumber host : world_.hosts_up()) {
     Clients& clients = world_.boot(host)->clients();
+    // A guest that waits to make a clean offer has yet to send its receivers their requests.
+    for (const auto& [lease, holding] : clients.holdings()) {
+      if (holding.on_offer) wrong = fmt::format("host {} has yet to offer {}", host, lease);
+    }
     for (const auto& [lease, offer] : std::map(clients.offers())) {
       const Generation generation = offer.ask.presents;
       if (!offer.ask.shared && world_.context().ledger.leases[lease].generation != generation)
