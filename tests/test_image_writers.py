@@ -109,3 +109,23 @@ def test_nor_does_a_worker_after_a_call_of_release(hosts, pool, python):
     print(file=holder.stdin, flush=True)
     assert holder.stdout.readline()
     assert is_free(hosts[1], pool / "old")
+
+
+def on_a_new_file_system(cluster, folder, *command, **options):
+    """Each has a file `old`, with the same inode number."""
+    script = 'mount -t tmpfs none "$0" && cd "$0" && touch old && exec "$@"'
+    process = cluster.start("unshare", "--mount", "sh", "-c", script, folder, *command, **options,
+                            start_new_session=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    if not process.stdout.readline():
+        pytest.skip("this user cannot mount")
+    return process
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T824")
+def test_a_writer_of_another_file_systems_file_keeps_nothing(cluster, hosts, pool, tmp_path):
+    holder = on_a_new_file_system(cluster, pool, cluster.bin_dir / "tenure", "run", "--image",
+                                  "old", "--", "sh", "-c", "echo; cat", env=hosts[0].environment)
+    on_a_new_file_system(cluster, tmp_path, sys.executable, "-c", OPEN, "old", "r+")
+    holder.stdin.close()
+    holder.wait(PATIENCE)
+    assert is_free(hosts[1], pool / "old")

@@ -55,6 +55,18 @@ def test_and_so_does_a_partition(join_lun_hosts, path):
     assert "[image_names]" in beta.tenure("restart").stderr
 
 
+def test_a_drive_that_is_not_attached_yet_can_have_any_name(cluster):
+    cluster.format()
+    host = Host(cluster, "alpha")
+    settings = host.folder / "tenure.toml"
+    settings.write_text(names := '[image_names]\n"/dev/disk/by-id/virtio-data-8" = "data-8"\n')
+    host.start_daemon("--config", settings)
+    eventually(lambda: host.event("voting"))
+    settings.write_text(names + '"/dev/disk/by-id/virtio-data-10" = "data-10"\n')
+    done = host.tenure("restart")
+    assert done.returncode == 0, done.stderr
+
+
 def test_and_across_the_upgrade_from_a_daemon_that_noted_no_names(cluster):
     cluster.format()
     host = Host(cluster, "alpha")

@@ -25,12 +25,12 @@ bool overrides(const ImageNames::value_type& added, const ImageNames::value_type
   return !inside.empty() && *inside.begin() != "..";
 }
 
-// The first name of a mount's folders stands for them all.
+// The first name of a mount's folders stands for them all. In /dev, an absent path is a drive's.
 bool comes_first(const ImageNames::value_type& added, const ImageNames::value_type& old,
                  const fs::path& root) {
-  return added.second != ImageMap::kLocal && added.second < old.second &&
-         named_drives({added, old}, root).empty() &&
-         mount_of(added.first, root).folder == mount_of(old.first, root).folder;
+  const std::string mount = mount_of(added.first, root).folder;
+  return added.second != ImageMap::kLocal && added.second < old.second && mount != "/dev" &&
+         named_drives({added, old}, root).empty() && mount == mount_of(old.first, root).folder;
 }
 
 }  // namespace
