@@ -503,6 +503,7 @@ It ran 28 switches against their stories, but no mutation that needs a build, no
 - [T647](bugs/T647.md)'s expected failure keeps its assertions as [R520](bugs/R520.md)'s. Its twin for a power loss now also runs on a machine with no notes, and its joiner has the dead host's.
 - [T634](bugs/T634.md)'s test now starts the command whose lock it asks for. Without one, it made the calls that `tests/test_lvm.py` expects a cordon to refuse.
 - Since [T764](bugs/T764.md) a host has four shares of a LUN, and not two. Since [T761](bugs/T761.md), the helper that finds a LUN's lease can no longer give two devices one UUID.
+- The SAN's `cut_iscsi` and `cut_nvme` waited for renewals at least 2 s apart, and so never reached a cut once those came every second. They now take any steady interval of over 0.5 s. The cuts and checks are unchanged.
 
 ## Lost guests, made as strict again
 

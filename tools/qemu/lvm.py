@@ -31,10 +31,11 @@ def life_of_a_group(cluster: Cluster) -> str:
              "lvrename shared one two")
     expect_refusal(alpha, "lvchange -ay shared/thin")
     beta.run("vgchange -an shared")
-    expect_refusal(alpha, "vgremove -y shared", "not stopped on other hosts")
     alpha.run("tenure cordon alpha; lvextend -L 20M shared/two; lvremove -y shared/two")
     expect_refusal(alpha, "lvchange -ay shared/thin", "-221")
-    alpha.run("tenure uncordon alpha; lvcreate -y -n three -L 4M shared")
+    alpha.run("tenure uncordon alpha")
+    expect_refusal(alpha, "vgremove -y shared", "not stopped on other hosts")
+    alpha.run("lvcreate -y -n three -L 4M shared")
     expect_refusal(beta, "lvchange -ay shared/three")
 
     beta.run("vgchange --lock-stop")

@@ -73,7 +73,7 @@ def next_renewal(san: San, host: Host) -> float:
 def find_rhythm(san: San, host: Host) -> tuple[float, float]:
     """Waits until the host writes nothing but renewals. Returns the last, and their interval."""
     times = [next_renewal(san, host) for _ in range(3)]
-    while (interval := times[-1] - times[-2]) < 2 or abs(times[-2] - times[-3] - interval) > 0.5:
+    while (interval := times[-1] - times[-2]) < 0.5 or abs(times[-2] - times[-3] - interval) > 0.5:
         expect(times[-1] - times[0] < 120, "the host's writes have no rhythm")
         times.append(next_renewal(san, host))
     return times[-1], interval
@@ -85,7 +85,7 @@ def cut_at_the_worst_phase(san: San, host: Host, seconds: float = CUT,
     timers = host.status()["timers"]
     wait_for("a quiet host", lambda: is_healthy(host))
     renewed, interval = find_rhythm(san, host)
-    time.sleep(interval - (1 if refusing else 0.3))
+    time.sleep(max(0, interval - (1 if refusing else 0.3)))
     if refusing:
         san.array.run(REFUSE.format(seconds))
     else:
