@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-752 fixed, 85 open, 15 no fix possible.
+772 fixed, 91 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -107,6 +107,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T771](T771.md) | 1 | fixed | A scope ends under a worker of a fork server that is in the background | `test_so_does_one_from_a_fork_server_in_the_background` in `tests/test_scopes.py` |
 | [T780](T780.md) | 1 | fixed | A reload that edits `[image_names]` frees an image that is held | `test_a_folder_keeps_its_name_until_its_host_leaves`, `test_and_so_does_a_partition` in `tests/test_renamed_images.py` |
 | [T785](T785.md) | 1 | fixed | A daemon that resumes drops all of `[image_names]` for one refused line | `Config.ASuccessorKeepsEveryImagesName` in `src/config/config_test.cc` |
+| [T820](T820.md) | 1 | fixed | `tenure run --offer` hands an image over under a service's worker | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
+| [T821](T821.md) | 1 | fixed | The search for an image's writers misses a renamed file, and a process whose first thread has ended | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
+| [T840](T840.md) | 1 | fixed | The reload that upgrades from 0.4.0 takes an edit of `[image_names]` | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -188,7 +191,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K112](K112.md) | 2 | fixed | A file with no identity is guarded only by a key | `test_no_key_stands_in_for_a_files_identity` in `tests/test_image_spellings.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py` |
 | [K113](K113.md) | 2 | fixed | A guest gets the second device of a mounted F2FS | `test_nor_that_of_an_f2fs_which_only_its_superblock_lists` in `tests/test_libvirt_mounted_devices.py` |
 | [K114](K114.md) | 2 | fixed | Writes that are sent twice are not watched on a host whose lock disks are all NBD | `NbdDiskTest.TellsOfABreakInAConnectionThatOnlyImagesUse` in `src/platform/disks/nbd_disk_test.cc` |
-| [K123](K123.md) | 2 | open | With one array down and another restored, a dead holder's last write is not waited for | `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc` |
+| [K123](K123.md) | 2 | open | With one array down and another restored, a dead holder's last write is not waited for | `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem` in `tools/sim/stories/missing_arrays_test.cc` |
 | [K204](K204.md) | 2 | fixed | `tenure::Guard` skips the drain on a cancelled thread or an early return | `test_a_guard_drains_unless_it_is_told_that_the_writes_have_ended` in `tests/test_scopes.py` |
 | [K209](K209.md) | 2 | fixed | `lvmlockctl --drop` frees a running command's lock | `test_a_command_keeps_the_locks_of_a_group_that_is_dropped`, `test_and_one_that_lvmlockd_releases_under_it` in `tests/test_lvm_changes.py` |
 | [K210](K210.md) | 2 | fixed | A cordoned host accepts a migration, and then refuses its leases | `test_a_migration_is_refused_as_it_begins`, `test_a_migration_that_has_begun_arrives` in `tests/test_libvirt_cordons.py` |
@@ -290,6 +293,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T783](T783.md) | 2 | fixed | After most disks are restored, a stopped guest is started if its host lacked the other disk | `RestoredWills.AreNotKeptIfAHostLackedTheDiskThatWasNotRestored`, `RestoredWills.ButAreIfThatDiskSawTheHostToItsEnd` in `tools/sim/stories/restored_wills_test.cc` |
 | [T784](T784.md) | 2 | fixed | Forgotten guests come back from a disk that was left sealed | `RestoredWills.DoNotComeFromADiskThatWasLeftSealed` in `tools/sim/stories/restored_wills_test.cc` |
 | [T788](T788.md) | 2 | fixed | A change of size erases a lost guest that a disk of another history hides | `RestoredWills.OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize` in `tools/sim/stories/restored_wills_test.cc` |
+| [T800](T800.md) | 2 | open | A newcomer waits too little on disks that were restored to before the timers grew | `OlderCopies.OfShorterTimersGiveNoSecondHolder` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [T801](T801.md) | 2 | open | A host of release 0.4 joins during the head start | `OlderCopies.HideNoHostThatIgnoredTheHeadStart` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [T843](T843.md) | 2 | fixed | After most disks are restored, a stopped guest is started if the other disk never saw its host | `RestoredWills.NorIfThatDiskNeverSawTheHost` in `tools/sim/stories/restored_wills_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -346,8 +352,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [X91](X91.md) | 2 | fixed | A silent rollback can go unseen for two renewals, and not one | `Pulses.ShowALostGrantWithinASecondInAnyPhase` in `tools/sim/stories/pulses_test.cc` |
 | [Y1](Y1.md) | 2 | fixed | A lost request is given up late, so a very slow disk passes for down | `LatePosts.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/stories/late_posts_test.cc` |
 | [Z8](Z8.md) | 2 | fixed | A device that is quickly mounted again has no lease for 5 s | `test_a_quick_remount_does_not_wait_for_the_next_round` in `tests/alone/test_shared_mounts.py` |
-| [Z10](Z10.md) | 2 | fixed | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut` in `tools/sim/stories/slow_witnesses_test.cc` |
-| [Z11](Z11.md) | 2 | open | A restore is undone under a host whose wall clock was behind | `UndoneRestores.BringBackNoHeirThoughAWallClockIsWrong` in `tools/sim/open_bugs/undone_restores_test.cc` |
+| [Z10](Z10.md) | 2 | fixed | A witness's word runs out because the witness is behind | `SlowWitness.SpeaksForAHostThatRidesOutACut`, `SlowWitness.SpeaksForAHostThatHadADiskToSpare`, `SlowWitness.IsHeardThoughTheJudgeHasTheSlowDiskToo` in `tools/sim/stories/slow_witnesses_test.cc` |
+| [Z11](Z11.md) | 2 | fixed | A restore is undone under a host whose wall clock was behind | `WrongWallClocks.LetNoUndoneRestoreBringBackAnHeir` in `tools/sim/stories/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
@@ -402,7 +408,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K23](K23.md) | 3 | fixed | An NBD server's largest request is ignored, and `tenure run` gets stopped siblings killed | `test_a_server_that_takes_only_small_requests_will_do` in `tests/test_shared_arrays.py`; `test_a_stopped_sibling_is_not_hung_up_on` in `tests/test_run_endings.py` |
 | [K104](K104.md) | 3 | fixed | A guest that stops while libvirtd hangs is restarted as lost | `test_nor_one_that_stops_while_libvirtd_hangs_until_it_runs_again` in `tests/libvirt/comeback_stories.py` |
 | [K115](K115.md) | 3 | fixed | A revert can fail after its guest has been killed, and two other late refusals | `test_so_is_one_to_a_base_that_another_guest_reads`, `test_or_another_host_unless_the_base_gets_a_new_overlay`, `test_a_tpm_is_set_up_under_its_guests_lease_throughout` in `tests/test_libvirt_writes.py`; `test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark`, `test_an_unguarded_libvirtd_waits_for_as_long_as_the_disks_stall` in `tests/test_libvirt_definitions.py` |
-| [K117](K117.md) | 3 | open | A host that waited for its ID leaps to its wall clock beside one that joined meanwhile | `LateLeaps.AreNotMadeBesideAHostThatJoinedDuringTheWait` in `tools/sim/open_bugs/late_leaps_test.cc` |
+| [K117](K117.md) | 3 | fixed | A host's leap to its wall clock makes one that has just joined look silent | `LateLeaps.MakeNoRunningHostLookSilent`, `LateLeaps.NorInStatusFromTheDisks` in `tools/sim/stories/late_leaps_test.cc` |
 | [K301](K301.md) | 3 | fixed | `who_holds` with an empty name crashes the daemon | `test_a_status_with_an_empty_name_beside_an_image_is_refused` in `tests/test_user_limits.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
 | [K302](K302.md) | 3 | fixed | A client that keeps crashing the daemon gets the host reset | `SpentRings.OutlastAClientThatCrashesEveryDaemonInMidPulse` in `tools/sim/stories/spent_rings_test.cc`; `test_a_daemon_that_is_short_of_slots_serves_no_client_until_it_has_drained` in `tests/test_crash_loops.py` |
 | [K303](K303.md) | 3 | fixed | A take-back runs as root, so a user takes root's offered image | `test_a_take_back_gives_no_right_to_anothers_offer` in `tests/test_bundles.py` |
@@ -580,8 +586,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T782](T782.md) | 3 | fixed | After a maintenance, a fleet that has grown cannot use its spare IDs while an array is down | `GrownFleets.KeepTheirIdsThroughAMaintenanceWhileAnArrayIsDown` in `tools/sim/stories/grown_fleets_test.cc` |
 | [T787](T787.md) | 3 | fixed | A host leaves before its last releases are saved, so guests that were stopped come back | `LastReleases.AreSavedBeforeTheirHostLeaves`, `LastReleases.ThatCannotBeSavedGetNoHostReset` in `tools/sim/stories/last_releases_test.cc` |
 | [T789](T789.md) | 3 | fixed | A status shows old cordons | `Cordons.ShowInAStatusThoughTheyAreReadLast` in `tools/sim/stories/cordons_test.cc` |
-| [T791](T791.md) | 3 | fixed | Status from the disks calls a held image's path free, and `lost` misses it | `test_status_from_the_disks_shows_the_holder_of_a_paths_image`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py` |
+| [T791](T791.md) | 3 | fixed | Status from the disks calls a held image's path free, and `lost` misses it | `test_status_from_the_disks_shows_a_paths_holder`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py` |
 | [T792](T792.md) | 3 | fixed | Disks that were only replaced pass for a backup | `RestoredWills.AreNotSuspectedOfDisksThatWereOnlyReplaced` in `tools/sim/stories/restored_wills_test.cc` |
+| [T822](T822.md) | 3 | fixed | A waiter's shell that has the image open keeps the last holder's lease | `test_no_older_process_reader_or_waiter_does` in `tests/test_image_writers.py` |
+| [T841](T841.md) | 3 | fixed | After a refused edit of `[image_names]`, status from the disks calls a held image free | `test_a_folder_keeps_its_name_until_its_host_leaves` in `tests/test_renamed_images.py` |
+| [T844](T844.md) | 3 | fixed | While a snapshot of a group's LUN is held, no volume can be activated | `test_nor_hide_another_that_lvm_uses` in `tests/test_lvm_luns.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -708,10 +717,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
-| [R201](R201.md) | 4 | open | With a slow array, the failover of a host that lacked another is late | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
+| [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
 | [R203](R203.md) | 4 | fixed | A verdict that needs a very slow disk comes only by luck | `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows` in `tools/sim/stories/slow_joins_test.cc` |
 | [R204](R204.md) | 4 | open | With an array down, a restart of every survivor's daemon at once starts a failover's wait again | `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc` |
+| [R220](R220.md) | 4 | open | Some stories miss their limits on other seeds | `OtherDraws.LeaveAFailoverBesideASlowDiskWithinItsPromise` in `tools/sim/open_bugs/other_draws_test.cc` |
+| [R221](R221.md) | 4 | open | When 500 hosts boot on slow arrays, the last few take over two minutes to join | `test_a_fleet_boots_on_slow_arrays_within_two_minutes` in `tests/slow/test_slow_boots.py` |
+| [R222](R222.md) | 4 | open | With a cache, hundreds of hosts that reboot are slow to find the few that did not | `LoneSurvivors.AreSoonHeardByALargeFleetWithACache` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [R223](R223.md) | 4 | open | A disk that is lost in a host's first two seconds cannot be repaired by it in time | `EarlyRepairs.WaitForNoProbation` in `tools/sim/open_bugs/first_hosts_test.cc` |
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
 | [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
@@ -719,6 +732,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R320](R320.md) | 4 | fixed | Long after two restores, a new daemon can take both disks for snapshots, and its host is reset | `OldRestores.MakeNoDiskLookUnsharedToANewDaemon` in `tools/sim/stories/old_restores_test.cc` |
 | [R321](R321.md) | 4 | fixed | Over NBD, a host spends a needless round trip before it renews after an outage | `NbdDiskTest.AFirstRequestWaitsForNoProbe`, `NbdDiskTest.AfterErrorsOnlyTheIdleConnectionMustAnswer` in `src/platform/disks/nbd_disk_test.cc` |
 | [R322](R322.md) | 4 | fixed | On arrays that are merely busy, hosts ride out 4 s less while another is down, or after an error | `BusyArrays.LetHostsRideOutACutOrAHangWhileTheThirdIsDown`, `BusyArrays.LetADaemonBeAwayAsLongAfterWriteErrors` in `tools/sim/stories/busy_arrays_test.cc` |
+| [R323](R323.md) | 4 | open | `tenure fence` can go unheard just after the operator's host has lost an array | `UnheardOrders.AreObeyedJustAfterTheirGiverLosesTheQuickestArray` in `tools/sim/open_bugs/unheard_orders_test.cc` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
@@ -729,6 +743,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
 | [R700](R700.md) | 4 | fixed | Two seconds of write errors on a slow array can reset a host | `LinkTest.AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered` in `src/protocol/io/link_test.cc` |
 | [R701](R701.md) | 4 | fixed | A call for all or none can go unanswered for over 15 s after its wait | `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/stories/late_refusals_test.cc` |
+| [R720](R720.md) | 4 | fixed | A request that waited for its host to join is answered late if the disks then stall | `LateRefusals.ARequestIsAnsweredThoughTheDisksStallAsItsHostJoins` in `tools/sim/stories/late_refusals_test.cc` |
+| [R721](R721.md) | 4 | fixed | After a slow array restarts, a round of probes can go before the overdue pulse | `LinkTest.LetsAPulseGoBeforeAWideRoundOnASlowDisksNewSession` in `src/protocol/io/link_test.cc` |
 | [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
@@ -775,7 +791,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
-| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
+| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc`; `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
 | [T600](T600.md) | 4 | fixed | In a cluster with the cache, a lone host's join waits half a fence time for an array that is down | `ForcedWaits.DoNotIncludeALoneJoinersForAnArrayThatIsDown` in `tools/sim/stories/forced_waits_test.cc` |
 | [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
 | [T606](T606.md) | 4 | fixed | Readers starve a writer whose host holds 1,024 leases and stands in 64 lines | `FullHosts.StandInLineWhileTheyHaveRoom` in `tools/sim/stories/full_hosts_test.cc` |
@@ -793,11 +809,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T726](T726.md) | 4 | open | A giver cannot take its image back if a presenter was cut short and its host then died | `test_the_giver_can_take_it_back_if_the_presenters_host_then_dies` in `tests/test_relays.py` |
 | [T727](T727.md) | 4 | fixed | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
 | [T740](T740.md) | 4 | fixed | `tenure fence` never reaches a healthy host if the operator's host lacks the quickest array | `ResetOrders.AreHeardThoughTheirGiverLacksTheQuickestArray` in `tools/sim/stories/reset_orders_test.cc` |
+| [T741](T741.md) | 4 | fixed | With five disks, two faulty arrays stop every new lease, though the other three had no fault | `MissingArrays.MakeNoHostBlindThatHasThreeOfFive` in `tools/sim/stories/missing_arrays_test.cc` |
 | [T762](T762.md) | 4 | fixed | A LUN that has left its group stays shared | `test_a_lun_that_leaves_the_group_is_freed` in `tests/test_lvm_luns.py` |
 | [T763](T763.md) | 4 | fixed | An active clone of a volume keeps the original's lock | `test_an_active_clone_keeps_no_lock` in `tests/test_lvm_luns.py` |
 | [T767](T767.md) | 4 | fixed | A `Proxy::hold` that fails as disconnected keeps what it had won | `test_a_hold_gives_nothing_until_it_has_succeeded` in `tests/test_proxies.py` |
 | [T786](T786.md) | 4 | fixed | The doctor finds nothing when a host refuses restored disks | `test_a_host_that_was_refused_for_its_list_joins_no_restored_disk` in `tests/test_restored_backups.py` |
 | [T790](T790.md) | 4 | fixed | `maintain --timers` puts the renewal interval back to 1 s | `test_new_timers_keep_the_renewal_interval` in `tests/test_maintained_sizes.py` |
+| [T793](T793.md) | 4 | fixed | The replacement of a working array resets a host that lacks another | `NeededDisks.AreNotReplacedUnderAHostThatLacksAnother` in `tools/sim/stories/needed_disks_test.cc` |
+| [T802](T802.md) | 4 | fixed | A host that leaves during a long stall is reset | `LateLeaves.GetNoHostResetInAStall` in `tools/sim/stories/late_leaves_test.cc` |
+| [T803](T803.md) | 4 | fixed | `tenure fence` is not heard if the array that the operator's host lacks is only a little quicker | `ResetOrders.AreHeardIfThatArrayIsOnlyALittleQuickerOrHoldsTheirWrites` in `tools/sim/stories/reset_orders_test.cc` |
+| [T804](T804.md) | 4 | fixed | `tenure fence` is not heard if the quickest array holds the writes of the operator's host | `ResetOrders.AreHeardIfThatArrayIsOnlyALittleQuickerOrHoldsTheirWrites` in `tools/sim/stories/reset_orders_test.cc` |
+| [T805](T805.md) | 4 | fixed | With a cache, a few hosts that reboot beside a running one take up to 38 s to join | `ForcedWaits.EndSoonBesideItWithACacheToo` in `tools/sim/stories/forced_waits_test.cc` |
+| [T823](T823.md) | 4 | fixed | A reload that names a drive which is not attached yet is refused | `test_a_drive_that_is_not_attached_yet_can_have_any_name` in `tests/test_renamed_images.py` |
+| [T824](T824.md) | 4 | open | A writer of another file system's file can keep an image's lease | `test_a_writer_of_another_file_systems_file_keeps_nothing` in `tests/test_image_writers.py` |
+| [T842](T842.md) | 4 | fixed | Reloads are refused for `[image_names]` with no way out but to leave | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -850,13 +875,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | Three mutations survive, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py` |
-| [K126](K126.md) | 5 | open | Some expected failures are not strict, and two LVM stories have never run to their end | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
+| [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not had a whole run | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
+| [R722](R722.md) | 5 | fixed | A seed's last checks could begin while a guest was about to move | `test_the_last_checks_wait_for_a_guest_that_is_about_to_move` in `tests/test_past_seeds.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [T302](T302.md) | 5 | fixed | A wait for the wills keeps a host's other requests unanswered | `test_crossed_faults_cost_no_more_than_the_manual_says` in `tests/test_crossed_faults.py` |
 | [T303](T303.md) | 5 | fixed | After a restart, the release of an unfinished offer returns while the lease is held | `test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart` in `tests/test_given_up_calls.py` |
