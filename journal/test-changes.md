@@ -540,3 +540,7 @@ It ran 28 switches against their stories, but no mutation that needs a build, no
 ## A slow array's last word
 
 `OneSlowDisk.HardlyDelaysAFailover` loses its latencies of 9 s and 14 s to the rest of [Z10](bugs/Z10.md)'s fix. They keep their limit, as an expected failure of [R201](bugs/R201.md).
+
+## The end of a seed
+
+A seed's last checks wait for a guest that is about to move ([R722](bugs/R722.md)), and restart hosts that gave way to a late maintenance ([R723](bugs/R723.md)).

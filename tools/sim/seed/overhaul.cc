@@ -106,11 +106,26 @@ bool Overhaul::finish() {
   return false;
 }
 
+// A frozen run may wake before any host has joined, and do its work after all. Their daemons then
+// exit, for the service manager to start them again.
+bool Overhaul::start_hosts() {
+  const auto frozen = std::ranges::find_if(
+      runs_, [](const Maintainer& run) { return run.alive() && !run.result(); });
+  if (story_.start_all(kPatience)) return true;
+  if (frozen == runs_.end() || !frozen->succeeded()) return false;
+  cluster_ = (*frozen->result())->cluster;
+  for (const HostNumber host : world_.hosts_up()) {
+    if (world_.boot(host)->daemon().fatal_error().starts_with("maintenance began"))
+      story_.kill_host(host);
+  }
+  return story_.start_all(kPatience);
+}
+
 void Overhaul::demand_service() {
   for (const HostNumber host : world_.hosts_up()) {
     if (!world_.boot(host)->member()) story_.kill_host(host);
   }
-  if (!story_.start_all(kPatience)) return world_.context().fail("no progress after maintenance");
+  if (!start_hosts()) return world_.context().fail("no progress after maintenance");
   if (left_out_) bring_back(*left_out_);
   for (const HostNumber host : world_.hosts_up()) {
     if (world_.boot(host)->daemon().node().vitals().cluster != cluster_)

@@ -25,6 +25,7 @@ class Overhaul {
   void disturb_a_run();
   bool finish();
   void bring_back(DiskNumber disk);
+  bool start_hosts();
   void demand_service();
 
   World& world_;
