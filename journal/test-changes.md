@@ -544,3 +544,6 @@ It ran 28 switches against their stories, but no mutation that needs a build, no
 ## The end of a seed
 
 A seed's last checks wait for a guest that is about to move ([R722](bugs/R722.md)), and restart hosts that gave way to a late maintenance ([R723](bugs/R723.md)).
+## An asker whose replies are lost
+
+[Z22](bugs/Z22.md)'s expected failure held back the asker's requests, which a partial fix could have passed. Now its last write lands, and the replies are lost. Its checks are the same. With only those replies let through, the request is granted.

@@ -195,3 +195,19 @@ def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
         assert alpha.lock(LV, "ex") == alpha.unlock(LV) == 0
     run("lvcreate", "--snapshot", "vg/lv")
     assert alpha.lock(LV, "ex") < 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R823")
+@pytest.mark.parametrize("commands", [["lvextend vg/lv", "lvchange --refresh other/lv"], ["lvm"]],
+                         ids=["beside", "shell"])
+def test_also_beside_another_command_or_in_the_shell(machines, commands):  # noqa: F811
+    alpha, beta = machines
+    assert beta.write(FIRST_SLOT, LV) == alpha.host.tenure("cordon", "alpha").returncode == 0
+    assert alpha.lock("VGLK", "ex") == 0
+    for command in commands:
+        process = f"proc/{start_command(alpha).pid}"
+        (alpha.root / process / "cmdline").write_text(command.replace(" ", "\0") + "\0")
+        (alpha.root / process / "fd").mkdir()
+        (alpha.root / process / "fd/3").symlink_to("socket:[7]")
+    if alpha.lock(LV, "ex") != 0:
+        pytest.fail("the lock was refused")

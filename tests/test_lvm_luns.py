@@ -56,6 +56,22 @@ def test_a_lun_that_leaves_the_group_is_freed(machines):
     assert wholes(alpha)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R822")
+def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    alpha.lvmlockd.kill()
+    set_luns(alpha, "pv1")
+    alpha.restart()
+    assert alpha.start() == alpha.adopt(LV, "ex") == 0
+    assert alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
+    if not beta.host.gets(lun, wait=PATIENCE):
+        pytest.fail("the LUN is still shared")
+
+
 @pytest.mark.parametrize("mode", ["ex", "sh"])
 def test_a_volume_and_a_sharer_of_its_whole_lun_keep_each_other_out(machines, mode):
     alpha, beta = machines

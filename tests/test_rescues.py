@@ -1,13 +1,17 @@
 """A lost guest leaves the list only when its starter says that it runs."""
 
+import copy
 import os
+import select
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import msgpack
 import pytest
-from libvirtd_files import Guard, Libvirtd, definitions_at, guest_lease
+from libvirtd_files import Guard, Libvirtd, LostClient, definitions_at, guest_lease
 from small_cluster import PATIENCE, Host, eventually, running
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import PAST_A_START, finish, lose, lost
@@ -245,6 +249,51 @@ def test_an_old_copy_of_a_guest_has_no_say_over_its_rescue(cluster, python, tmp_
     assert libvirtd.hook("vm", "stopped").returncode == 0
     rescuer.kill()
     assert eventually(lambda: lost(host))[guest_lease("vm")]["definition"] == "ready"
+
+
+def relay_one_client(listener, path, before_undefine):
+    """Passes its traffic to and from the daemon at `path`, until it hangs up."""
+    with listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as daemon:
+        daemon.connect(str(path))
+        while True:
+            if daemon in select.select([client, daemon], [], [])[0]:
+                assert (replies := daemon.recv(1 << 16))
+                client.sendall(replies)
+            elif size := client.recv(4, socket.MSG_WAITALL):
+                body = client.recv(int.from_bytes(size, "little"), socket.MSG_WAITALL)
+                if (LostClient.REQUESTS[body[0]] == "lost"
+                        and msgpack.unpackb(body[1:])[1] == LostClient.UNDEFINE):
+                    before_undefine()
+                daemon.sendall(size + body)
+            else:
+                return
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R820")
+def test_nor_over_one_that_is_won_just_as_it_ends(cluster, python, tmp_path, library_path):
+    def rescue():
+        rescuers.append(python(host, "print(client.rescue(client.lost()[0], wait=30)); input()"))
+        assert rescuers[0].stdout.readline()
+
+    host, rescuers = lose(cluster, tmp_path, guest_lease("vm")), []
+    libvirtd = Libvirtd(host, library_path)
+    libvirtd.configure(locking=False)
+    libvirtd.start("vm").save("paused")
+    libvirtd.configure()
+    assert libvirtd.hook("vm", "started").returncode == 0
+    relay = str(host.folder / "relay")
+    libvirtd.host = copy.copy(host)
+    libvirtd.host.environment = {**host.environment, "TENURE_SOCKET": relay}
+    with ThreadPoolExecutor() as pool, socket.create_server(relay, family=socket.AF_UNIX) as server:
+        server.settimeout(PATIENCE)
+        hook = pool.submit(libvirtd.hook, "vm", "stopped")
+        relay_one_client(server, host.socket, before_undefine=rescue)
+    assert hook.result().returncode == 0
+    [rescuer] = rescuers
+    rescuer.kill()
+    eventually(lambda: host.status(guest_lease("vm"))["leases"][0]["state"] == "free")
+    if lost(host).get(guest_lease("vm"), {}).get("definition") != "ready":
+        pytest.fail("nobody will start the guest")
 
 
 def test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it(cluster, tmp_path, library_path):

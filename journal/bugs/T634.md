@@ -21,4 +21,4 @@ Going by the slots that a command writes would not do: a snapshot or a thin volu
 
 ## Cost
 
-Such a lock takes a search of `/proc`. It is still refused while any other command runs on that host, and in LVM's shell.
+Such a lock takes a search of `/proc`. It is still refused while any other command runs on that host, and in LVM's shell: see [R823](R823.md).

@@ -19,4 +19,4 @@ A host releases those of each LUN that it has seen leave the metadata under `lvm
 
 ## Cost
 
-A LUN that leaves while `lvmlockd` is down, or whose group has its metadata elsewhere, is still shared until the host's last volume is deactivated.
+A LUN that leaves while `lvmlockd` is down, or whose group has its metadata elsewhere, is still shared until the host's last volume is deactivated: see [R822](R822.md).

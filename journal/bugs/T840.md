@@ -19,4 +19,4 @@ The new program makes that note from the old daemon's copy of its settings.
 
 ## Cost
 
-A daemon of 0.4.0 that ran without the packaged unit, and so with no `$RUNTIME_DIRECTORY`, left no copy. Its upgrade counts as a new join.
+A daemon of 0.4.0 that ran without the packaged unit, and so with no `$RUNTIME_DIRECTORY`, left no copy. Its upgrade counts as a new join: see [R821](R821.md).

@@ -24,7 +24,7 @@ Hosts talk only through the disks, which are the same in both. The old definitio
 | Option | It costs |
 | --- | --- |
 | Keep the definition | Z21: a guest can be started from one that is out of date. |
-| Keep it if a majority lacks the trial | The story would pass, but not with the replies lost in the place of the requests. |
+| Keep it if a majority lacks the trial | It helps only if the requests are lost. In the story they land, and the replies are lost. |
 | Never refuse once that write is sent | The host expires all the same, and the guest stays down. |
 | **End it** | The asker gets the effect that it asked for, with no grant. |
 

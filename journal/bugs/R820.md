@@ -1,0 +1,20 @@
+# R820. An old copy of a guest that ends just as its host wins the rescue takes the guest off the list
+
+- **Status:** open
+- **Rank:** 2
+- **Test:** `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py`
+- **Found by:** a second reader of the fixes, who wrote none of the code
+- **Known issue:** If an old, paused copy of a lost guest is destroyed or changed in the instant that its host wins the rescue, nobody may start that guest. Start it by hand. Cordon a host before you destroy such a copy.
+
+## How it showed
+
+It is the rest of [R424](R424.md), and was found by reading. The test holds back the hook's second call until the rescue is won.
+
+## Cause
+
+The hook asks for the open rescues in one call. In the next it changes the definition of whichever grant the host has by then.
+
+## Fix
+
+None was tried. Naming a generation that was read earlier would not do: a resume gives a live guest a new one, and a missed change would leave a stale definition.
+Left to try: the request names its caller's own rescue, and the daemon makes the check.
