@@ -552,3 +552,15 @@ A seed's last checks wait for a guest that is about to move ([R722](bugs/R722.md
 ## An asker whose replies are lost
 
 [Z22](bugs/Z22.md)'s expected failure held back the asker's requests, which a partial fix could have passed. Now its last write lands, and the replies are lost. Its checks are the same. With only those replies let through, the request is granted.
+## Stories that no longer noticed their mutations
+
+No assertion changed. See [K125](bugs/K125.md).
+
+| Story | Change to its set-up |
+| --- | --- |
+| `Growth.ANewDaemonWritesNothingUnderLateFiller` | The filler is held from the claim, and not from the start. |
+| `BootingCrowd.ClaimsNoIdThatOnlyAnUnreadDiskShowsTaken` | A witness runs, to end the rival's probation. The crowd lasts 6 s. |
+| `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim` | The new holder is ready before the rival wins, and its writes to A fail. It runs on 12 seeds. |
+| `FrozenClaimants.WriteNothingOverTheWinner`, `OvertakenClaims` | The witness serves its probation before the rival freezes. |
+| `GrantOnAAndB.SurvivesABadRecordOnB` | The holder freezes for 5 s. |
+| The two `BlindTrust` stories of a hindered comparer | The post is due after 25 s, in place of 40. |

@@ -155,7 +155,7 @@ void expect_a_post_in_time(const Setup& setup, const std::function<void(Stage&)>
   cluster.wait_for_renewal(kHolder);
   const Generation generation = cluster.acquire(kHolder, "vm").generation;
   cluster.kill_host(kHolder);
-  cluster.wait(40s);
+  cluster.wait(25s);
 
   EXPECT_GE(notice_on(cluster, kC, id).highest, generation);
 }
@@ -210,8 +210,9 @@ TEST(BlindTrust, IsNotResortedToForADiskThatIsOnlySlow) {
 
 // The rival has won, and waits only for the drain that a hidden record calls for. Then the record's
 // ID gets a new holder, and it is no longer hidden.
-TEST(HiddenRecord, IsStillDrainedForWhenItIsReplacedUnderAWinningClaim) {
-  Stage cluster({.hostility = kHostile});
+void replace_a_hidden_record_under_a_winning_claim(uint64_t seed) {
+  SCOPED_TRACE(seed);
+  Stage cluster({.seed = seed, .hostility = kHostile});
   const HostId id = cluster.id_of(kHolder).value();
   const HostId spare_id = cluster.unused_id();
   cluster.wait(2min);
@@ -226,16 +227,24 @@ TEST(HiddenRecord, IsStillDrainedForWhenItIsReplacedUnderAWinningClaim) {
   cluster.reboot(kRival, {.host_id = spare_id});
   ASSERT_TRUE(cluster.joins(kRival));
 
+  // The rival keeps its claim only briefly, so the new holder stands ready and cannot wait for A.
+  cluster.cut({kHolder}, {kA}, Cut::kErrors, 1min, Traffic::kWrites);
+  cluster.world.start(kHolder, {.host_id = id});
+  cluster.freeze_at(kHolder, {Moment::kArm, 1}, 100ms);
   const Story::Call& call = cluster.ask(kRival, image_on(kA), 1h);
   const auto has_won = [&] {
+    cluster.freeze(kHolder, Part::kWholeHost, 100ms);
     return cluster.world.context().reached.contains("ballots: waits for a hidden host's drain");
   };
-  ASSERT_TRUE(cluster.world.run_until(has_won, 10s));
-  cluster.world.start(kHolder, {.host_id = id});
-  cluster.wait_for_claim(kHolder);
+  ASSERT_TRUE(cluster.world.run_until(has_won, 10s, 50ms));
+  cluster.wait(200ms);  // It thaws, and begins its claim.
   ASSERT_TRUE(cluster.joins(kHolder, 1s));
   EXPECT_THAT(cluster.await(call), granted());
   EXPECT_GE(call.returned, stall_ends + kQuickestDrain);
+}
+
+TEST(HiddenRecord, IsStillDrainedForWhenItIsReplacedUnderAWinningClaim) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) replace_a_hidden_record_under_a_winning_claim(seed);
 }
 
 // If B voted again, A could forget next, and take the only copy of a running host's grant.

@@ -106,11 +106,12 @@ TEST(BootingCrowd, ClaimsNoIdThatOnlyAnUnreadDiskShowsTaken) {
   kill_all(cluster);
   cluster.world.start(kWitness, {.host_id = 1});
   cluster.wait(2min);
-  cluster.kill_host(kWitness);
-  cluster.wait(1s);
-  const Storage old = cluster.contents(kB);
   cluster.fail_sectors({kHolder}, {kC}, cluster.layout().front(), kForGood);
   cluster.world.start(kHolder, {.host_id = kId});
+  cluster.wait_for_claim(kHolder);
+  // The witness misses the holder, and then ends the rival's probation.
+  cluster.freeze(kWitness, Part::kDaemon, 2s);
+  const Storage old = cluster.contents(kB);
   ASSERT_TRUE(cluster.joins(kHolder));
   cluster.freeze(kHolder, Part::kDaemon, 15s);
   cluster.swap_disk(kB, old);
@@ -119,7 +120,7 @@ TEST(BootingCrowd, ClaimsNoIdThatOnlyAnUnreadDiskShowsTaken) {
   for (const SectorNo sector : {layout.door(kId, 0), layout.door(kId, 1), layout.record(kId),
                                 layout.pulse(kId, 0), layout.pulse(kId, 1)})
     cluster.corrupt(kA, sector);
-  start_in_a_crowd(cluster, kRival, kId, 300ms);
+  start_in_a_crowd(cluster, kRival, kId, 6s);
   EXPECT_FALSE(cluster.joins(kRival, 2min));
 }
 

@@ -131,6 +131,7 @@ TEST_F(GrantOnAAndB, LeavesItsGenerationBehindWhenTheHolderDiesAndBForgets) {
 }
 
 TEST_F(GrantOnAAndB, SurvivesABadRecordOnB) {
+  cluster.freeze(kHolder, Part::kDaemon, 5s);  // So that the record stays bad.
   zero_on_b(cluster.layout().record(cluster.id_of(kHolder).value()));
   EXPECT_EQ(cluster.acquire(kRival, "vm", 15s).outcome, Outcome::kTimeout);
 }

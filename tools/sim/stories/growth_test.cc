@@ -176,6 +176,8 @@ TEST(SpareIds, ALunThatStallsWhileOneIsFilledResetsNobody) {
 TEST_F(Growth, ANewDaemonWritesNothingUnderLateFiller) {
   const Range area{cluster.layout().area(kSpare), Layout::kAreaSectors};
   cluster.reboot(kHolder, {.host_id = kSpare});
+  cluster.wait_for_claim(kHolder);  // It arms first to open the gate.
+  cluster.wait_for_claim(kHolder);
   cluster.hold_sectors(kHolder, {kC}, {area, Traffic::kWrites}, 3s);
   ASSERT_TRUE(cluster.joins(kHolder, 5s));
   cluster.kill_daemon(kHolder, 10ms);

@@ -35,7 +35,7 @@ TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
 // I3. The rival wakes, and writes its first record and pulse.
 TEST(FrozenClaimants, WriteNothingOverTheWinner) {
   struct Story : RepeatedEpochs {
-    explicit Story(Point point) : RepeatedEpochs(1) { overtake_the_rival_at(point); }
+    explicit Story(Point point) : RepeatedEpochs(1) { overtake_the_rival_at_once(point); }
     void TestBody() override {
       cluster.wait(15s);
       EXPECT_NE(cluster.state_of(kB, kWitness), DiskState::kStale);

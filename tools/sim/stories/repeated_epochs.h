@@ -46,16 +46,28 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
     ASSERT_THAT(cluster.acquire(kRival, lease, 5min), granted());
   }
 
-  // The rival freezes at that point of its claim, and the witness claims the next epoch meanwhile.
-  void overtake_the_rival_at(Point point) {
-    overtake_the_rival_at(point, [&] { judge_the_holder(); });
+  bool has_a_claim_begun() {
+    const Buffer nonce = cluster.contents(kB).read(cluster.layout().nonce(id), 1);
+    return stamp_of(sector_at(*nonce, 0)).epoch != 0;
   }
+
+  // The rival freezes at that point of its claim, and the witness claims the next epoch meanwhile.
+  void overtake_the_rival_at_once(Point point) {
+    start_after_losing([&] { judge_the_holder(); });
+    // The witness connects, and spends its probation frozen, so that it tells the rival nothing.
+    cluster.world.start(kWitness, {.host_id = id});
+    cluster.freeze_at(kWitness, {Moment::kReadSent, 7}, 1s);
+    const auto has_begun = [&] { return has_a_claim_begun(); };
+    for (int turn = 0; turn < 600 && !cluster.world.run_until(has_begun, 500ms, 100us); ++turn)
+      cluster.freeze(kWitness, Part::kWholeHost, 1s);
+    ASSERT_TRUE(has_begun());
+    cluster.freeze_at(kRival, point, 8s);
+  }
+
+  // The same, but the witness only starts then.
   void overtake_the_rival_at(Point point, const std::function<void()>& history) {
     start_after_losing(history);
-    const auto has_begun = [&] {
-      const Buffer nonce = cluster.contents(kB).read(cluster.layout().nonce(id), 1);
-      return stamp_of(sector_at(*nonce, 0)).epoch != 0;
-    };
+    const auto has_begun = [&] { return has_a_claim_begun(); };
     ASSERT_TRUE(cluster.world.run_until(has_begun, 5min, 100us));
     cluster.freeze_at(kRival, point, 8s);
     cluster.world.start(kWitness, {.host_id = id});

@@ -157,7 +157,7 @@ class OvertakenClaims : public RepeatedEpochs {
 };
 
 TEST_P(OvertakenClaims, LeaveOneHostWithTheId) {
-  overtake_the_rival_at(every_step().at(GetParam()));
+  overtake_the_rival_at_once(every_step().at(GetParam()));
   cluster.wait(3min);
   EXPECT_NE(cluster.id_of(kRival), cluster.id_of(kWitness));
 }

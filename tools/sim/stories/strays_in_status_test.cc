@@ -28,6 +28,14 @@ class StraysInStatus : public RepeatedEpochs {
     ASSERT_TRUE(status.leases[0].holder);
     EXPECT_EQ(status.leases[0].holder->host_name, cluster.world.boot(kRival)->options().name);
   }
+
+  void expect_a_dead_rival_in_the_way_while_c_is_undrained() {
+    cluster.kill_host(kRival);
+    cluster.cut({kWitness}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
+    cluster.world.start(kWitness, {.host_id = id % cluster.layout().host_ids + 1});
+    cluster.wait(3min);
+    EXPECT_THAT(status_from_the_disks().problem, HasSubstr("disagree on who has ID"));
+  }
 };
 
 TEST_P(StraysInStatus, ShowTheirLeasesIfTheyRun) {
@@ -54,11 +62,12 @@ TEST_P(StraysInStatus, AreOutOfTheWayOnceAHostHasOutwaitedThem) {
 // The board says that C has drained, but that was for the ID's other holder.
 TEST_P(StraysInStatus, StayInTheWayUntilEveryDiskHasDrained) {
   lose([&] { judge_the_holder(); });
-  cluster.kill_host(kRival);
-  cluster.cut({kWitness}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
-  cluster.world.start(kWitness, {.host_id = id % cluster.layout().host_ids + 1});
-  cluster.wait(3min);
-  EXPECT_THAT(status_from_the_disks().problem, HasSubstr("disagree on who has ID"));
+  expect_a_dead_rival_in_the_way_while_c_is_undrained();
+}
+
+TEST_P(StraysInStatus, AwaitEveryDrainUnderALaterEpochToo) {
+  lose([&] { use_a_later_epoch(), judge_the_holder(); });
+  expect_a_dead_rival_in_the_way_while_c_is_undrained();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StraysInStatus, testing::Values(1, 2, 3));
