@@ -488,7 +488,7 @@ It ran 28 switches against their stories, but no mutation that needs a build, no
 | `ForcedWaits.HoldUpNoRepairByANewcomer` loses its disk after the newcomer's wait, and not just after its start | **Looser.** The old timing was the point of [K103](bugs/K103.md), and is now the expected failure of [R223](bugs/R223.md). |
 | `HonestTwins.OfAFreeIdOnCopies*` are gone. The crossed faults, `tests/test_usage.py` and the fixtures allow a lone host a fence time to join. | **Looser** for the first two, and set-up for the rest. [K131](bugs/K131.md) now lists the wait after a clean stop, and A6's new words. |
 | `OneSlowDisk.HardlyDelaysAFailover` loses 9 s and 14 s | **Looser,** and open as [R201](bugs/R201.md). That expected failure would not notice a far later failover. |
-| `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim` waits for a claim | Set-up, but `hidden-record-becomes-a-suspect` then **survived.** It is caught with `no-claim-on-probation` off too, which it now names as `given`. |
+| `HiddenRecord.IsStillDrainedForWhenItIsReplacedUnderAWinningClaim` waits for a claim | Set-up, but `hidden-record-becomes-a-suspect` then **survived.** The story has since had [a new set-up](#stories-that-no-longer-noticed-their-mutations). |
 | Other stories wait for a claim, or drop a limit on a join that only set the stage. `BlindTrust.IsNotResortedToForADiskThatIsOnlySlow` gets a head start. | Set-up. The limits on grants stay. |
 | `BootingCrowd.JoinsWithNoAudit*` | The join has 1 s more, for the wait, and grants are due no later. Both mutations are caught. |
 | A `TestCluster` joins with the wait off | Set-up. No fault comes before it ends. |
@@ -500,7 +500,8 @@ It ran 28 switches against their stories, but no mutation that needs a build, no
 | A seed restarts the hosts that gave way to a late maintenance ([R723](bugs/R723.md)) | Set-up. It does so once, and only if a frozen run has succeeded. Every host must still join. |
 | The SAN's cuts take a rhythm of over 0.5 s | As strict. They never reached a cut before. |
 | [Z22](bugs/Z22.md)'s expected failure loses the replies | It now shows the case that its proof is about. |
-| `no-verdict-ends-a-newcomers-wait` is dropped, and other mutations follow their code or name a backup | As strict. That switch has gone, and its story stays. |
+| Stories that no longer noticed their mutations have new set-ups | By reading, as strict. Their checks stay, and a comparer's post is due sooner. |
+| `no-verdict-ends-a-newcomers-wait` is dropped, and other mutations follow their code, or name a backup or another story | As strict. That switch has gone, and its story stays. |
 
 ## Tests of maintenance and LVM
 
@@ -552,6 +553,7 @@ A seed's last checks wait for a guest that is about to move ([R722](bugs/R722.md
 ## An asker whose replies are lost
 
 [Z22](bugs/Z22.md)'s expected failure held back the asker's requests, which a partial fix could have passed. Now its last write lands, and the replies are lost. Its checks are the same. With only those replies let through, the request is granted.
+
 ## Stories that no longer noticed their mutations
 
 No assertion changed. See [K125](bugs/K125.md).
