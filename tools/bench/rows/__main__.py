@@ -37,8 +37,9 @@ def generate(generator: str, extra: list[str]) -> list[Json]:
     for option in set(extra[::2]) & set(words):
         del words[words.index(option):words.index(option) + 2]
     words += settle + extra
+    hosts = int(words[words.index("--hosts") + 1]) if "--hosts" in words else USUAL_HOSTS
+    words = [word.format(hosts=hosts) for word in words]
     if "--leases-each" in words:
-        hosts = int(words[words.index("--hosts") + 1]) if "--hosts" in words else USUAL_HOSTS
         place = words.index("--leases-each")
         words[place:place + 2] = ["--leases", str(hosts * int(words[place + 1]))]
     text = subprocess.check_output([BIN / "tenure-lab", "generate", *words])
