@@ -10,7 +10,8 @@ from xdist.scheduler import LoadScheduling
 # A worker starts a test only once it knows the next.
 QUEUE = 2
 # These take over a minute, the longest first.
-LONG = ["its_targets[hot-fifo", "test_overload.py", "test_every_promise_holds_under_load",
+LONG = ["an_autostart_outlasts",
+        "its_targets[hot-fifo", "test_overload.py", "test_every_promise_holds_under_load",
         "while_both_daemons_crash", "test_chaos_with", "in_the_lab[chaos", "pauses_for_90_s",
         "joins_no_revision_that_starts_below",
         "not_taken_for_lost[2]", "a_yes_that_follows", "told_to_leave_goes_down",
