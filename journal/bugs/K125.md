@@ -34,17 +34,15 @@ These 12 edits still survive. The run tried only one seed before each test, so m
 | `upgrade-reads-the-old-records` | Yes | Wall clocks that are 20 years behind do not show it. |
 | `verdict-hears-a-disk-with-the-renewal` | No | Not traced. |
 
-The run could not judge `format-takes-every-disk`.
-
 ## Cause
 
 Where it is traced, the wait before a claim ([S1](S1.md)), the shorter timers or a newer defence keeps the story from needing the defence. The whole set takes a build for each of hundreds of mutations.
 
 ## Fix
 
-Five switches and 11 edits that survived, crashed or did not compile are caught again. Each was checked by hand, with and without its defence, and not by `scripts/mutate`.
+Five switches and 12 edits that survived, crashed or did not compile are caught again. Each was checked by hand, with and without its defence, and not by `scripts/mutate`.
 
-- Most have [a new set-up](../test-changes.md) for their story, and five name another test.
+- Seven have [a new set-up](../test-changes.md) for their story, five name another test, and two have a corrected edit.
 - `audit-starts-after-reconnect` and `offer-dies-with-its-giver` are caught only once `given` removes a newer defence.
 - `a-stray-is-posted-once-drained` has a new story. The old one still crashes with that switch off: the post is then made within the loop over the strays, and probably erases the one in hand.
 
