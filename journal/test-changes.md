@@ -566,3 +566,9 @@ No assertion changed. See [K125](bugs/K125.md).
 | `FrozenClaimants.WriteNothingOverTheWinner`, `OvertakenClaims` | The witness serves its probation before the rival freezes. |
 | `GrantOnAAndB.SurvivesABadRecordOnB` | The holder freezes for 5 s. |
 | The two `BlindTrust` stories of a hindered comparer | The post is due after 25 s, in place of 40. |
+
+A second reader found those as strict. `FrozenClaimants.HideNoLeaseOfTheWinner` probably no longer reaches its race.
+
+## Two races in tests
+
+`test_a_release_drains_only_if_a_write_has_failed` read a status before the release showed, and now waits for it. `test_a_stalled_journal_holds_up_neither_clients_nor_the_exit` now accepts the notice of a slow sync, which other programs' writes can cause, and checks the exit status too.

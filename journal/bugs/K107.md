@@ -12,11 +12,11 @@ In [the soak's results](../results/soak.md), a repaired disk took 96.5 s to catc
 
 ## Cause
 
-Neither is traced.
+[R931](R931.md) traces one cause of both: every host read the whole front of the disks, and kept those buffers while it waited.
 
 ## Fix
 
-It needs a soak with a heap profile.
+No soak has run since that was fixed. It needs one on an idle machine.
 
 ## Cost
 

@@ -22,7 +22,8 @@ Three reads grew with the fleet:
 
 A host that has a majority leaves the audit to the first three in rank. Those also check first, as urgent work, and look at the board again before they start afresh. Others join in slowly, and stop once the mark is lifted.
 The repair stops at the first image. The second change alone was not enough: the disks still took 83 s, and over 3 minutes.
+The whole fix has run only in the simulator: [K107](K107.md) stays open until a soak confirms it.
 
 ## Cost
 
-If the first three hosts all lack the disk, it heals about 10 s later in a fleet of 800.
+If the first three hosts all lack the disk, it heals later: by an estimated 10 s in a fleet of 800.
