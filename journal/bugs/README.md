@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-772 fixed, 91 open, 15 no fix possible.
+773 fixed, 97 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -60,6 +60,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
 | [R123](R123.md) | 1 | open | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
+| [R821](R821.md) | 1 | open | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -243,6 +244,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R521](R521.md) | 2 | open | With no WWIDs, a maintenance takes a list in which most disks are retired LUNs | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
 | [R522](R522.md) | 2 | open | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do` in `tests/test_lvm_changes.py` |
 | [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [R820](R820.md) | 2 | open | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -500,6 +502,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R429](R429.md) | 3 | open | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
+| [R824](R824.md) | 3 | open | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -749,11 +752,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
 | [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
+| [R822](R822.md) | 4 | open | A LUN that leaves its group while `lvmlockd` is down stays shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
+| [R823](R823.md) | 4 | open | A cordoned host cannot change an inactive volume beside another command, or in LVM's shell | `test_also_beside_another_command_or_in_the_shell` in `tests/test_lvm_changes.py` |
 | [R910](R910.md) | 4 | fixed | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc` |
 | [R911](R911.md) | 4 | open | On overloaded arrays, a dead host's last guest sometimes restarts late | `test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw` in `tests/test_past_seeds.py` |
 | [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py` |
 | [R930](R930.md) | 4 | fixed | A disk that has caught up is marked stale again for the same loss | `Healing.IsNotUndoneByASpareSlotThatShowsTheOldLoss` in `tools/sim/stories/healing_test.cc` |
 | [R931](R931.md) | 4 | fixed | In a large fleet a stale disk takes minutes to vote again | `Healing.IsNotTriedByAWholeFleetAtOnce`, `Healing.IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile`, `Healing.OfAnEmptyDiskWaitsForNoListOfEveryLease` in `tools/sim/stories/healing_test.cc` |
+| [R940](R940.md) | 4 | open | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -874,7 +880,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
-| [K125](K125.md) | 5 | open | Three mutations survive, and the whole set has not run with the present timers | `test_a_claim_that_hears_of_no_replacement_is_noticed` in `tests/slow/test_surviving_mutations.py` |
+| [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not had a whole run | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
@@ -883,6 +889,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [R722](R722.md) | 5 | fixed | A seed's last checks could begin while a guest was about to move | `test_the_last_checks_wait_for_a_guest_that_is_about_to_move` in `tests/test_past_seeds.py` |
+| [R723](R723.md) | 5 | fixed | A seed did not restart daemons that gave way to a late maintenance | `test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended` in `tests/test_past_seeds.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [T302](T302.md) | 5 | fixed | A wait for the wills keeps a host's other requests unanswered | `test_crossed_faults_cost_no_more_than_the_manual_says` in `tests/test_crossed_faults.py` |
 | [T303](T303.md) | 5 | fixed | After a restart, the release of an unfinished offer returns while the lease is held | `test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart` in `tests/test_given_up_calls.py` |
