@@ -68,6 +68,12 @@ TEST_F(DrainCheckTest, DoesNotCountAStallAsTimeServed) {
   EXPECT_GT(pass(1ms, 10ms), kDrain);
 }
 
+TEST_F(DrainCheckTest, NorOneRoundThatIsSlowButNoStall) {
+  round(100ms);
+  round(3s);
+  EXPECT_GT(pass(100ms, 10ms), kDrain);
+}
+
 TEST_F(DrainCheckTest, StartsAfreshAfterAStall) {
   round(1ms);
   round(25s);

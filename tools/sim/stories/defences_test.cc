@@ -62,6 +62,22 @@ TEST(Defences, AJoinerThatSleptThroughAGrantStillInheritsItsDrain) {
   EXPECT_THAT(cluster.acquire(kRival, image, 1min), Not(granted()));
 }
 
+// It hears of the holder's end from the board alone, and can read the record only after that.
+TEST(Defences, AJoinerThatCouldNotReadAGrantStillInheritsItsDrain) {
+  auto [cluster, image, id] = ImageOnC();
+  cluster.reboot(kWitness, {.host_id = id});
+  cluster.wait(1min);
+  cluster.fail_sectors({kWitness}, {kA, kB, kC}, {cluster.layout().record(id)},
+                       kDefaultTimers.fence + 2s, Traffic::kAll);
+  cluster.stall({kC}, 3min);
+  ASSERT_THAT(cluster.acquire(kHolder, image), granted());
+  cluster.wait(1s);
+  cluster.kill_host(kHolder);
+
+  ASSERT_TRUE(cluster.joins(kWitness, 55s));
+  EXPECT_THAT(cluster.acquire(kRival, image, 1min), Not(granted()));
+}
+
 TEST(Defences, TheSuccessorToARecordThatItCannotReadInheritsEveryDrain) {
   auto [cluster, image, id] = ImageOnC();
   const Storage old_b = cluster.contents(kB);

@@ -180,6 +180,27 @@ TEST(Handover, APresenterWhoseReadIsSlowLooksAtTheOfferAgain) {
   }
 }
 
+// The same, for a presenter that has long lacked B, and so does not wait for it before it reads.
+TEST(Handover, SoDoesOneThatWaitsForNoLostDisk) {
+  for (uint32_t trial = 0; trial < 12; ++trial) {
+    Migration stage({.seed = trial / 3, .hosts = 20});
+    stage.hide(kThird, {kB});
+    stage.wait(2min);
+    const Generation generation = stage.pause();
+    ASSERT_THAT(stage.present(kReceiver, generation), granted());
+    stage.clients(kReceiver).release("vm");
+    stage.wait(950ms);
+    ASSERT_THAT(stage.acquire(kThird, "vm"), busy());
+    stage.hide(kGiver, {kC}, 5s);
+    const auto& late = stage.start_presenting(kThird, generation);
+    stage.upon(kThird, {Moment::kReadSent, 1 + trial % 3},
+               [&] { stage.cut({kThird}, {kC}, Cut::kHoldRequests, 100ms); });
+    stage.wait(10ms);
+    stage.clients(kGiver).close_offer("vm");
+    EXPECT_THAT(stage.await(late), outdated()) << "trial " << trial;
+  }
+}
+
 // Its claim alone could have won. The giver is slow to notice, so others must tell what it took.
 TEST(Handover, AReceiverThatDiesAfterItsClaimUsesTheOfferUp) {
   for (const bool id_is_reused : {false, true}) {

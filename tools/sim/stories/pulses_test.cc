@@ -279,8 +279,10 @@ TEST(PulseDates, AReadThatStartedBeforeTheDeadlineProvesNothing) {
 // The daemon freezes between taking in an answer and acting on it.
 TEST(PulseDates, AnAnswerThatIsSeenAfterTheExpiryRevivesNothing) {
   size_t resets = 0;
-  for (uint32_t nth = 1; nth <= 60; ++nth) {
+  // Each freeze comes later, until one is so late that the renewal has counted.
+  for (uint32_t nth = 1; resets == nth - 1; ++nth) {
     SCOPED_TRACE(nth);
+    ASSERT_LT(nth, 1000);
     Stage cluster({.hosts = 1, .timers = kRareRenewals});
     cluster.wait_for_renewal(kHolder);
     const Instant expiry = cluster.now() + 38s;

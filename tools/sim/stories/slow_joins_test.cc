@@ -124,5 +124,10 @@ TEST(SlowJoins, LeaveRoomOnANarrowerDiskIfTheExpiryIsLonger) {
   expect_room_for_the_holder(cluster, 0.7);
 }
 
+TEST(SlowJoins, LeaveRoomOnADiskThatIsNarrowerStill) {
+  Stage cluster({.hosts = 200});
+  expect_room_for_the_holder(cluster, 0.6);
+}
+
 }  // namespace
 }  // namespace tenure::sim

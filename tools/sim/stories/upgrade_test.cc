@@ -89,6 +89,15 @@ TEST_P(Upgrade, KeepsTheClusterAndItsTimersAndGenerationsStillRise) {
   cluster.expect_upgraded();
 }
 
+// The date puts the new floor far above these disks' generations, so only this shows them read.
+TEST_P(Upgrade, ReadsTheLastGenerationInTheOldRecords) {
+  OldCluster cluster(GetParam());
+  const Range survey = cluster.format.survey(kOldIds);
+  const Buffer sectors = cluster.contents(kA).read(survey.first, survey.count);
+  const Remains remains = cluster.format.decode_remains(*cluster.old_label(kA), *sectors);
+  EXPECT_GE(remains.highest(), cluster.before);
+}
+
 // W20. Format 2 kept the longest queues of its hosts in the marks.
 TEST(UpgradeOfQueues, MakesRoomForTheHostsThatRanEvenIfItIsInterrupted) {
   constexpr size_t kDepthInTheMarks = 244;
@@ -208,7 +217,10 @@ TEST(FirstFormat, IsBelievedWhileItsHeaderStands) {
     stale.state = Label::State::kSealed;
     cluster.contents(disk).write(Layout::kHeaders.first, *encode_headers(stale).data);
   }
-  ASSERT_TRUE(cluster.maintains());
+  const uint32_t revision = cluster.old_label(kA)->cluster.revision;
+  Maintainer run(cluster.world, kWitness, {});
+  ASSERT_TRUE(run.await());
+  EXPECT_GT((*run.result())->cluster.revision, revision);
   EXPECT_EQ(cluster.open_to_old_hosts(), 0);
   cluster.expect_upgraded();
 }

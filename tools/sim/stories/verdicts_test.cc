@@ -41,6 +41,28 @@ TEST(Verdicts, ARenewalIsIgnoredOnlyIfADiskThatHasItIsHeard) {
   EXPECT_THAT(cluster.acquire(kWitness, "vm"), busy());
 }
 
+// The same, with no witness to overrule the observer and no new pulse while it judges.
+TEST(Verdicts, AlsoIfNobodyElseSpeaksForItsHost) {
+  Hostility with_wwids = kHostile;
+  with_wwids.names_luns = true;
+  Stage cluster({.hosts = 2, .timers = kRareRenewals, .hostility = with_wwids});
+  cluster.acquire(kHolder, "vm");
+  cluster.reboot(kRival, {.host_id = cluster.id_of(kHolder)});
+  cluster.wait(2min);
+  const Storage old = cluster.contents(kA);
+  cluster.hide(kHolder, {kC}, 2min);
+  cluster.wait(31s);
+
+  cluster.freeze(kRival, Part::kWholeHost, 34500ms);
+  cluster.hide(kRival, {kB}, 38s);
+  cluster.wait(34499ms);
+  cluster.freeze(kHolder, Part::kDaemon, 5s);
+  cluster.roll_back_unseen(kA, old);
+
+  EXPECT_FALSE(cluster.joins(kRival, 1min));
+  EXPECT_EQ(cluster.resets(), 0);
+}
+
 TEST(Verdicts, ARenewalIsDatedFromItsSendingAndNotItsAnswer) {
   Stage cluster({.timers = kRareRenewals, .hostility = kHostile});
   cluster.acquire(kHolder, "vm");

@@ -162,6 +162,41 @@ TEST(Writes, OfAClaimCountOnlyOnTheConnectionsOfItsLook) {
   }
 }
 
+// The same, but the look ends on A and C, and no later read shows the witness.
+TEST(Writes, OfAClaimSkipADiskThatHasRestartedSinceItsLook) {
+  Stage cluster;
+  const HostId id = cluster.id_of(kRival).value();
+  const auto nonce_on = [&](DiskNumber disk) {
+    return stamp_of(sector_at(*cluster.contents(disk).read(cluster.layout().nonce(id), 1), 0));
+  };
+  for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
+  cluster.wait(2min);
+  cluster.world.start(kWitness, {.host_id = id});
+  cluster.freeze_at(kWitness, {Moment::kArm, 1}, 3s);
+  cluster.hide(kWitness, {kC});
+  const Storage old_b = cluster.contents(kB);
+  const Stamp old_nonce = nonce_on(kB);
+  const auto hold = [&](DiskNumber) { cluster.cut({kRival}, {kA, kC}, Cut::kHoldReplies, 7s); };
+  cluster.world.start(kRival, {.host_id = id});
+  // The look follows a read of each header.
+  cluster.upon(kRival, {Moment::kArm, 1},
+               [&] { cluster.when(kRival, Moment::kReadSent, hold, 4); });
+  cluster.wait(10ms);
+  const Hold news{Range::between(cluster.layout().nonce(1), cluster.layout().area(1)),
+                  Traffic::kAll};
+  cluster.hold_sectors(kRival, {kA}, news, 20s);
+  cluster.hold_sectors(kRival, {kB}, news, 6001ms);
+  cluster.wait(6s);
+  ASSERT_EQ(cluster.id_of(kWitness), id);
+  for (const HostNumber host : {kHolder, kWitness}) cluster.hide(host, {kB});
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(10s);
+
+  ASSERT_NE(nonce_on(kC), old_nonce);
+  EXPECT_EQ(nonce_on(kB), old_nonce);
+  EXPECT_FALSE(cluster.id_of(kRival));
+}
+
 // Nothing would reset it, so it could sleep for any time with an old page in hand.
 TEST(Writes, OfNoticesAreNotMadeByAHostThatWaitsForAnId) {
   Stage cluster({.hosts = 2});
