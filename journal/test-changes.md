@@ -572,3 +572,4 @@ A second reader found those as strict. `FrozenClaimants.HideNoLeaseOfTheWinner` 
 ## Two races in tests
 
 `test_a_release_drains_only_if_a_write_has_failed` read a status before the release showed, and now waits for it. `test_a_stalled_journal_holds_up_neither_clients_nor_the_exit` now accepts the notice of a slow sync, which other programs' writes can cause, and checks the exit status too.
+- `test_so_does_a_descendant_that_has_shed_every_link` waited for the status to name an open image. The [record of forks](record-of-forks.md) now finds that process first, so it waits for that line in the log. The image must still be busy until the process ends. [R101](bugs/R101.md)'s own test moved to `tests/test_fork_record.py`, where its descendant is also an orphan.

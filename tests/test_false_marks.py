@@ -77,8 +77,6 @@ def test_a_descendant_that_looks_just_like_a_stranger_keeps_the_lease(
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="G6j: a copied mark cannot be told from an inherited one")
 def test_a_copied_mark_keeps_no_dead_holders_lease(cluster, hosts):
     holder = hosts[0].hold("vm", "--image-disk", "none")
     low, high = resource.prlimit(holder.pid, 10)

@@ -81,7 +81,10 @@ def test_so_does_a_descendant_that_has_shed_every_link(cluster, hosts, pool, pyt
                     "-c", OPEN, pool / "old", "r+")
     assert holder.stdout.readline()
     holder.kill()
-    check_kept_until(holder.stdin.close, hosts, pool / "old")
+    eventually(lambda: "keeps its leases held" in hosts[0].log())
+    assert attempt(hosts[1], "--image", pool / "old") == 75
+    holder.stdin.close()
+    assert is_free(hosts[1], pool / "old")
 
 
 @pytest.mark.parametrize("wrapper", ["", "timeout 60", "setsid -w"])

@@ -8,7 +8,7 @@ import sys
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, RawClient, eventually
 from test_libvirt_library import HOLD, TokenClient
-from test_uncovered_writers import expect_kept, open_bug
+from test_uncovered_writers import expect_kept
 from test_users import ALICE, needs_root
 
 LIST = 0
@@ -86,10 +86,11 @@ def test_a_hold_gives_nothing_until_it_has_succeeded(cluster, hosts):
 
 
 @needs_root
-@open_bug("R123: a guest that runs already is adopted even if it cannot be marked")
 def test_an_adopted_guests_child_keeps_its_lease(cluster, hosts):
     program = start_manager(cluster, hosts[0], "setpriv", f"--reuid={ALICE}", "sh", "-c",
                             "kill -STOP $$; sleep 600 & echo $!", wrapper=CANNOT_MARK,
                             how="admitted")
-    cluster.adopt(program.stdout.readline())
+    child = cluster.adopt(program.stdout.readline())
     expect_kept(hosts[1])
+    os.kill(child, signal.SIGKILL)
+    assert hosts[1].gets("vm", wait=PATIENCE)

@@ -9,10 +9,7 @@ from pathlib import Path
 import pytest
 
 from small_cluster import PATIENCE
-from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
 from test_users import paused
-
-# flake8: noqa: F811
 
 TESTS = Path(__file__).parent
 
@@ -94,22 +91,6 @@ def test_a_service_that_writes_for_the_holder_keeps_the_lease(cluster, hosts, py
         expect_kept(hosts[1])
     finally:
         ended.set()
-
-
-@needs_cgroups
-@open_bug("R101: a descendant can shed every link to its holder")
-def test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease(cluster, hosts, python, scope):
-    escape = (f"{DROP_MARK}; import os, signal; os.closerange(3, 1000)\n"
-              f"with open('{scope}/cgroup.procs', 'w') as cgroup: cgroup.write('0')\n"
-              "print(os.getpid(), flush=True); signal.pause()")
-    holder = python(hosts[0], """
-        import subprocess
-        client.acquire("vm")
-        subprocess.run([sys.executable, "-c", sys.argv[1]])
-        """, escape)
-    cluster.adopt(holder.stdout.readline())
-    holder.kill()
-    expect_kept(hosts[1])
 
 
 @open_bug("R102: success is taken for the word that every write has ended")

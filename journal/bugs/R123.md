@@ -1,10 +1,9 @@
 # R123. A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py`
 - **Found by:** the work on [T620](T620.md)
-- **Known issue:** If a manager with no `CAP_SYS_RESOURCE` adopts another user's running guest, the leases end with that process, even if its child writes on. Give the manager that capability, which root has outside containers.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ Only that capability lets a process set another user's limits.
 
 ## Fix
 
-T620 refuses a new guest. Refusing every hold but the adoption was tried, and an adopted guest could then gain no disk. Refusing the adoption too would leave a running guest with no lease at all. Left to try is for the daemon to set the mark, where it has the capability.
+The daemon tags the guest and its descendants in the [record of forks](../record-of-forks.md), which needs no mark. [R140](R140.md) is the rest: a daemon that can keep none.
 
 ## Cost
 
-None.
+That record's.

@@ -1,5 +1,5 @@
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
-  holders/cgroupfs.cc
+  holders/cgroupfs.cc holders/bpf.cc holders/fork_programs.cc holders/fork_record.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
   holders/image_devices.cc holders/image_writers.cc holders/kernel_writes.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
@@ -30,4 +30,4 @@ target_link_libraries(tenured PRIVATE image_question clients config disk_list li
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/shared_wait_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc
-  holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)
+  holders/fork_record_test.cc holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)

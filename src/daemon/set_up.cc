@@ -1,5 +1,6 @@
 #include "daemon/set_up.h"
 
+#include "daemon/holders/fork_programs.h"
 #include "daemon/holders/late_writes.h"
 #include "daemon/holders/old_sockets.h"
 #include "daemon/holders/unsent_bytes.h"
@@ -9,6 +10,15 @@
 
 namespace tenure {
 namespace {
+
+Result<> check_forks_are_recorded() {
+  const auto record = fork_programs::find_or_start();
+  if (record) return {};
+  return failure(
+      "a holder's descendants could be lost, as forks cannot be recorded: {}. That needs root, and "
+      "a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF",
+      record.error());
+}
 
 Result<> check_systemd() {
   const Systemd systemd{"/", shell_output};
@@ -35,7 +45,9 @@ Result<> check_set_up(FeederClient& feeder, bool resumes) {
       .and_then(unsent_bytes::check_visible)
       .and_then(OldSockets::check_visible)
       .and_then([&] { return check_nfs(resumes); })
-      .and_then([&] { return resumes ? Result<>() : check_systemd(); });
+      .and_then([&] {
+        return resumes ? Result<>() : check_forks_are_recorded().and_then(check_systemd);
+      });
 }
 
 }  // namespace tenure

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 
@@ -16,10 +17,11 @@ void Census::search(Search search) {
 // until one has nobody new who was gone when inspected.
 void Census::start_pass() {
   // A child whose number wrapped around is behind the first pass, so there is always a second.
-  pass_again_ = running_.empty();
-  if (running_.empty()) {
+  pass_again_ = is_first_pass_ = running_.empty();
+  if (is_first_pass_) {
     running_.swap(waiting_);
     inspected_ = {getpid()};
+    reads_tags_ = std::ranges::any_of(running_, &Search::tag);
   }
   std::error_code error;
   next_ = std::filesystem::directory_iterator("/proc", error);
@@ -47,17 +49,19 @@ void Census::step() {
 Result<> Census::inspect(pid_t pid) {
   const auto mark = wire::read_mark(pid);
   if (!mark) return failure("{}", mark.error());
-  if (!*mark) {
-    pass_again_ |= ::kill(pid, 0) != 0 && errno == ESRCH;
-    return {};
-  }
+  const auto tags = reads_tags_ ? forks_.tags_of(pid) : ForkRecord::Tags();
+  if (!tags) return failure("{}", tags.error());
+  pass_again_ |= ::kill(pid, 0) != 0 && errno == ESRCH;
   for (const Search& search : running_) {
-    if (!is_inside_any(search.marks, **mark)) continue;
+    const bool has_tag = tags->has(search.tag);
+    if (!has_tag && !(*mark && is_inside_any(search.marks, **mark))) continue;
     auto process = Process::open(loop_.io(), pid);
     if (!process) return failure("{}", process.error());
     // The second look shows that the number was not reused before it was opened.
-    if (*process && wire::read_mark(pid) == mark && !(*process)->exited()) {
-      search.found(std::move(*process));
+    const bool is_same = has_tag ? forks_.tags_of(pid).value_or(*tags).has(search.tag)
+                                 : wire::read_mark(pid) == mark;
+    if (*process && is_same && !(*process)->exited()) {
+      search.found(std::move(*process), has_tag);
     } else {
       pass_again_ = true;
     }
@@ -66,6 +70,8 @@ Result<> Census::inspect(pid_t pid) {
 }
 
 void Census::end_pass() {
+  // Such a child may also have been inspected as it was born, just before it got its tags.
+  if (is_first_pass_ && reads_tags_) inspected_ = {getpid()};
   if (pass_again_) return pause_.set(kLongAgo);
   const std::vector<Search> finished = std::exchange(running_, {});
   inspected_ = decltype(inspected_)();

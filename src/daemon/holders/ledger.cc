@@ -1,8 +1,6 @@
 #include "daemon/holders/ledger.h"
 
 #include <fcntl.h>
-#include <linux/bpf.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -11,12 +9,13 @@
 #include <optional>
 #include <system_error>
 
-#include "platform/file_descriptor.h"
+#include "daemon/holders/bpf.h"
 
 namespace tenure::ledger {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace bpf;
 
 constexpr std::string_view kName = "tenure_ledger";
 constexpr uint32_t kMostEntries = 16000;
@@ -30,26 +29,6 @@ struct Key {
   uint32_t kind = kOpened;
 };
 using Nanoseconds = uint64_t;
-
-uint64_t address_of(const void* object) { return reinterpret_cast<uintptr_t>(object); }
-
-// Linux wants every other byte of the union to be zero.
-int bpf(bpf_cmd command, const auto& fill, bpf_attr* answer = nullptr) {
-  bpf_attr request;
-  std::memset(&request, 0, sizeof request);
-  fill(request);
-  const int result = static_cast<int>(syscall(SYS_bpf, command, &request, sizeof request));
-  if (answer != nullptr) *answer = request;
-  return result;
-}
-
-int on_entry(bpf_cmd command, const FileDescriptor& map, const Key* key, const void* other) {
-  return bpf(command, [&](bpf_attr& request) {
-    request.map_fd = map.get();
-    request.key = address_of(key);
-    request.value = address_of(other);
-  });
-}
 
 bool put(const FileDescriptor& map, Kind kind, dev_t device, uint64_t value) {
   const Key key{major(device), minor(device), kind};
@@ -80,23 +59,11 @@ void erase(const FileDescriptor& map, Kind kind, dev_t device) {
   on_entry(BPF_MAP_DELETE_ELEM, map, &key, nullptr);
 }
 
-FileDescriptor open_by_id(bpf_cmd command, uint32_t id) {
-  return FileDescriptor(bpf(command, [&](bpf_attr& request) { request.start_id = id; }));
-}
-
 // Closed if it has gone.
 FileDescriptor open_ledger(Id ledger) {
   FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
   if (map || errno == ENOENT) return map;
   throw std::system_error(errno, std::generic_category(), "cannot open a ledger");
-}
-
-template <typename Info>
-Info describe(const FileDescriptor& object, Info info = {}) {
-  bpf(BPF_OBJ_GET_INFO_BY_FD, [&](bpf_attr& request) {
-    request.info = {static_cast<uint32_t>(object.get()), sizeof info, address_of(&info)};
-  });
-  return info;
 }
 
 FileDescriptor open_cgroup(const fs::path& cgroup) {
@@ -118,7 +85,7 @@ Programs programs_of(const fs::path& cgroup) {
     request.query.prog_ids = address_of(ids.data());
     request.query.prog_cnt = ids.size();
   };
-  if (bpf(BPF_PROG_QUERY, fill, &answer) != 0) return {};
+  if (call(BPF_PROG_QUERY, fill, &answer) != 0) return {};
   ids.resize(answer.query.prog_cnt);
   return {std::move(ids), answer.query.attach_flags};
 }
@@ -135,14 +102,6 @@ bool has_one_to_override(fs::path cgroup) {
 // if (a block device is opened) map[{major, minor, for writing ? kOpened : kRead}] = now;
 // return allowed;
 FileDescriptor load_program(const FileDescriptor& map) {
-  constexpr uint8_t kLoad = BPF_LDX | BPF_MEM | BPF_W;
-  constexpr uint8_t kStore = BPF_STX | BPF_MEM | BPF_W;
-  constexpr uint8_t kAnd = BPF_ALU64 | BPF_AND;
-  constexpr uint8_t kAdd = BPF_ALU64 | BPF_ADD;
-  constexpr uint8_t kSet = BPF_ALU64 | BPF_MOV;
-  constexpr uint8_t kCopy = kSet | BPF_X;
-  constexpr uint8_t kCall = BPF_JMP | BPF_CALL;
-  constexpr uint8_t kPut = BPF_ST | BPF_MEM | BPF_W;
   constexpr int16_t kKeyAt = -24;
   constexpr int16_t kValueAt = -8;
   // Each is an operation, its target, its source, an offset and a constant.
@@ -168,11 +127,11 @@ FileDescriptor load_program(const FileDescriptor& map) {
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, access_type), 0},
       {kCopy, BPF_REG_3, BPF_REG_2, 0, 0},
       {kAnd, BPF_REG_2, 0, 0, BPF_DEVCG_ACC_MKNOD << 16 | BPF_DEVCG_DEV_BLOCK},
-      {BPF_JMP | BPF_JNE, BPF_REG_2, 0, static_cast<int16_t>(note.size()), BPF_DEVCG_DEV_BLOCK}};
+      {kSkipUnless, BPF_REG_2, 0, static_cast<int16_t>(note.size()), BPF_DEVCG_DEV_BLOCK}};
   program.insert(program.end(), note.begin(), note.end());
   program.push_back({kSet, BPF_REG_0, 0, 0, 1});
-  program.push_back({BPF_JMP | BPF_EXIT, 0, 0, 0, 0});
-  return FileDescriptor(bpf(BPF_PROG_LOAD, [&](bpf_attr& request) {
+  program.push_back({kExit, 0, 0, 0, 0});
+  return FileDescriptor(call(BPF_PROG_LOAD, [&](bpf_attr& request) {
     request.prog_type = BPF_PROG_TYPE_CGROUP_DEVICE;
     request.insns = address_of(program.data());
     request.insn_cnt = program.size();
@@ -193,7 +152,7 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
   const auto refusal = [] { return failure("cannot use BPF: {}", std::strerror(errno)); };
   if (std::ranges::any_of(cgroups, has_one_to_override))
     return failure("a cgroup above it has a device program that allows no others");
-  const FileDescriptor map(bpf(BPF_MAP_CREATE, [&](bpf_attr& request) {
+  const FileDescriptor map(call(BPF_MAP_CREATE, [&](bpf_attr& request) {
     request.map_type = BPF_MAP_TYPE_HASH;
     request.key_size = sizeof(Key);
     request.value_size = sizeof(Nanoseconds);
@@ -216,7 +175,7 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
       request.attach_flags = BPF_F_ALLOW_MULTI;
     };
     // One that has been removed meanwhile needs none.
-    if (folder && bpf(BPF_PROG_ATTACH, fill) != 0 && errno != ENOENT) return refusal();
+    if (folder && call(BPF_PROG_ATTACH, fill) != 0 && errno != ENOENT) return refusal();
   }
   return describe<bpf_map_info>(map).id;
 }

@@ -8,15 +8,8 @@ namespace {
 
 // The watchdog deals with whatever outlasts these.
 constexpr int kKillRounds = 20;
-
-// Whether that process can open none of the images. For process 0, whether none has one open.
-bool is_harmless(pid_t pid, const std::vector<BlockDevice>& images) try {
-  const std::optional<ImageDevices> devices = ImageDevices::of(images);
-  if (!devices || !devices->are_counted()) return false;
-  return pid == 0 ? devices->are_closed() : devices->may_be_opened_by(pid) == false;
-} catch (const std::system_error&) {
-  return false;
-}
+// Only strangers that keep copying the mark need more.
+constexpr int kTaggingRounds = 5;
 
 }  // namespace
 
@@ -40,6 +33,8 @@ Result<std::unique_ptr<Peer>> Peers::of_client(const ucred& credentials) {
       procfs::effective_user(credentials.pid) != credentials.uid) {
     return failure("process {} no longer belongs to the user that connected", credentials.pid);
   }
+  // The sooner, the less time a stranger has to copy its mark.
+  if (peer && !(*peer)->marks_.empty()) (*peer)->record_forks();
   return peer;
 }
 
@@ -63,6 +58,7 @@ Result<std::unique_ptr<Peer>> Peers::adopt(const HolderId& id) {
     std::unique_ptr<Peer> peer(new Peer(*this, id, std::move(process)));
     peer->connection_.set(0);
     peer->enclosure_.adopt(id.pid);
+    peer->tag_is_whole_ = forks_.tags_of(id.pid).value_or(ForkRecord::Tags()).has_whole(peer->tag_);
     peer->check_start_time();
     return peer;
   });
@@ -73,6 +69,7 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
       id_(id),
       user_(peers.users_, id.uid),
       process_(std::move(process)),
+      tag_(peers.forks_.take_tag(id)),
       enclosure_(peers.cgroups_),
       look_again_(peers.loop_.io(), [this] {
         peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); }));
@@ -84,6 +81,8 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
     note_exit();
   });
 }
+
+Peer::~Peer() { peers_.forks_.drop_tag(tag_); }
 
 void Peer::act_as(uid_t uid) {
   user_ = User(peers_.users_, uid);
@@ -98,15 +97,41 @@ bool Peer::same_process(Peer& other) {
 // Until this has an answer, whoever has the number is taken for the holder.
 void Peer::check_start_time() {
   const auto judge = lifetime_.guard([this](std::optional<uint64_t> started) {
-    if (started > id_.seen) note_exit();
+    started > id_.seen ? note_exit() : record_forks();
   });
   peers_.threads_.run(IoThreads::Turn::kFirst, [judge, pid = pid()] {
     return [judge = judge, started = procfs::started(pid)]() mutable { judge(started); };
   });
 }
 
+void Peer::record_forks() {
+  ForkRecord& forks = peers_.forks_;
+  if (!process_ || process_->exited() || std::exchange(records_forks_, true)) return;
+  if (!forks.add(pid(), tag_) || marks_.empty()) return;
+  const ForkRecord::Tags own = forks.tags_of(pid()).value_or(ForkRecord::Tags());
+  if (own.may_have_forked() && !own.has_whole(tag_)) return tag_the_marked(kTaggingRounds);
+  tag_is_whole_ = forks.add(pid(), tag_, true);
+}
+
+// One may fork just before it is tagged, so this repeats until it finds none that is new.
+void Peer::tag_the_marked(int rounds) {
+  const auto any = std::make_shared<bool>(false);
+  const auto found = [this, any](std::unique_ptr<Process> process, bool) {
+    if (peers_.forks_.tags_of(process->pid()).value_or(ForkRecord::Tags()).has(tag_)) return;
+    *any = true;
+    peers_.forks_.add(process->pid(), tag_);
+  };
+  const auto done = [this, any, rounds] {
+    if (!*any)
+      tag_is_whole_ = !process_ || process_->exited() || peers_.forks_.add(pid(), tag_, true);
+    if (*any && rounds > 1) tag_the_marked(rounds - 1);
+  };
+  peers_.census_.search({marks_, 0, lifetime_.guard(found), lifetime_.guard(done)});
+}
+
 void Peer::enclose() {
   if (!process_ || std::exchange(enclosed_, true)) return;
+  record_forks();
   moving_ = true;
   enclosure_.surround(pid(), [this] {
     moving_ = false;
@@ -114,19 +139,22 @@ void Peer::enclose() {
   });
 }
 
-Result<> Peer::add_descendants_marks() {
+Result<> Peer::follow_descendants() {
   constexpr size_t kMostProcesses = 4096;
   constexpr size_t kMostMarks = 16;  // Each of its leases' notes has them all.
-  if (marks_.empty()) return {};
+  record_forks();
   std::vector<wire::Mark> marks = marks_;
   std::vector<pid_t> tree{pid()};
   for (size_t next = 0; next < tree.size(); ++next) {
     const Result<std::optional<wire::Mark>> mark = wire::read_mark(tree[next]);
     if (!mark) return failure("{}", mark.error());
-    if (*mark && !is_inside_any(marks, **mark)) marks.push_back(**mark);
+    if (*mark && !marks.empty() && !is_inside_any(marks, **mark)) marks.push_back(**mark);
+    if (process_) peers_.forks_.add(tree[next], tag_);
     const auto children = procfs::children(tree[next], SIZE_MAX);
     if (children) tree.insert(tree.end(), children->begin(), children->end());
     if (!children || tree.size() > kMostProcesses || marks.size() > kMostMarks) {
+      // It is being adopted, and is safer with its leases than without.
+      if (marks.empty()) break;
       return failure(
           "process {} has more descendants than can be followed: take its leases before it starts "
           "them",
@@ -193,8 +221,7 @@ void Peer::note_exit() {
 }
 
 // Two searches at once would drop each other's survivor, so one that is under way serves.
-void Peer::on_all_gone(std::function<void()> gone, Images images) {
-  images_ = std::move(images);
+void Peer::on_all_gone(std::function<void()> gone) {
   if (std::exchange(gone_, std::move(gone))) return;
   on_exit([this] { await_empty_cgroup(); });
 }
@@ -202,45 +229,34 @@ void Peer::on_all_gone(std::function<void()> gone, Images images) {
 // The cgroup comes first, because a process can leave it and keep the mark, but not come back.
 void Peer::await_empty_cgroup() {
   if (!enclosure_.empty()) return look_again_.set(host_now() + 200ms);
-  !marks_.empty() ? look_for_survivors() : std::exchange(gone_, {})();
+  can_be_searched_for() ? look_for_survivors() : std::exchange(gone_, {})();
+}
+
+// Root and the holder's user could stop the holder itself, so their marks are never doubted.
+bool Peer::has_copied_the_mark(pid_t pid) const {
+  const uid_t user = procfs::effective_user(pid).value_or(0);
+  return user != 0 && user != uid() && tag_is_whole_ && marks_.size() == 1 &&
+         !peers_.forks_.has_lost_forks_of(id_);
+}
+
+void Peer::search(std::function<void(std::unique_ptr<Process>)> found, std::function<void()> done) {
+  const auto sift = [this, found = std::move(found)](std::unique_ptr<Process> process,
+                                                     bool has_tag) {
+    if (has_tag || !has_copied_the_mark(process->pid())) found(std::move(process));
+  };
+  peers_.census_.search({marks_, tag_, lifetime_.guard(sift), lifetime_.guard(std::move(done))});
 }
 
 // Watching one survivor is enough: nothing can be released before it exits.
 void Peer::look_for_survivors() {
   survivor_.reset();
-  std::vector<BlockDevice> images = images_();
-  if (images.empty()) bystanders_.clear();
   const auto found = [this](std::unique_ptr<Process> process) {
-    if (!survivor_ && !bystanders_.contains(procfs::effective_user(process->pid()).value_or(0)))
-      survivor_ = std::move(process);
+    if (!survivor_) survivor_ = std::move(process);
   };
-  const auto done = [this, images = std::move(images)] {
-    if (!survivor_ && bystanders_.empty()) return std::exchange(gone_, {})();
-    images.empty() ? await_survivor() : judge_survivors(images);
-  };
-  peers_.census_.search({marks_, lifetime_.guard(found), lifetime_.guard(done)});
-}
-
-// A bystander may still have been handed a descriptor, so the images must be closed too.
-void Peer::judge_survivors(std::vector<BlockDevice> images) {
-  const pid_t survivor = survivor_ ? survivor_->pid() : 0;
-  const uid_t user = survivor_ ? procfs::effective_user(survivor).value_or(0) : 0;
-  const auto conclude = lifetime_.guard([this, survivor, user](bool harmless) {
-    if (survivor == 0) return harmless ? std::exchange(gone_, {})() : forget_bystanders();
-    if (!harmless || user == 0 || user == uid()) return await_survivor();
-    bystanders_.insert(user);
-    look_for_survivors();
+  search(found, [this] {
+    if (!survivor_) return std::exchange(gone_, {})();
+    await_survivor();
   });
-  peers_.threads_.run(IoThreads::Turn::kLater, [conclude, survivor, images = std::move(images)] {
-    return [conclude = conclude, harmless = is_harmless(survivor, images)]() mutable {
-      conclude(harmless);
-    };
-  });
-}
-
-void Peer::forget_bystanders() {
-  bystanders_.clear();
-  look_again_.set(host_now() + 1s);
 }
 
 void Peer::await_survivor() {
@@ -252,49 +268,40 @@ void Peer::await_survivor() {
 
 // Hears of one that passes the test, which runs off the loop, or 0 if none does, or -1 if that is
 // not known. The cgroup comes first here too.
-void Peer::find_descendant(const Test& test, const std::vector<BlockDevice>& images,
-                           std::function<void(pid_t)> answer) {
-  const auto counts = [test, images, holder = uid()](pid_t pid) {
-    return test(pid) && (procfs::effective_user(pid) == holder || !is_harmless(pid, images) ||
-                         !is_harmless(0, images));
-  };
+void Peer::find_descendant(const Test& test, std::function<void(pid_t)> answer) {
   const auto member = std::make_shared<pid_t>(-1);
   const auto note = [test, member](pid_t pid) { return test(pid) && (*member = pid) != 0; };
-  enclosure_.any_member(note, [this, counts, member, answer = std::move(answer)](bool in_cgroup) {
-    if (in_cgroup || marks_.empty()) return answer(in_cgroup ? *member : 0);
+  enclosure_.any_member(note, [this, test, member, answer = std::move(answer)](bool in_cgroup) {
+    if (in_cgroup || !can_be_searched_for()) return answer(in_cgroup ? *member : 0);
     const auto marked = std::make_shared<std::vector<pid_t>>();
-    const auto judge = [this, counts, marked, answer] {
+    const auto judge = [this, test, marked, answer] {
       peers_.threads_.run(
-          IoThreads::Turn::kLater, [counts, marked, answer = lifetime_.guard(answer)] {
-            const auto found = std::ranges::find_if(*marked, counts);
+          IoThreads::Turn::kLater, [test, marked, answer = lifetime_.guard(answer)] {
+            const auto found = std::ranges::find_if(*marked, test);
             return [answer = answer, pid = found == marked->end() ? 0 : *found]() mutable {
               answer(pid);
             };
           });
     };
-    peers_.census_.search(
-        {marks_, [marked](std::unique_ptr<Process> found) { marked->push_back(found->pid()); },
-         lifetime_.guard(judge)});
+    search([marked](std::unique_ptr<Process> found) { marked->push_back(found->pid()); }, judge);
   });
 }
 
-void Peer::find_strays(const std::vector<BlockDevice>& images, std::function<void(bool)> answer) {
+void Peer::find_strays(std::function<void(bool)> answer) {
   const auto strays = [holder = pid(), home = procfs::pid_namespace(pid())](pid_t pid) {
     return pid != holder && (!home || procfs::pid_namespace(pid) != home);
   };
-  find_descendant(strays, images,
-                  [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
+  find_descendant(strays, [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
 }
 
 // As with survivors, watching one at a time is enough.
-void Peer::on_offspring_ended(const Offspring& offspring, const std::vector<BlockDevice>& images,
-                              std::function<void()> ended, std::function<void(pid_t)> found) {
-  const auto again =
-      lifetime_.guard([=, this] { on_offspring_ended(offspring, images, ended, found); });
+void Peer::on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
+                              std::function<void(pid_t)> found) {
+  const auto again = lifetime_.guard([=, this] { on_offspring_ended(offspring, ended, found); });
   const auto test = [offspring, holder = pid()](pid_t pid) {
     return offspring.include(holder, pid);
   };
-  find_descendant(test, images, [=, this](pid_t pid) {
+  find_descendant(test, [=, this](pid_t pid) {
     if (pid == 0) return ended();
     auto process = Process::open(peers_.loop_.io(), pid).value_or(nullptr);
     if (!process || process->exited()) return peers_.turns_.add(again);
@@ -374,7 +381,7 @@ void Peer::kill_descendants(int rounds) {
   const auto done = [this, any, rounds] {
     if (*any && rounds > 1) kill_descendants(rounds - 1);
   };
-  peers_.census_.search({marks_, lifetime_.guard(found), lifetime_.guard(done)});
+  search(found, done);
 }
 
 void Peer::kill(Process& process) {

@@ -29,10 +29,14 @@ namespace tenure {
 
 class Peers;
 
-// A process that may hold leases, and its descendants. A descendant is one that is in the process's
-// cgroup or bears its mark: service managers change the first, and logins reset the second.
+// A process that may hold leases, and its descendants. A descendant is one that has its tag in the
+// record of forks, is in its cgroup, or bears its mark. The mark serves where the record does not:
+// for what it forks before the daemon has seen it, and if the daemon may not use BPF.
 class Peer {
  public:
+  Peer(const Peer&) = delete;
+  ~Peer();
+
   const HolderId& id() const { return id_; }
   pid_t pid() const { return id_.pid; }
   // The user that it was when it came.
@@ -51,9 +55,9 @@ class Peer {
   // Runs `then`, perhaps at once, when that move is over. What the process starts earlier and then
   // orphans stays outside, so it must not hear of a grant before.
   void once_enclosed(std::function<void()> then);
-  // For one that has no cgroup. A descendant that was marked before it lies outside its mark, so
-  // that one's mark counts too from now on.
-  Result<> add_descendants_marks();
+  // For one that has no cgroup. It tags the descendants that it has already. One that was marked
+  // before it lies outside its mark, so that one's mark counts too from now on.
+  Result<> follow_descendants();
   std::string_view noted_marks() const;
   void restore_marks(std::string_view noted);
   // As in StalePages.
@@ -68,18 +72,15 @@ class Peer {
   void on_exit(std::function<void()> exited);
   // As in Process. It is unset until then.
   std::optional<int> wait_status() const { return wait_status_; }
-  // Runs when its descendants have exited too. If `images` gives any, it writes only to those. A
-  // process that merely bears its mark then counts only if it can write to them.
-  using Images = std::function<std::vector<BlockDevice>()>;
-  void on_all_gone(
-      std::function<void()> gone, Images images = [] { return std::vector<BlockDevice>(); });
+  // Runs when its descendants have exited too.
+  void on_all_gone(std::function<void()> gone);
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
   // namespace's init, so the process cannot wait for it, even as a subreaper.
-  void find_strays(const std::vector<BlockDevice>& images, std::function<void(bool any)> answer);
+  void find_strays(std::function<void(bool any)> answer);
   // Runs when none of those is left, but never from inside this call. `found` hears of each one
   // that it has to wait for.
-  void on_offspring_ended(const Offspring& offspring, const std::vector<BlockDevice>& images,
-                          std::function<void()> ended, std::function<void(pid_t)> found);
+  void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
+                          std::function<void(pid_t)> found);
   // As in ImageWriters. It fills in the holder.
   void await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                            ImageWriters::Report report);
@@ -107,14 +108,16 @@ class Peer {
 
   using Test = std::function<bool(pid_t)>;
 
-  void find_descendant(const Test& test, const std::vector<BlockDevice>& images,
-                       std::function<void(pid_t)> answer);
+  void find_descendant(const Test& test, std::function<void(pid_t)> answer);
+  void record_forks();
+  void tag_the_marked(int rounds);
+  bool can_be_searched_for() const { return !marks_.empty() || tag_ != 0; }
+  void search(std::function<void(std::unique_ptr<Process>)> found, std::function<void()> done);
+  bool has_copied_the_mark(pid_t pid) const;
   void check_start_time();
   void note_exit();
   void await_empty_cgroup();
   void look_for_survivors();
-  void judge_survivors(std::vector<BlockDevice> images);
-  void forget_bystanders();
   void await_survivor();
   KernelWrites& queue_for(const LateWrites::Scope& scope);
   void with_ledger(const MountWaits::Claim& claim,
@@ -129,6 +132,9 @@ class Peer {
   std::unique_ptr<Process> process_;
   std::optional<int> wait_status_;
   std::vector<wire::Mark> marks_;  // Its own comes first.
+  ForkRecord::Tag tag_;
+  bool records_forks_ = false;
+  bool tag_is_whole_ = false;
   networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;
   bool enclosed_ = false;
@@ -141,8 +147,6 @@ class Peer {
   std::unique_ptr<Process> survivor_;
   std::list<std::unique_ptr<Process>> awaited_;
   std::function<void()> gone_;
-  Images images_;
-  std::set<uid_t> bystanders_;  // Users who bear the mark, and may open none of the images.
   Alarm look_again_;
   Lifetime lifetime_;
 };
@@ -176,7 +180,8 @@ class Peers {
   EventLoop& loop_;
   Turns& turns_;
   Users& users_;
-  Census census_{loop_, turns_};
+  ForkRecord forks_{loop_};
+  Census census_{loop_, turns_, forks_};
   IoThreads threads_{loop_.io()};
   OldSockets old_sockets_{loop_.io(), turns_, threads_};
   Cgroups cgroups_{loop_, threads_};

@@ -45,11 +45,7 @@ void Session::on_hung_up() {
   const auto gone = [this] {
     peer_->on_sockets_closed(old_sockets_, lifetime_.guard([this] { on_holder_gone(); }));
   };
-  // The peer outlives an absent session that is taken over.
-  const auto images = [this, alive = lifetime_.watch()] {
-    return alive.expired() ? std::vector<BlockDevice>() : only_images();
-  };
-  peer_->on_all_gone(lifetime_.guard(gone), images);
+  peer_->on_all_gone(lifetime_.guard(gone));
 }
 
 void Session::stop_holder() {

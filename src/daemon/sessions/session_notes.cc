@@ -41,7 +41,7 @@ void Session::note_client() {
   const std::string_view sockets(reinterpret_cast<const char*>(sockets_.data()),
                                  sockets_.size() * sizeof(uint64_t));
   host_.notebook().put(Kind::kClient, key_, peer_->id().to_string(), token_, last_given_up_,
-                       sockets, peer_->user().uid(), door_number_);
+                       sockets, peer_->user().uid(), door_number_, has_run_a_command_);
 }
 
 void Session::note_grant(const std::string& lease, const Grant& grant) {
@@ -78,7 +78,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
   std::string_view holder;
   std::string_view sockets;
   uid_t user = peer_->uid();
-  client.get(holder, token_, last_given_up_, sockets, user, door_number_);
+  client.get(holder, token_, last_given_up_, sockets, user, door_number_, has_run_a_command_);
   note_sender(user);
   sockets_.resize(sockets.size() / sizeof(uint64_t));
   sockets.copy(reinterpret_cast<char*>(sockets_.data()), sockets_.size() * sizeof(uint64_t));
@@ -167,6 +167,7 @@ void Session::take_over(Session& absent) {
   key_.swap(absent.key_);
   old_sockets_ = sockets_ = absent.sockets_;
   grants_made_ = absent.grants_made_;
+  has_run_a_command_ = absent.has_run_a_command_;
   last_given_up_ = absent.last_given_up_;
   noted_ = true;
   absent.finished_();

@@ -84,8 +84,7 @@ void Session::end_after_offspring(const std::vector<Numbered>& grants, const Off
     });
     while (left-- > 0) step();
   };
-  peer_->on_offspring_ended(offspring, only_images(), lifetime_.guard(ended),
-                            lifetime_.guard(found));
+  peer_->on_offspring_ended(offspring, lifetime_.guard(ended), lifetime_.guard(found));
 }
 
 }  // namespace tenure

@@ -165,6 +165,7 @@ void Session::handle(wire::Flush& request) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
   };
   has_run_a_command_ = true;
+  if (noted_) note_client();
   note_takers(Taker::kEnded);
   for (const auto& [lease, grant] : held_) lost_.note_run(bundles_.first_of(lease), request);
   // The release waits for its mounts, and says so in the status.
@@ -176,7 +177,7 @@ void Session::handle(wire::Flush& request) {
   const Scope scope = scope_of_all(
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
-  peer_->find_strays(only_images(), lifetime_.guard([this, scope, answer, ended](bool any) {
+  peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
     if (any) note_takers(Taker::kRuns);
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
     // A connection that holds nothing asks for another one.

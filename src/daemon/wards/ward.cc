@@ -33,7 +33,7 @@ Ward::Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer
       account_(std::move(account)) {
   if (!account_.empty()) return;
   peer_->on_exit([this] { log_crash(); });
-  peer_->on_all_gone([this] { on_gone(); }, [this] { return only_images(); });
+  peer_->on_all_gone([this] { on_gone(); });
 }
 
 tl::unexpected<Error> Ward::refuse(const std::string& lease, std::string why) {

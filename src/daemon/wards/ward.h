@@ -152,7 +152,6 @@ class Ward {
   bool await_own_offers();
   static Guarded guarded_by(const LeaseRequest& lease, const Use& use);
   std::vector<BlockDevice> images_under(const Lease& lease) const;
-  std::vector<BlockDevice> only_images() const;
   void log_grant(const std::string& name, bool resumed);
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);

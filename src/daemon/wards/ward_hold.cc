@@ -72,7 +72,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
   // A lease that it has already must stay usable.
   const auto is_new = [this](const std::string& name) { return !leases_.contains(name); };
   if (std::ranges::any_of(hold.names, is_new)) {
-    if (const Result<> followed = peer_->add_descendants_marks(); !followed)
+    if (const Result<> followed = peer_->follow_descendants(); !followed)
       return fail(refuse("", followed.error()));
   }
 

@@ -29,12 +29,4 @@ std::vector<BlockDevice> Ward::images_under(const Lease& lease) const {
   return {images.begin(), images.end()};
 }
 
-// The same for all its leases.
-std::vector<BlockDevice> Ward::only_images() const {
-  for (const auto& [name, lease] : leases_) {
-    if (lease.guarded.kind == Guarded::Kind::kAnything) return {};
-  }
-  return images_under({.guarded = {Guarded::Kind::kNamedImages}});
-}
-
 }  // namespace tenure
