@@ -145,6 +145,7 @@ TEST(Defences, AGenerationThatOnlyALostDiskHadIsStillExceeded) {
   cluster.wait(1s);
   cluster.kill_host(kWitness);
 
+  cluster.world.context().wall_errors[kRival] = -1h;  // So the date is no guide.
   cluster.reboot(kRival);
   EXPECT_GT(cluster.await(cluster.campaign(kRival, "leader")).generation, lost);
 }

@@ -8,7 +8,9 @@ namespace {
 // I3. The rival's first write must not hide the winner's lease from a host that has lost A.
 TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
   struct Story : RepeatedEpochs {
-    Story(uint64_t seed, Point point) : RepeatedEpochs(seed) {
+    Story(uint64_t seed, Point point) : RepeatedEpochs(seed), point(point) {}
+    // The simulator objects if both are granted.
+    void TestBody() override {
       overtake_the_rival_at(point, [&] {
         judge_the_holder();
         cluster.when(kRival, Moment::kReadServed, [this](DiskNumber) {
@@ -16,18 +18,22 @@ TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
           cluster.world.start(kHolder);
         });
       });
-    }
-    // The simulator objects if both are granted.
-    void TestBody() override {
       cluster.wait(7980ms);
       cluster.ask(kWitness, lease, 0s);
       cluster.wait(50ms);
       cluster.acquire(kHolder, lease, 5s);
     }
+    // That wait outlasts the freeze, and so keeps the two from meeting.
+    void run_with_no_wait_to_join() {
+      cluster.world.with_no_wait_to_join([this] { return TestBody(), true; });
+    }
+
+    Point point;
   };
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     for (const Point point : every_step(12)) {
       if (!HasFailure()) Story(seed, point).TestBody();
+      if (!HasFailure()) Story(seed, point).run_with_no_wait_to_join();
     }
   }
 }
