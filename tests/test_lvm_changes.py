@@ -175,12 +175,38 @@ def test_and_until_the_others_see_it_even_if_they_are_cordoned(machines):  # noq
     assert alpha.lease()["image_disks"] == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R522")
 def test_and_though_its_adder_stops_the_group_before_they_do(machines):  # noqa: F811
     _, beta = machines
     lun = add_a_lun_beside_a_volume(machines, seen_by=[beta])
     beta.stop()
     assert not beta.host.gets(lun, wait=PATIENCE)
+
+
+def test_or_dies_before_the_others_have_a_path_to_it(machines):  # noqa: F811
+    alpha, beta = machines
+    lun = add_a_lun_beside_a_volume(machines, seen_by=[beta])
+    (alpha.root / "dev/sdc").unlink()
+    set_luns(alpha, "pv1", "pv2")
+    beta.lvmlockd.kill()
+    beta.host.daemon.kill()
+    eventually(lambda: "alpha" in sharers(alpha, lun))
+    assert alpha.lease()["image_disks"] == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R540")
+def test_and_even_if_the_others_run_no_lvmlockd(machines):  # noqa: F811
+    alpha, beta = machines
+    for machine in machines:
+        show_luns(machine)
+        set_luns(machine, "pv1")
+    lun = lease_of_the_new_lun(alpha)
+    alpha.activate("ex")
+    alpha.lvmlockd.kill()
+    assert beta.lock("VGLK", "ex") == 0
+    set_luns(beta, "pv1", "pv2")
+    assert beta.unlock("VGLK") == beta.stop() == 0
+    if beta.host.gets(lun, wait=PATIENCE):
+        pytest.fail("the LUN was granted")
 
 
 def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
@@ -197,17 +223,21 @@ def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
     assert alpha.lock(LV, "ex") < 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R823")
-@pytest.mark.parametrize("commands", [["lvextend vg/lv", "lvchange --refresh other/lv"], ["lvm"]],
-                         ids=["beside", "shell"])
-def test_also_beside_another_command_or_in_the_shell(machines, commands):  # noqa: F811
+@pytest.mark.parametrize("commands, granted", [
+    ({"lvextend": "vg", "lvchange --refresh": "other"}, True),
+    ({"lvextend": "other", "lvcreate --snapshot": "vg"}, False),
+    pytest.param({"lvm": "vg"}, True, marks=pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason="R823"))],
+    ids=["beside", "another group's", "shell"])
+def test_also_beside_another_command_or_in_the_shell(machines, commands, granted):  # noqa: F811
     alpha, beta = machines
     assert beta.write(FIRST_SLOT, LV) == alpha.host.tenure("cordon", "alpha").returncode == 0
     assert alpha.lock("VGLK", "ex") == 0
-    for command in commands:
+    for command, group in commands.items():
         process = f"proc/{start_command(alpha).pid}"
         (alpha.root / process / "cmdline").write_text(command.replace(" ", "\0") + "\0")
         (alpha.root / process / "fd").mkdir()
         (alpha.root / process / "fd/3").symlink_to("socket:[7]")
-    if alpha.lock(LV, "ex") != 0:
-        pytest.fail("the lock was refused")
+        (alpha.root / process / "fd/4").symlink_to(f"/run/lock/lvm/V_{group}")
+    if (alpha.lock(LV, "ex") == 0) != granted:
+        pytest.fail("the lock was refused" if granted else "the lock was granted")

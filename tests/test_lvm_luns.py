@@ -56,7 +56,14 @@ def test_a_lun_that_leaves_the_group_is_freed(machines):
     assert wholes(alpha)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R822")
+def take_a_lun_out(machine):
+    show_luns(machine)
+    set_luns(machine, "pv1", "pv2")
+    assert machine.lock("VGLK", "ex") == 0
+    set_luns(machine, "pv1")
+    assert machine.unlock("VGLK") == 0
+
+
 def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines):
     alpha, beta = machines
     show_luns(alpha)
@@ -64,12 +71,27 @@ def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines):
     set_luns(alpha, "pv1", "pv2")
     alpha.activate("ex")
     alpha.lvmlockd.kill()
+    take_a_lun_out(beta)
     set_luns(alpha, "pv1")
     alpha.restart()
     assert alpha.start() == alpha.adopt(LV, "ex") == 0
     assert alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
-    if not beta.host.gets(lun, wait=PATIENCE):
-        pytest.fail("the LUN is still shared")
+    assert beta.host.gets(lun, wait=PATIENCE)
+    assert wholes(alpha)
+
+
+def test_or_whose_group_has_no_metadata_under_its_lock_volume(machines):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    alpha.put("dev/sdb", "")
+    assert alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
+    assert not beta.host.gets(lun)
+    take_a_lun_out(beta)
+    assert beta.host.gets(lun, wait=PATIENCE)
+    assert wholes(alpha)
 
 
 @pytest.mark.parametrize("mode", ["ex", "sh"])

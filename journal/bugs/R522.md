@@ -1,10 +1,9 @@
 # R522. A new LUN loses its guard if its adder stops before the other hosts can see it
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_and_though_its_adder_stops_the_group_before_they_do` in `tests/test_lvm_changes.py`
+- **Test:** `test_and_though_its_adder_stops_the_group_before_they_do`, `test_or_dies_before_the_others_have_a_path_to_it` in `tests/test_lvm_changes.py`
 - **Found by:** the work on R502
-- **Known issue:** If the host that ran `vgextend` dies or stops the group while no host with an active volume can see the new LUN or runs `lvmlockd`, `tenure run --image` can get that whole LUN. Show it to every host before you add it.
 
 ## How it showed
 
@@ -16,8 +15,9 @@ A LUN's lease is named for its WWID, which LVM's metadata does not have. So only
 
 ## Fix
 
-A stop waits 10 s for the others. With no bound it would hold up a shutdown, and a death would still end the share. Left to try: the adder writes the leases' names in the group's lock volume.
+Before it unlocks the metadata, a host that has changed the group's LUNs lists their leases and image disks in the lock volume. A host that cannot see a LUN shares those that are listed for it.
+A stop still waits 10 s for the others to read the list, and a dead adder's share lasts a fence time. What is left is [R540](R540.md).
 
 ## Cost
 
-None.
+Each look at the group reads 4 KiB more.

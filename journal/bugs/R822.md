@@ -1,10 +1,9 @@
 # R822. A LUN that leaves its group while `lvmlockd` is down stays shared
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py`
+- **Test:** `test_and_so_is_one_that_leaves_while_lvmlockd_is_down`, `test_or_whose_group_has_no_metadata_under_its_lock_volume` in `tests/test_lvm_luns.py`
 - **Found by:** a second reader of the fixes, who wrote none of the code
-- **Known issue:** After `vgreduce`, the LUN stays busy if a host with an active volume had no `lvmlockd` just then, or if no LUN under `lvmlock` has the group's metadata. Deactivate that host's volumes of the group.
 
 ## How it showed
 
@@ -16,4 +15,10 @@ A host releases only the LUNs that it has seen leave the metadata. A new `lvmloc
 
 ## Fix
 
-None was tried. Releasing every share that has no LUN would unguard one whose paths are down. Left to try: release the other shares once every LUN in the metadata has been found.
+[R522](R522.md)'s list in the lock volume also has the leases of the LUNs that have left, and each host releases those.
+
+Releasing every other share once all LUNs are found would be unsafe: a snapshot is found in place of a LUN whose paths are down.
+
+## Cost
+
+None. A host of release 0.4.0 writes no list.

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <sstream>
 
 #include "images/location.h"
@@ -144,12 +145,22 @@ std::vector<fs::path> devices_of_commands() {
   return devices;
 }
 
-bool commands_only_change_volumes() {
+// A command has its group's lock file open when it asks for a volume's lock. If none is seen to, as
+// with another `locking_dir`, any may be asking.
+bool commands_only_change_volumes(const std::string& group) {
   constexpr std::array kChanges = {"lvextend", "lvreduce", "lvremove", "lvrename", "lvresize"};
   constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
+  std::vector<fs::path> commands = entries_of(system_root() / "proc");
+  std::erase_if(commands, std::not_fn(is_a_command));
+  const auto works_here = [&](const fs::path& process) {
+    return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
+      std::error_code gone;
+      return read_symlink(descriptor, gone) == "/run/lock/lvm/V_" + group;
+    });
+  };
+  if (std::ranges::any_of(commands, works_here)) std::erase_if(commands, std::not_fn(works_here));
   bool changes = false;
-  for (const fs::path& process : entries_of(system_root() / "proc")) {
-    if (!is_a_command(process)) continue;
+  for (const fs::path& process : commands) {
     const std::string name = name_of_command(process);
     if (std::ranges::count(kReports, name) > 0) continue;
     if (std::ranges::count(kChanges, name) == 0) return false;

@@ -43,8 +43,8 @@ bool is_being_changed(const std::string& group);
 std::vector<std::filesystem::path> devices_of_commands();
 
 // Whether a command here resizes, renames or removes volumes, and none runs that could activate
-// one.
-bool commands_only_change_volumes();
+// one in that group.
+bool commands_only_change_volumes(const std::string& group);
 
 // Whether an LVM command that is older than this process may still run, with locks that an earlier
 // lvmlockd gave it.

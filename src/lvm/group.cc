@@ -118,6 +118,11 @@ LeaseRequest Group::on_storage() const {
   return {.image_disks = storage_.image_disks, .image = "/dev/" + name_ + "/"};
 }
 
+// A LUN can be shared before its array is known.
+bool Group::are_widened_for(const PhysicalVolumes& luns) const {
+  return !luns.image_disks || luns.image_disks == widened_to_;
+}
+
 // It comes before any share of a new LUN, so that such a share shows it to have been done.
 Expected<> Group::widen_volumes(const Held& held) {
   const std::vector<Lock> volumes = volumes_in(name_, held);
@@ -158,8 +163,11 @@ Expected<> Group::share_luns(const Held& held) {
     shares.back().shared = true;
   }
   Expected<> step;
-  if (!shares.empty()) {
+  if (!shares.empty() || !are_widened_for(storage_)) {
     if (step = widen_volumes(held); !step) return step;
+    widened_to_ = storage_.image_disks;
+  }
+  if (!shares.empty()) {
     step = account_.hold_admitted(shares, kWaitForLun);
     if (!step && step.error().code == ErrorCode::kUnavailable)
       step = account_.hold_admitted(shares, Lock::kLongWait);
@@ -227,7 +235,8 @@ void Group::follow_luns() {
   }
   const auto is_held = [&](const std::string& lease) { return held->contains(lease); };
   if (!held || lock_volume_.empty()) return;
-  if (!std::ranges::all_of(luns.leases, is_held) || std::ranges::any_of(luns.departed, is_held))
+  if (!std::ranges::all_of(luns.leases, is_held) || std::ranges::any_of(luns.departed, is_held) ||
+      !are_widened_for(luns))
     (void)follow_growth(Mode::kShared);
 }
 
@@ -262,7 +271,7 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
   // lvmlockd asks for a command's passing lock just as for an activation's.
   const auto metadata = wanted_.find(Lock::kMetadataName);
   lock.is_admitted = metadata != wanted_.end() && metadata->second.mode == Mode::kExclusive &&
-                     commands_only_change_volumes();
+                     commands_only_change_volumes(name_);
   const bool converts = wanted_.contains(name);
   // A settled account has no leftover, and only a volume's lock depends on the other leases.
   const Expected<Held> held = settled_ && !converts && lock.kind != Kind::kVolume ? Held() : list();
@@ -327,6 +336,8 @@ Expected<> Group::unlock(const std::string& name) {
   const Lock lock(name_, name);
   if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kExclusive) {
     storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
+    if (storage_.publish(lock_volume_))
+      storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
     std::ranges::set_difference(storage_.leases, luns_before_, std::inserter(added_, added_.end()));
     if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
       settled_ = false;

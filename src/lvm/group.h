@@ -58,6 +58,7 @@ class Group {
   bool may_be_a_commands();
   bool may_be_active(const std::string& volume) const;
   LeaseRequest on_storage() const;
+  bool are_widened_for(const PhysicalVolumes& luns) const;
   Expected<> widen_volumes(const Held& held);
   Expected<> check_nobody_has(const std::string& mark) const;
   Expected<> share_luns(const Held& held);
@@ -79,6 +80,7 @@ class Group {
   std::string lock_volume_;  // Empty unless it is started.
   std::string uuid_;         // Empty until it first is.
   PhysicalVolumes storage_;  // As it was last read.
+  ImageDisks widened_to_;
   // The leases of its LUNs when the metadata was last locked, and of those that this host has
   // added. It shares the latter, even with no volume, until every host with volumes does.
   std::set<std::string> luns_before_;

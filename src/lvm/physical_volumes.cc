@@ -110,11 +110,15 @@ std::vector<fs::path> all_devices(const fs::path& root) {
   return devices;
 }
 
-// From the newest metadata that is in use on those devices, and has that UUID for its group.
-std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_view group) {
+struct Metadata {
+  uint64_t version = 0;
+  std::vector<Listed> listed;
+};
+
+// The newest that is in use on those devices, and has that UUID for its group.
+Metadata metadata_on(const std::vector<fs::path>& devices, std::string_view group) {
   constexpr std::string_view kVersion = "\nseqno = ";
-  std::vector<Listed> newest;
-  uint64_t highest = 0;
+  Metadata newest;
   for (const fs::path& device : devices) {
     const std::string text = start_of_metadata(device, kUsualTextBytes);
     std::string head = text.substr(0, text.find("\nphysical_volumes {"));
@@ -122,12 +126,10 @@ std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_
     uint64_t version = 0;
     if (const size_t at = head.find(kVersion); at != std::string::npos)
       std::istringstream(head.substr(at + kVersion.size())) >> version;
-    if (text.empty() || head.find(group) == std::string::npos || version < highest) continue;
+    if (text.empty() || head.find(group) == std::string::npos || version < newest.version) continue;
     std::vector<Listed> listed = listed_in(text);
     if (listed.empty()) listed = listed_in(start_of_metadata(device, kMostTextBytes));
-    if (listed.empty()) continue;
-    newest = std::move(listed);
-    highest = version;
+    if (!listed.empty()) newest = {version, std::move(listed)};
   }
   return newest;
 }
@@ -180,6 +182,29 @@ Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::pa
   return found;
 }
 
+// Metadata that may be a snapshot's does not show that a LUN has left. Returns whether
+// some LUN is known only from the list.
+bool add_unseen_and_departed(PhysicalVolumes& found, bool is_no_copy) {
+  const LunList list = found.list.value_or(LunList());
+  const bool is_outdated = is_no_copy && found.version > list.version;
+  bool has_unseen = false;
+  found.departed = list.departed;
+  for (const auto& [uuid, leases] : list.members) {
+    found.leases_by_uuid[uuid].insert(leases.begin(), leases.end());
+    if (found.devices.contains(uuid) ? found.devices[uuid].empty() : !is_outdated) {
+      found.leases.insert(leases.begin(), leases.end());
+      has_unseen = true;
+    }
+  }
+  std::set<std::string> kept = found.leases;
+  for (const auto& [uuid, leases] : found.leases_by_uuid) {
+    if (found.devices.contains(uuid)) kept.insert(leases.begin(), leases.end());
+    if (is_no_copy) found.departed.insert(leases.begin(), leases.end());
+  }
+  std::erase_if(found.departed, [&](const std::string& lease) { return kept.contains(lease); });
+  return has_unseen;
+}
+
 }  // namespace
 
 // A volume's is "LVM-", its group's, and its own.
@@ -197,20 +222,30 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
   if (own.empty()) return {.are_unknown = fs::is_block_file(lock_volume, missing)};
   std::vector<fs::path> below = entries_of(own / "slaves");
   for (fs::path& device : below) device = root / "dev" / device.filename();
-  std::vector<Listed> listed = listed_on(below, "");
-  const bool is_no_copy = !listed.empty();
-  if (const std::string uuid = uuid_of_group(lock_volume); listed.empty() && !uuid.empty())
-    listed = listed_on(all_devices(root), uuid);
-  PhysicalVolumes found{.devices = find_devices(listed, below, last.devices, root),
-                        .leases_by_uuid = last.leases_by_uuid};
+  const std::string group_uuid = uuid_of_group(lock_volume);
+  const Outcome<LunList> list = LunList::read(lock_volume, group_uuid);
+  Metadata metadata = metadata_on(below, "");
+  const bool is_no_copy = !metadata.listed.empty();
+  if (!is_no_copy && !group_uuid.empty()) metadata = metadata_on(all_devices(root), group_uuid);
+  PhysicalVolumes found{.devices = find_devices(metadata.listed, below, last.devices, root),
+                        .leases_by_uuid = last.leases_by_uuid,
+                        .version = metadata.version};
+  if (list) found.list = *list;
   const auto is_missing = [](const auto& volume) { return volume.second.empty(); };
   found.are_unknown = std::ranges::all_of(found.devices, is_missing);
-  if (is_recent && !found.are_unknown && last.devices == found.devices) return last;
+  if (is_recent && !found.are_unknown && last.devices == found.devices && last.list == found.list) {
+    found = last;
+    found.version = metadata.version;
+    return found;
+  }
 
   const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
   const NamedDrives named = named_drives(config.image_disks.names, root);
   std::vector<Storage::Array> arrays;
-  bool shows_each_array = !found.are_unknown && std::ranges::none_of(found.devices, is_missing);
+  const auto is_known = [&](const auto& volume) {
+    return !is_missing(volume) || (list && list->members.contains(volume.first));
+  };
+  bool shows_each_array = !found.are_unknown && std::ranges::all_of(found.devices, is_known);
   for (const auto& [uuid, folders] : found.devices) {
     for (const fs::path& device : folders) {
       Storage storage = storage_of_device(device, named);
@@ -221,17 +256,32 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
       std::ranges::move(storage.arrays, std::back_inserter(arrays));
     }
   }
-  for (const auto& [uuid, leases] : found.leases_by_uuid) {
-    if (!is_no_copy || found.devices.contains(uuid)) continue;
-    std::ranges::set_difference(leases, found.leases,
-                                std::inserter(found.departed, found.departed.end()));
-  }
-  if (!shows_each_array) return found;
+  const bool has_unseen = add_unseen_and_departed(found, is_no_copy);
+  const DiskSet listed = has_unseen ? list->image_disks : DiskSet();
+  if (!shows_each_array || (has_unseen && listed.none())) return found;
   if (const auto seen = LockArrays(config.disks, root).disks_on_each(arrays)) {
     const auto mapped = config.image_disks.find("", "/dev/" + group + "/");
-    found.image_disks = places_in(*seen | mapped.value_or(DiskSet()));
+    found.image_disks = places_in(*seen | listed | mapped.value_or(DiskSet()));
   }
   return found;
+}
+
+bool PhysicalVolumes::publish(const std::string& lock_volume) const {
+  if (!list || are_unknown || version < list->version) return false;
+  LunList next{.version = list->version, .departed = list->departed};
+  for (const uint32_t disk : image_disks.value_or(std::vector<uint32_t>()))
+    next.image_disks.set(disk);
+  for (const auto& [uuid, all] : leases_by_uuid) next.departed.insert(all.begin(), all.end());
+  for (const auto& [uuid, all] : leases_by_uuid) {
+    if (!devices.contains(uuid)) continue;
+    for (const std::string& lease : all) {
+      next.departed.erase(lease);
+      if (leases.contains(lease)) next.members[uuid].insert(lease);
+    }
+  }
+  if (next == *list) return false;
+  next.version = version;
+  return next.write(lock_volume, uuid_of_group(lock_volume)).has_value();
 }
 
 std::optional<std::string> PhysicalVolumes::failures() const {

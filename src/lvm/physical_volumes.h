@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "lvm/lun_list.h"
 #include "tenure/image_disks.h"
 
 namespace tenure::lvm {
@@ -20,18 +21,23 @@ struct PhysicalVolumes {
   static PhysicalVolumes of(const std::string& group, const std::string& lock_volume,
                             const PhysicalVolumes& last, bool is_recent = true);
 
+  // Brings the group's LunList up to date, under the metadata's exclusive lock. True if it wrote.
+  bool publish(const std::string& lock_volume) const;
+
   // It changes with each write to them that fails. Unset if Linux does not count those.
   std::optional<std::string> failures() const;
 
   // By UUID, their folders in sysfs: none if one is not found, and several if it may be a snapshot.
   std::map<std::string, std::set<std::filesystem::path>> devices;
   // What a host with volumes shares: the identity leases of those and of what they lie in, and the
-  // marks that keep out their sharers.
+  // marks that keep out their sharers. For one that is not found, they are from the list.
   std::set<std::string> leases;
   std::map<std::string, std::set<std::string>> leases_by_uuid;  // All that each has ever had.
   std::set<std::string> departed;  // The leases of those that have left the group.
   ImageDisks image_disks;          // Unset unless each one's array is seen to have a disk.
   bool are_unknown = false;        // The group is on block devices, and none was found.
+  uint64_t version = 0;            // Of the metadata.
+  std::optional<LunList> list;     // Unset if it could not be read.
 };
 
 // With no dashes. Empty if sysfs does not show it.

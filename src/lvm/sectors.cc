@@ -15,7 +15,6 @@
 namespace tenure::lvm {
 namespace {
 
-constexpr size_t kBlockBytes = 4096;
 struct alignas(kBlockBytes) Block {
   std::array<char, kBlockBytes> bytes{};
 };
@@ -63,12 +62,19 @@ Outcome<Slot> read_slot(const std::string& volume, uint64_t offset) {
 Outcome<> write_slot(const std::string& volume, uint64_t offset, const Slot& slot) {
   if (offset % kBlockBytes != 0 || (slot.lockspace + slot.name).find('\n') != std::string::npos)
     return tl::make_unexpected(-EINVAL);
-  const auto file = open_up_to(volume, offset + kBlockBytes, O_WRONLY | O_DSYNC);
+  return write_text(
+      volume, offset,
+      fmt::format("{}\n{}\n{}\n{}\n", kFirstLine, slot.lockspace, slot.name, slot.sizes));
+}
+
+Outcome<> write_text(const std::string& volume, uint64_t offset, const std::string& text) {
+  std::vector<Block> blocks(text.size() / kBlockBytes + 1);
+  const size_t count = blocks.size() * kBlockBytes;
+  const auto file = open_up_to(volume, offset + count, O_WRONLY | O_DSYNC);
   if (!file) return tl::make_unexpected(file.error());
-  Block block;
-  fmt::format_to_n(block.bytes.data(), kBlockBytes, "{}\n{}\n{}\n{}\n", kFirstLine, slot.lockspace,
-                   slot.name, slot.sizes);
-  if (pwrite(file->get(), &block, kBlockBytes, static_cast<off_t>(offset)) != kBlockBytes)
+  text.copy(reinterpret_cast<char*>(blocks.data()), text.size());
+  if (std::cmp_not_equal(pwrite(file->get(), blocks.data(), count, static_cast<off_t>(offset)),
+                         count))
     return tl::make_unexpected(-EIO);
   return {};
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // A group's hidden `lvmlock` volume. sanlock keeps its leases there, one in each slot. Tenure keeps
-// only the slots' names, by which lvmlockd finds a free one. No lock depends on them.
+// only the slots' names, by which lvmlockd finds a free one, and a LunList.
 
 #include <cstdint>
 #include <string>
@@ -12,6 +12,8 @@ namespace tenure::lvm {
 // An error is one of sanlock's results.
 template <typename T = void>
 using Outcome = tl::expected<T, int>;
+
+inline constexpr size_t kBlockBytes = 4096;
 
 struct Slot {
   std::string lockspace;
@@ -27,5 +29,7 @@ Outcome<> write_slot(const std::string& volume, uint64_t offset, const Slot& slo
 
 // Any bytes of a device that other hosts write.
 Outcome<std::string> read_uncached(const std::string& device, uint64_t offset, size_t count);
+// At the start of a block. At least one zero follows it, up to the end of a block.
+Outcome<> write_text(const std::string& volume, uint64_t offset, const std::string& text);
 
 }  // namespace tenure::lvm
