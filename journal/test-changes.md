@@ -573,3 +573,13 @@ A second reader found those as strict. `FrozenClaimants.HideNoLeaseOfTheWinner` 
 
 `test_a_release_drains_only_if_a_write_has_failed` read a status before the release showed, and now waits for it. `test_a_stalled_journal_holds_up_neither_clients_nor_the_exit` now accepts the notice of a slow sync, which other programs' writes can cause, and checks the exit status too.
 - `test_so_does_a_descendant_that_has_shed_every_link` waited for the status to name an open image. The [record of forks](record-of-forks.md) now finds that process first, so it waits for that line in the log. The image must still be busy until the process ends. [R101](bugs/R101.md)'s own test moved to `tests/test_fork_record.py`, where its descendant is also an orphan.
+
+## Restores, and the LUNs of shared LVM
+
+| Test | Change |
+| --- | --- |
+| `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` | It passes. A host now runs and leaves after the backup. |
+| `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` | It passes. The other host takes the LUN out under the metadata's lock, as `vgreduce` does. |
+| `test_also_beside_another_command_or_in_the_shell` | Each command has its group's lock file open, as LVM's do. One more case must be refused. |
+| The seeds' maintenances | They give `--keep-lost`, as their wall clocks leap and they never restore every disk. |
+| `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` | A host dies first, as only then does the maintenance step ahead. |

@@ -91,6 +91,7 @@ def test_no_host_joins_beside_one_that_runs_on_the_old_list(cluster, old_list):
 def test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen(cluster):
     cluster.format(*QUICK)
     back_up(cluster, 3)
+    cluster.join("beta")[0].daemon.kill()  # So the maintenance steps ahead of the date.
     maintain(cluster, "--without", "2", *cluster.disks)
     alpha = Host(cluster, "alpha")
     assert start(alpha)
@@ -125,10 +126,10 @@ def test_a_maintenance_keeps_what_was_said_of_wwids(cluster):
         assert header(cluster, disk)["allows_no_wwid"] == allowed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R500")
 def test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone(cluster):
     cluster.format(*QUICK)
     back_up(cluster, 3)
+    leave(*cluster.join("alpha"))
     maintain(cluster, "--without", "2", *cluster.disks)
     before = header(cluster, cluster.disks[0])["floor"]
     restore(cluster, 3)

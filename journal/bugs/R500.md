@@ -1,10 +1,10 @@
-# R500. Generations can fall after a restore to before a maintenance that stepped ahead of the date
+# R500. Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py`
+- **Test:** `SteppedFloors.AreOutdoneAfterARestoreThoughTheHostsHadDied`, `SteppedFloors.OutdoAWrongClockThatRanOnlyAfterAnOrderlyStop` in `tools/sim/open_bugs/stepped_floors_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py`
 - **Found by:** the work on K212
-- **Known issue:** If every disk is restored to before a maintenance that had a wall clock that was behind, or that left a disk out within 17 days of the format or the maintenance before, a new host can be granted lower generations. Hosts that ran meanwhile refuse to join: run `tenure maintain` on one of those.
+- **Known issue:** A new host can be granted lower generations if every disk is restored to before a maintenance that had a wall clock that was behind, or that left a disk out after hosts died, within 17 days of the one before. Hosts that ran meanwhile refuse to join: run `tenure maintain` on one of those. Generations can also fall if a maintenance leaves out the only disk that remembers a host whose wall clock was far ahead.
 
 ## How it showed
 
@@ -25,6 +25,14 @@ A wall clock that is behind leaves no guide at all, as in [H19](H19.md): the res
 The step for a disk that is left out can only be traded. That run must allow for a leap that it cannot see: with the step taken out, generations fell in `WallClocks.AreOutdoneByAMaintenanceHoweverFarAhead`. A run on the restored disks reads what a first run would.
 If it steps above that, then so does a first run, and one with a disk left out can follow it. So the line would have to rise by a leap in each fence time, which uses up the generations in a week.
 A shorter leap shortens the 17 days, and H19's 51 days in proportion.
+
+So the step is now taken only where the disks leave room for such a leap. The host would have run on the missing disk and on one that has since been restored, with the third down.
+A disk that is backed up or cut off while hosts run shows hosts that never left. If none does, as after the runbook's stop, the run stays on the line.
+
+That mends the case that first showed, which took two faults and no wrong clock. Two stories show what is left:
+
+- Hosts had died with no verdict before the maintenance that the restore undid.
+- The backup and the outage both fell within orderly stops, a host with a wall clock far ahead then ran, and the one disk that shows it was left out. The step used to cover this, which takes four faults.
 
 ## Cost
 

@@ -27,6 +27,8 @@ struct Arguments {
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
   bool forget_lost = false;
+  bool keep_lost = false;
+  bool restored = false;
   bool add_disks = false;
   std::vector<size_t> without;
   bool take_over = false;
@@ -97,6 +99,8 @@ int maintain_disks(const Arguments& arguments) {
                              .queue_bound = arguments.queue_bound,
                              .will_sectors = arguments.will_sectors,
                              .forget_lost = arguments.forget_lost,
+                             .keep_lost = arguments.keep_lost,
+                             .restored = arguments.restored,
                              .add_disks = arguments.add_disks,
                              .machine = *machine,
                              .take_over = arguments.take_over,
@@ -154,6 +158,14 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   // journal/lost-leases.md.
   command.add_flag("--forget-lost", arguments->forget_lost,
                    "Empty the list of lost leases, and the events");
+  // Off, because a backup's guests would be started as they were then. See journal/bugs/R520.md.
+  command
+      .add_flag("--keep-lost", arguments->keep_lost,
+                "Keep that list after a long stop: the disks are not all from a backup")
+      ->excludes("--forget-lost");
+  // Off, because hosts on retired LUNs could run beside the others. See journal/bugs/R521.md.
+  command.add_flag("--restored", arguments->restored,
+                   "Disks from before their repairs were restored, and are no retired LUNs");
   // Off, so that a longer list never changes the cluster by mistake. See journal/more-disks.md.
   command.add_flag("--add-disks", arguments->add_disks,
                    "Add the blank disks that end the list, to make 3 or 5");

@@ -21,6 +21,8 @@ using State = Label::State;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLateRenewal = 1s;
+// Less than it takes to back the disks up, stop every host, and restore them.
+constexpr Duration kShortStop = 10min;
 // No checksum fits it, and it looks neither unused nor unreadable.
 constexpr uint8_t kDamage = 0xdb;
 
@@ -62,7 +64,7 @@ Marks carry_copies(std::span<const Remains> disks) {
     uint32_t& copy = old.copies[disk.label.place];
     copy = std::max(copy, disk.label.copy);
     copy += copy % 2;
-    old.name_lun(disk.label.place, disk.lun);
+    if (!disk.lun.empty()) old.name_lun(disk.label.place, disk.lun);
   }
   return {.copies = old.copies, .admitted = old.copies, .luns = old.luns};
 }
@@ -198,6 +200,27 @@ class Maintenance {
            options_.last_renewal(last) > date_of_wills() || may_have_lost_a_hosts_writes(remains_);
   }
 
+  // By the wall clock, or 0 if that is not known. A run that has sealed a disk has looked already.
+  WallTime last_use_of_wills() const {
+    std::pair<Generation, WallTime> last;
+    for (const Remains& disk : remains_) {
+      const Label& label = disk.label;
+      if (!has_wills(label)) continue;
+      if (disk.sealed()) return {};
+      last = std::max(last, disk.last_pulse);
+      if (label.guests_as_of != 0)
+        last = std::max(last, {label.cluster.floor, label.cluster.dated});
+    }
+    return last.second;
+  }
+
+  // To a machine that has not run since, a backup looks just like a cluster that stopped then.
+  bool may_be_from_a_backup() const {
+    const WallTime used = last_use_of_wills();
+    return !options_.keep_lost && used != WallTime() &&
+           abs(plausible(scheduler_.wall_time()) - plausible(used)) > kShortStop + 1min;
+  }
+
   // This machine may not have run since a backup. Hosts that have can then tell by that date.
   Task<Chore<>> date_lost_guests() {
     if (!keeps_wills()) co_return {};
@@ -225,10 +248,20 @@ class Maintenance {
   }
 
   Task<Chore<>> check_lost_guests() {
-    if (options_.forget_lost || (keeps_wills() && !are_from_a_backup())) co_return {};
+    if (options_.forget_lost || (keeps_wills() && !are_from_a_backup() && !may_be_from_a_backup()))
+      co_return {};
     const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
     if (!lost) co_return setback(Setback::kUnavailable, lost.error());
     if (!*lost) co_return {};
+    if (keeps_wills() && !are_from_a_backup()) {
+      co_return setback(
+          Setback::kRefused,
+          fmt::format(
+              "no host has used the disks in the last {} minutes. If all are from a backup, "
+              "guests such as {} would be started as they were then: add --forget-lost, "
+              "and start the guests yourself. If not, add --keep-lost",
+              kShortStop / 1min, in_quotes(**lost)));
+    }
     if (keeps_wills()) {
       co_return setback(
           Setback::kRefused,
@@ -375,7 +408,7 @@ class Maintenance {
     auto found = co_await bench_.read();
     if (!found) co_return tl::make_unexpected(found.error());
     remains_ = std::move(*found);
-    co_return as(Setback::kUnavailable, check_enough(remains_));
+    co_return as(Setback::kUnavailable, check_enough(remains_, options_.restored));
   }
 
   // A write mends most unreadable sectors. To a host this one looks damaged, so it is rewritten.

@@ -25,6 +25,10 @@ struct MaintenanceOptions {
   std::optional<uint32_t> will_sectors;
   // The operator's word that lost guests are to go from the list.
   bool forget_lost = false;
+  // The operator's word that disks which no host has used lately are not all from a backup.
+  bool keep_lost = false;
+  // The operator's word that disks from before their repairs are no retired LUNs.
+  bool restored = false;
   // The operator's word that blank disks at the end of the list are to be added to the cluster.
   bool add_disks = false;
   // Disks to leave out, which must be a minority. They need a repair afterwards.

@@ -62,6 +62,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
+      remains.last_pulse = std::max(remains.last_pulse, {pulse.clock, pulse.wall});
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
@@ -142,7 +143,7 @@ Marks newest_marks(std::span<const Remains> disks) {
 
 // A disk that is known to have forgotten cannot stand in for one that is left out. Nor can one
 // whose table does not match its header, which is what a run that wakes late can leave.
-Result<> check_enough(std::span<const Remains> disks) {
+Result<> check_enough(std::span<const Remains> disks, bool restored) {
   const uint32_t revision = newest_revision(disks);
   const Cluster& any = disks.front().label.cluster;
   const Marks newest = newest_marks(disks);
@@ -161,20 +162,26 @@ Result<> check_enough(std::span<const Remains> disks) {
     sound += disk.sealed() || (current && !disk.hides_every_record() && !own.stale(label.place));
     behind += label.seal.was_behind || disk.missed_a_repair(newest) || (!current && !disk.sealed());
   }
-  // Only a WWID tells a retired LUN from one that has been restored to before its repair. Failing
-  // that, it is taken as restored only if the others cannot do without it.
+  // A retired LUN has the same bytes as one that has been restored to before its repair. It is
+  // taken only if the others cannot do without it, and it is known to be the one that was repaired.
   const bool most_are_restored = disks.size() == any.disks && behind >= majority_of(any.disks);
   for (const Remains& disk : disks) {
     const Label& label = disk.label;
     const bool is_needed =
         most_are_restored || (label.cluster.revision != revision && sound < majority_of(any.disks));
-    if (disk.missed_a_repair(newest) &&
-        (!is_needed || newest.names_another_lun(label.place, disk.lun))) {
+    if (!disk.missed_a_repair(newest)) continue;
+    if (!is_needed || newest.names_another_lun(label.place, disk.lun)) {
       return failure(
           "disk {0} has been replaced or declared gone: list the new one, or add --without {0}{1}",
           label.place,
           most_are_restored ? ". If most disks are clones from a backup, leave out the others"
                             : "");
+    }
+    if (!restored && !newest.names_lun(label.place, disk.lun)) {
+      return failure(
+          "disk {} has been replaced, and this may be the old LUN: list the new one. If this is "
+          "the new one, restored from a backup, add --restored",
+          label.place);
     }
   }
   if (sound >= (disks.size() == any.disks ? 1 : majority_of(any.disks))) return {};
@@ -249,8 +256,10 @@ Generation floor_of(std::span<const Remains> disks, WallTime now) {
   }
   if (reach <= highest) return std::max(line, highest + step_without_a_clock(disks));
   // A disk that is left out may be the only one to show that a host followed a wrong wall clock.
-  const bool leaves_some_out = disks.size() < disks.front().label.cluster.disks;
-  return std::max(line, leaves_some_out ? reach + kLongestWallLeap : 0);
+  // Each of the others was then cut off or backed up, and so shows hosts that never left.
+  const bool may_hide_a_leap = disks.size() < disks.front().label.cluster.disks &&
+                               std::ranges::any_of(disks, &Remains::may_have_hosts);
+  return std::max(line, may_hide_a_leap ? reach + kLongestWallLeap : 0);
 }
 
 size_t depth_of(std::span<const Remains> disks) {

@@ -53,6 +53,9 @@ struct Remains {
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;
   size_t depth = 0;  // The deepest queue that any host has told of.
+  // The generation clock and the wall clock of its last pulse. Release 0.4.0 wrote 0 for the
+  // latter.
+  std::pair<Generation, WallTime> last_pulse;
 };
 
 // The sectors that a disk's remains are decoded from.
@@ -74,7 +77,8 @@ Remains remains_of_sealed(const Label& label);
 
 // What all the disks that were read show together.
 Marks newest_marks(std::span<const Remains> disks);
-Result<> check_enough(std::span<const Remains> disks);
+// `restored` is as in MaintenanceOptions.
+Result<> check_enough(std::span<const Remains> disks, bool restored = false);
 // An ID whose host could have renewed on a majority, between the two readings, with neither
 // showing it.
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);

@@ -206,7 +206,8 @@ void Membership::send_pulse() {
        .leases = static_cast<uint16_t>(ledger_.size() - ledger_.in_line()),
        .slow = disks_.where([this](size_t d) {
          return disks_[d].latency() > latency_limit(disks_.timers().expiry);
-       })},
+       }),
+       .wall = scheduler_.wall_time()},
       span_.newest.fence);
 }
 

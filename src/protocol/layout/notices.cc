@@ -59,12 +59,15 @@ static uint64_t lun_name(uint32_t copy, std::string_view wwid) {
 }
 
 void Marks::name_lun(size_t place, std::string_view wwid) {
-  luns[place] = wwid.empty() ? 0 : lun_name(copies[place], wwid);
+  luns[place] = lun_name(copies[place], wwid);
+}
+
+bool Marks::names_lun(size_t place, std::string_view wwid) const {
+  return luns[place] == lun_name(copies[place], wwid);
 }
 
 bool Marks::names_another_lun(size_t place, std::string_view wwid) const {
-  return luns[place] != 0 && luns[place] >> 32 == copies[place] &&
-         luns[place] != lun_name(copies[place], wwid);
+  return luns[place] != 0 && luns[place] >> 32 == copies[place] && !names_lun(place, wwid);
 }
 
 void Marks::merge(const Marks& other) {

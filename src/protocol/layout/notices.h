@@ -118,8 +118,9 @@ struct Marks {
     return copy < copies[place] && !gone(place);
   }
   uint32_t next_copy(size_t place) const { return (copies[place] | 1) + 1; }
-  // Both are about the newest copy in that place. Without WWIDs, no LUN is known to be another.
+  // These are about the newest copy in that place. An empty WWID stands for its first LUN.
   void name_lun(size_t place, std::string_view wwid);
+  bool names_lun(size_t place, std::string_view wwid) const;
   bool names_another_lun(size_t place, std::string_view wwid) const;
   // Nothing is written to no disk, so it need not be admitted or catch up.
   void set_gone(size_t place) {

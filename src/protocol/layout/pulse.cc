@@ -49,6 +49,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
                    pulse.owes_drains.to_ulong() << 2);
   out.put<uint16_t>(pulse.open_ids);
   out.put_bytes(pulse.release).put(pulse.leases).put_disks(pulse.slow);
+  out.put<uint32_t>(pulse.wall.time_since_epoch() / 1min);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -86,7 +87,8 @@ Pulse decode_pulse(SectorView sector) {
           .open_ids = fields.get<uint16_t>(),
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>(),
-          .slow = fields.get_disks()};
+          .slow = fields.get_disks(),
+          .wall = WallTime(fields.get<uint32_t>() * 1min)};
 }
 
 }  // namespace tenure

@@ -75,6 +75,7 @@ struct Pulse {
   ReleaseNumber release{};  // Of its daemon.
   uint16_t leases = 0;      // How many its host holds, claims or is giving up.
   DiskSet slow;             // The disks that take its host longer than its latency_limit.
+  WallTime wall{};          // By its host's wall clock, to the minute. Only maintenance uses it.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

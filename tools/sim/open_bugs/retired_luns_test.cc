@@ -1,4 +1,4 @@
-// R521. With no WWIDs, a list in which most disks are retired LUNs passes for a restore.
+// R521. With no WWIDs, retired LUNs that return at the same addresses pass for a restore.
 
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"

@@ -28,9 +28,9 @@ class Backups : public LostStage {
     wait(2min);
   }
 
-  Chore<Maintained> maintain(DiskSet without = {}) {
+  Chore<Maintained> maintain(MaintenanceOptions options = {}) {
     stop_all();
-    Maintainer run(world, kWitness, {.without = without});
+    Maintainer run(world, kWitness, std::move(options));
     run.await();
     return run.result().value();
   }
@@ -104,7 +104,7 @@ TEST(RestoredBackups, OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp) {
       cluster.wait(5s);
       cluster.restore({kA, kB});
       cluster.kill_disk(kC);
-      ASSERT_TRUE(cluster.maintain(DiskSet().set(kC)));
+      ASSERT_TRUE(cluster.maintain({.without = DiskSet().set(kC)}));
       ASSERT_TRUE(cluster.start_all());
       cluster.run_guest(kHolder, image_on(kB), "y");
       cluster.bury(kHolder);
@@ -147,6 +147,48 @@ TEST(RestoredBackups, AreToldFromRetiredLunsByTheirWwids) {
   const Chore<Maintained> done = cluster.maintain();
   ASSERT_FALSE(done);
   EXPECT_THAT(done.error().reason, HasSubstr("disk 1 has been replaced"));
+  EXPECT_FALSE(cluster.maintain({.restored = true}));
+}
+
+// R521. A later repair in the same place, or a maintenance, does not hide that the disks moved.
+TEST(RestoredBackups, NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved) {
+  for (const bool goes_on : {false, true}) {
+    Backups cluster({.hostility = {.names_luns = false}});
+    cluster.back_up();
+    for (const DiskNumber disk : {kB, kC}) {
+      cluster.world.array(disk).relink();
+      cluster.replace(disk);
+      if (goes_on) cluster.replace(disk);
+    }
+    ASSERT_TRUE(!goes_on || cluster.maintain());
+    cluster.restore({kB, kC});
+    const Chore<Maintained> done = cluster.maintain();
+    ASSERT_FALSE(done);
+    EXPECT_THAT(done.error().reason, HasSubstr("this may be the old LUN"));
+    EXPECT_TRUE(cluster.maintain({.restored = true}));
+    EXPECT_TRUE(cluster.start_all());
+  }
+}
+
+// R520. No machine here keeps notes.
+TEST(RestoredBackups, KeepTheirGuestsOnlyOnTheOperatorsWord) {
+  for (const bool forgets : {false, true}) {
+    for (const bool just_maintained : {false, true}) {
+      Backups cluster;
+      cluster.run_guest(kHolder, "db", "old");
+      cluster.wait(5s);
+      ASSERT_TRUE(!just_maintained || cluster.maintain());
+      cluster.back_up();
+      cluster.wait(12min);
+      cluster.restore({kA, kB, kC});
+      const Chore<Maintained> done = cluster.maintain();
+      ASSERT_FALSE(done);
+      EXPECT_THAT(done.error().reason, HasSubstr("from a backup, guests such as \"db\""));
+      ASSERT_TRUE(cluster.maintain({.forget_lost = forgets, .keep_lost = !forgets}));
+      ASSERT_TRUE(cluster.start_all());
+      EXPECT_THAT(cluster.names(kRival), testing::SizeIs(forgets ? 0 : 1));
+    }
+  }
 }
 
 }  // namespace
