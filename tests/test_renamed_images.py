@@ -8,6 +8,7 @@ from small_cluster import Host, eventually
 from test_image_spellings import hosts_with_a_pool
 from test_images import BUSY
 from test_libvirt_library import library_path
+from test_restored_backups import leave
 from test_users import needs_root
 
 # flake8: noqa: F401, F811
@@ -45,6 +46,20 @@ def test_a_folder_keeps_its_name_until_its_host_leaves(cluster, join_lun_hosts):
     edit(beta, pool, OLD + '"/elsewhere" = "pool-2"')
     eventually(lambda: beta.tenure("restart").returncode == 0)
     assert beta.status()["unapplied_settings"] == []
+
+
+def test_a_host_that_has_left_goes_by_the_new_name(cluster, join_lun_hosts):
+    alpha, beta, file = hosts_with_a_pool(cluster, join_lun_hosts, "fuse")
+    for host in alpha, beta:
+        edit(host, file.parents[1], '"{pool}" = "pool-a"')
+    leave(alpha)
+    alpha.start_daemon()
+    eventually(lambda: alpha.gets("any"))
+    alpha.hold("--image", file)
+    leave(beta)
+    beta.environment["TENURE_LIBVIRT_ROOT"] = str(root := beta.libvirtd.root)
+    words = ["status", file, "--from-disks", "--json", "--config", root / "etc/tenure/tenure.toml"]
+    assert json.loads(beta.tenure(*words).stdout)["leases"][0]["state"] in ("claimed", "held")
 
 
 @pytest.mark.parametrize("path", ["vdb", "z-link"])

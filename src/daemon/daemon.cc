@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "daemon/reset_note.h"
+#include "images/renames.h"
 #include "platform/ready.h"
 
 namespace tenure {
@@ -115,6 +116,8 @@ void Daemon::refuse_restart(const std::string& why) {
 }
 
 void Daemon::end(Result<> outcome) {
+  // After a failure, another daemon may resume with the leases.
+  if (outcome) std::ignore = note_names_in_use(restarting_.heritage.socket, {});
   server_.dismiss_all(outcome ? "this host has left the cluster" : outcome.error());
   outcome_ = std::move(outcome);
   loop_.stop();
