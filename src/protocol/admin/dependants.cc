@@ -45,9 +45,10 @@ Task<> Dependants::read_pulses(std::vector<HostId> ids) {
 }
 
 bool Dependants::depends(HostId id) const {
-  const Pulse::Reach reach = roster_.pulse(id).reach.value_or(Pulse::Reach());
+  const Pulse& pulse = roster_.pulse(id);
+  const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   DiskSet used = reach.in_use & reach.answering;
-  return used[place_] && !disks_.is_majority(used.reset(place_));
+  return used[place_] && !disks_.is_majority(used.reset(place_) & ~pulse.lacks);
 }
 
 }  // namespace tenure

@@ -58,7 +58,7 @@ struct Pulse {
   Parts watches;
   // The disks that have answered it within a fence time, even if the connection has broken since.
   DiskSet lately_used;
-  DiskSet lacks;               // The disks that do not take its host's writes. Only status uses it.
+  DiskSet lacks;               // The disks that do not take its host's writes.
   uint8_t level = 0;           // The kFeatureLevel of its daemon.
   uint32_t deepest_queue = 0;  // Its host's Disks::deepest_queue.
   DiskSet skips;               // The disks that its host's ballots may not wait for: see Laggards.

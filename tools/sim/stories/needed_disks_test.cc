@@ -23,5 +23,22 @@ TEST(NeededDisks, AreNotReplacedUnderAHostThatLacksAnother) {
   EXPECT_TRUE(cluster.up(kHolder));
 }
 
+// T902.
+TEST(NeededDisks, NorUnderOneThatCanOnlyReadAnother) {
+  for (const Cut cut : {Cut::kErrors, Cut::kLoseRequests}) {
+    Stage cluster;
+    cluster.wait(1min);
+    cluster.world.array(kB).cut(kHolder, cut, Traffic::kWrites);
+    cluster.divert({kRival}, kC, cluster.world.blank_disk(), kForGood);
+    cluster.world.array(kC).relink();
+    cluster.wait(20s);
+    const Result<> repaired = cluster.repair(kRival, kC, true);
+    ASSERT_FALSE(repaired);
+    EXPECT_THAT(repaired.error(), HasSubstr("needs the old disk 2"));
+    cluster.wait(2min);
+    EXPECT_TRUE(cluster.up(kHolder));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
