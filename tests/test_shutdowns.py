@@ -73,7 +73,7 @@ def test_a_shutdown_finds_a_mount_among_many_leases(cluster, hosts):
 
 @pytest.mark.parametrize("stopping", [False, True])
 @pytest.mark.parametrize("package, step", [("tenure", "run_new_programs"),
-                                           ("tenure-libvirt", "restart_libvirt")])
+                                           ("tenure-libvirt", "restart_users")])
 def test_an_upgrade_restarts_nothing_while_a_stop_waits(tmp_path, package, step, stopping):
     jobs = "7 tenured.service stop running" if stopping else ""
     stand_in(tmp_path, "systemctl", f'[ "$1" != list-jobs ] || echo {jobs}')
@@ -81,3 +81,4 @@ def test_an_upgrade_restarts_nothing_while_a_stop_waits(tmp_path, package, step,
     done = subprocess.run(["sh", "-c", f". debian/{package}.postinst; {step}"], cwd=ROOT,
                           env={"PATH": path}, capture_output=True, text=True, check=True)
     assert ("try-restart" in done.stdout) != stopping
+    assert ("lvmlockd" in done.stdout + done.stderr) == (package == "tenure-libvirt")
