@@ -583,3 +583,14 @@ A second reader found those as strict. `FrozenClaimants.HideNoLeaseOfTheWinner` 
 | `test_also_beside_another_command_or_in_the_shell` | Each command has its group's lock file open, as LVM's do. One more case must be refused. |
 | The seeds' maintenances | They give `--keep-lost`, as their wall clocks leap and they never restore every disk. |
 | `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` | A host dies first, as only then does the maintenance step ahead. |
+
+## Expected failures that were not strict
+
+None of these could fail a run. See [K126](bugs/K126.md).
+
+| Bug | Change |
+| --- | --- |
+| K22 | Its test is strict. |
+| O10 | The long backlog is now a story. The short one still runs on real hosts. |
+| T501 | `test_slowest_status.py` is deleted, and its story stays. |
+| R920 | The black-box test loses its last mark, and accepts the same one line as before. Its story stays. |

@@ -8,10 +8,9 @@ import sys
 import tempfile
 
 from conftest import ROOT
-from simulated import open_bug
 
 
-def test_every_promise_holds_under_load_and_faults(bin_dir, request):
+def test_every_promise_holds_under_load_and_faults(bin_dir):
     # Not tmp_path, which can be too long for a socket. A failure's record stays.
     out = tempfile.mkdtemp(prefix="blackbox-")
     done = subprocess.run(
@@ -20,9 +19,7 @@ def test_every_promise_holds_under_load_and_faults(bin_dir, request):
         env=os.environ | {"PYTHONPATH": str(ROOT / "tools")},
         capture_output=True, text=True, timeout=600)
     failed = re.findall(r"^(BROKEN|UNTESTED) +(\S+)", done.stdout, re.M)
+    # R920 makes that one late by 0.1 s, which a cut that lags can hide. A story always shows it.
     assert done.returncode == 0 or failed == [("BROKEN", "failover-minority")], (
         done.stdout + done.stderr)
     shutil.rmtree(out)
-    # It is late by only 0.1 s, which a cut that lags can hide. Its story is strict.
-    request.applymarker(open_bug("R920: a pulse on a minority delays the verdict", strict=False))
-    assert done.returncode == 0

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py`
+- **Test:** `GuestBacklogs.ResetNoHost` in `tools/sim/open_bugs/guest_backlog_test.cc`; `test_a_short_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py`
 - **Found by:** the history does not say
 - **Known issue:** While one array is down and another is narrow and serves hosts by turns, a host can be reset if its guests keep over ten seconds of requests queued there. Limit the guests' queues until the lost array is back.
 

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py`
+- **Test:** `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`
 - **Found by:** CI
 - **Known issue:** With `--allow-no-wwid`, the leases of a host that is cut off from only most disks move one renewal interval late.
 
@@ -16,7 +16,7 @@ It is the price of [K109](K109.md)'s fix. The host's next pulse reaches the thir
 
 ## Fix
 
-None is known that keeps K109 closed. The check keeps its limit and is expected to fail. A second one holds the same takeover to one renewal more.
+None is known that keeps K109 closed. The black-box check keeps its limit, and CI lets that one line of it fail. A second one holds the same takeover to one renewal more.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc`; `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py`
+- **Test:** `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc`
 - **Found by:** a check of the promises
 - **Known issue:** While every array takes nearly 2 s a request, a status can say only that "the disks are too slow to be read in time". Ask again.
 

@@ -48,7 +48,7 @@ def test_the_leases_of_many_dead_hosts_all_move(many_deaths):
     assert many_deaths["worst"] <= 50.2
 
 
-@open_bug("K22: the winners' claims slow the drain check", strict=False)
+@open_bug("K22: the winners' claims slow the drain check")
 def test_they_move_within_3_s_of_a_single_failover(many_deaths):
     assert many_deaths["worst"] <= 41.5
 
