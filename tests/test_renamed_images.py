@@ -53,8 +53,9 @@ def test_a_host_that_has_left_goes_by_the_new_name(cluster, join_lun_hosts):
     for host in alpha, beta:
         edit(host, file.parents[1], '"{pool}" = "pool-a"')
     leave(alpha)
+    (alpha.folder / "events").unlink()
     alpha.start_daemon()
-    eventually(lambda: alpha.gets("any"))
+    eventually(lambda: alpha.event("voting"))
     alpha.hold("--image", file)
     leave(beta)
     beta.environment["TENURE_LIBVIRT_ROOT"] = str(root := beta.libvirtd.root)
