@@ -2,6 +2,7 @@
 
 import hashlib
 import select
+import time
 
 import pytest
 from small_cluster import PATIENCE, RawClient, eventually
@@ -162,3 +163,22 @@ def test_a_rescued_names_generation_follows_its_images_last_holder(cluster, pyth
     earlier, later = map(int, program.communicate(timeout=3 * PATIENCE)[0].split())
     if later < earlier:
         raise GenerationFalls
+
+
+def test_a_late_take_back_of_an_image_is_outdated(hosts, python):
+    image, _ = spellings("vm")
+    program = python(hosts[0], """
+        lease = client.acquire(image=sys.argv[1], wait=30)
+        lease.offer()
+        taker = tenure.Client(sys.argv[2])
+        taken = taker.acquire(image=sys.argv[1], presents=lease.generation, wait=30)
+        print(); input()
+        try:
+            lease.take_back()
+        except tenure.Outdated:
+            os._exit(76)
+        """, image, hosts[1].socket)
+    assert program.stdout.readline()
+    time.sleep(PATIENCE)  # Nothing shows when the giver's daemon drops the alias.
+    program.communicate("\n", timeout=PATIENCE)
+    assert program.returncode == 76

@@ -1,13 +1,16 @@
-"""A lease that names its image waits for a younger process that has that open for writing."""
+"""A lease that names its image waits for a process that has opened that since the grant."""
 
 import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, Host, RawClient, eventually
+from test_aliases import FILE
 from test_bundles import attempt
 from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
 from test_image_paths import hosts, pool  # noqa: F401
+from test_strangers import kill
+from test_users import ALICE, needs_root
 
 # flake8: noqa: F811
 
@@ -17,6 +20,14 @@ image = open(*sys.argv[1:3])
 threading.Thread(target=sys.stdin.read).start()
 print(flush=True)
 ctypes.CDLL(None).pthread_exit(0)"""
+
+WHEN_ASKED = f"print(flush=True); input(); {OPEN}"
+MAP = f"""{DROP_MARK}; import ctypes, mmap, sys
+with open(*sys.argv[1:3]) as image:
+    image.truncate(4096)
+    assert ctypes.CDLL(None).mmap(None, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, image.fileno(),
+                                  ctypes.c_long(0)) != -1
+print(flush=True); sys.stdin.read()"""
 
 
 def start_worker(cluster, image, mode="r+", code=OPEN):
@@ -69,6 +80,57 @@ def test_so_it_does_after_a_command_that_succeeded(cluster, hosts, pool, case):
     holder.stdin.close()
     assert holder.wait(PATIENCE) == (75 if case == "offer" else 0)
     check_kept_until(worker.kill, hosts, image)
+
+
+@needs_root
+def test_so_does_a_container_that_has_it_under_another_name(cluster, hosts, pool):
+    holder = hosts[0].hold("--image", pool / "old")
+    script = ('mount -t tmpfs none /mnt && touch /mnt/disk && mount --bind "$0" /mnt/disk && '
+              "exec 3<>/mnt/disk && umount -l /mnt/disk && echo && exec cat")
+    worker = cluster.start("unshare", "--mount", "prlimit", "--locks=0", "sh", "-c", script,
+                           pool / "old", start_new_session=True, stdin=subprocess.PIPE,
+                           stdout=subprocess.PIPE)
+    assert worker.stdout.readline()
+    kill(holder)
+    check_kept_until(worker.kill, hosts, pool / "old")
+
+
+@needs_root
+def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster):
+    (backing := cluster.folder / "lun").write_bytes(bytes(1 << 20))
+    device = subprocess.check_output(["losetup", "--find", "--show", backing], text=True).strip()
+    try:
+        cluster.format()
+        (settings := cluster.folder / "tenure.toml").write_text(f'image_names."{device}" = "lun"')
+        host = Host(cluster, "alpha")
+        host.start_daemon("--config", settings)
+        host.await_event()
+        holder = host.hold("--image", device)
+        worker = start_worker(cluster, device, code=OPEN.replace(
+            "print", f"import os; os.setuid({ALICE}); print"))
+        kill(holder)
+        check_kept_until(worker.kill, [host, host], device)
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+
+
+def test_so_does_one_that_has_only_a_mapping(cluster, hosts, pool):
+    holder = hosts[0].hold("--image", pool / "old")
+    worker = start_worker(cluster, pool / "old", code=MAP)
+    kill(holder)
+    check_kept_until(worker.kill, hosts, pool / "old")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_and_an_older_service_that_opens_it_when_asked(cluster, hosts, pool, restarts):
+    start_worker(cluster, pool / "old")
+    service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
+    holder = hosts[0].hold("--image", pool / "old")
+    print(file=service.stdin, flush=True)
+    assert service.stdout.readline()
+    assert not restarts or hosts[0].tenure("restart").returncode == 0
+    kill(holder)
+    check_kept_until(service.kill, hosts, pool / "old")
 
 
 @needs_cgroups
@@ -124,7 +186,6 @@ def on_a_new_file_system(cluster, folder, *command, **options):
     return process
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T824")
 def test_a_writer_of_another_file_systems_file_keeps_nothing(cluster, hosts, pool, tmp_path):
     holder = on_a_new_file_system(cluster, pool, cluster.bin_dir / "tenure", "run", "--image",
                                   "old", "--", "sh", "-c", "echo; cat", env=hosts[0].environment)
@@ -132,3 +193,39 @@ def test_a_writer_of_another_file_systems_file_keeps_nothing(cluster, hosts, poo
     holder.stdin.close()
     holder.wait(PATIENCE)
     assert is_free(hosts[1], pool / "old")
+
+
+def take_with_no_time_of_birth(client, image, inode):
+    file = [0, FILE, str(image), 0, 0, str(image), inode, "", "/", "ext2", ""]
+    client.send("acquire", 1, [["", None, 0, False, "", str(image)]], PATIENCE * 10**6, False, [],
+                [file])
+    assert client.receive()[3][0][2] is None
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R142")
+def test_nor_does_it_if_the_image_shows_no_time_of_birth(cluster, hosts, pool, tmp_path):
+    (other := tmp_path / "old").touch()
+    client = RawClient(hosts[0].socket)
+    take_with_no_time_of_birth(client, pool / "old", other.stat().st_ino)
+    start_worker(cluster, other)
+    client.send("release", 2, [str(pool / "old")], False)
+    assert client.receive() == ["done", 2, None]
+    eventually(lambda: "keeps its image open" in hosts[0].log() or "released" in hosts[0].log())
+    if "keeps its image open" in hosts[0].log():
+        pytest.fail("the writer of another file keeps the lease")
+
+
+def test_a_restart_forgets_no_command(cluster, hosts, pool):
+    """These are the requests of `tenure run`, with the restart just before its release."""
+    image, client = pool / "old", RawClient(hosts[0].socket, version=0)
+    client.send("hello", 1, token := 17)
+    take_with_no_time_of_birth(client, image, image.stat().st_ino)
+    worker = start_worker(cluster, image)
+    client.send("flush", 2)
+    assert client.receive()[:2] == ["done", 2]
+    assert hosts[0].tenure("restart").returncode == 0
+    client = RawClient(hosts[0].socket, version=0)
+    client.send("hello", 1, token, 0, 2, True)
+    client.send("release", 3, [str(image)], True)
+    assert client.receive() == ["done", 3, None]
+    check_kept_until(worker.kill, hosts, image)

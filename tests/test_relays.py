@@ -1,5 +1,6 @@
 """A presenter is cut short when it has won the image, and not yet the name."""
 
+import os
 import select
 import time
 
@@ -7,7 +8,7 @@ import pytest
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_bundles import ADDRESS, IMAGE, OUTDATED
 from test_restart import crash_and_resume
-from test_users import paused
+from test_users import ALICE, needs_root, paused
 
 
 class BugShows(Exception):
@@ -32,12 +33,15 @@ def join_on_slow_disks(cluster):
     return beta, links
 
 
-def cut_a_presenter_short(cluster, python, then):
+def cut_a_presenter_short(cluster, python, then, user=0):
     cluster.format()
     [alpha] = cluster.join("alpha")
     giver = python(alpha, """
+        first_user = os.getuid()
+        os.setresuid(int(sys.argv[2]), int(sys.argv[2]), -1)
         with client.acquire("vm", image=sys.argv[1], wait=60) as lease:
             lease.offer()
+            os.setresuid(first_user, first_user, -1)  # Its connection regains no rights.
             print(lease.generation)
             victim = int(input())
             while not client.who_holds(["vm"])[0].claimants:
@@ -49,7 +53,7 @@ def cut_a_presenter_short(cluster, python, then):
                     lease.take_back(wait=60)
                 except tenure.Outdated:
                     os._exit(76)
-        """, IMAGE)
+        """, IMAGE, user or os.getuid())
     generation = giver.stdout.readline().strip()
     beta, links = join_on_slow_disks(cluster)
     taker = beta.start_tenure("elect", "vm", "--image", IMAGE, "--take", generation, "--", "true")
@@ -71,6 +75,17 @@ def test_the_offer_can_still_be_taken(cluster, python, then):
         crash_and_resume(beta)
         assert taker.wait(3 * PATIENCE) == 0, taker.stderr.read()
     giver.communicate(then + "\n", timeout=3 * PATIENCE)
+    assert giver.returncode == 0
+
+
+@needs_root
+@pytest.mark.parametrize("case", ["user", "cordon"])
+def test_so_it_can_by_a_giver_with_fewer_rights_than_the_presenter(cluster, python, case):
+    alpha, _, giver, _, _ = cut_a_presenter_short(cluster, python, "take back",
+                                                  ALICE if case == "user" else 0)
+    eventually(lambda: "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout)
+    assert case == "user" or alpha.tenure("cordon", "alpha").returncode == 0
+    giver.communicate("take back\n", timeout=3 * PATIENCE)
     assert giver.returncode == 0
 
 

@@ -183,3 +183,12 @@ def test_each_alias_of_a_shared_image_takes_a_place(host):
     share = ("call('acquire', 2, [['base', None, 0, True, '', url := f'nbd://filer{n}/vm']], 10**7,"
              " True, [], [[0, 3, url, 0, 0, '', 0, '', '', '', '']])[0]")
     assert 10 < int(alice(f"[{share} for n in range(60)].count('decisions')")) < 40
+
+
+def test_a_user_at_its_limit_can_take_its_offer_back(host):
+    alice = User(host, ALICE)
+    generation = int(alice("client.acquire('vm')"))
+    assert alice.takes("[str(n) for n in range(2047)]")
+    assert alice("call('offer', 2, ['vm'])") == "['done', 2, None]\n"
+    assert not alice.takes("['one more']")
+    assert alice(f"call('acquire', 3, [['vm', None, {generation}]], 10**7)").endswith("None]]]\n")

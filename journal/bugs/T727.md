@@ -15,7 +15,10 @@ A host that [relays](T680.md) an offer looks at the giver's only once a second.
 
 ## Fix
 
-The giver's close returns only once no relay shows. A host that is frozen or dead keeps a relay until its verdict, and the call may then time out. At first it reported success after 15 s, which a host on slow disks outlasted once in 24 runs.
+The giver's close returns only once no relay shows. A host that is frozen or dead keeps a relay until its verdict, and the call may then time out.
+
+At first it gave up after 15 s and reported success, and the test failed once in 24 runs. On that test's slow disks, the relaying host takes 5.6 to 10 s to read that the offer has gone, and 2.5 to 6.6 s to close its own (8 runs).
+So now and then it needed over 15 s. Any limit would make a false success, so there is none. Nor does a status that could not be read count as one with no relay.
 
 ## Cost
 

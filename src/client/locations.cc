@@ -17,9 +17,12 @@ void add(Found& found, uint32_t index, std::string_view path) {
 // Many names only look like paths, and those cost just one system call.
 void add_if_image(Found& found, uint32_t index, std::string_view name) {
   if (!name.starts_with('/')) return;
-  std::error_code missing;
-  const std::filesystem::file_status status = std::filesystem::status(name, missing);
-  if (is_block_file(status) || is_regular_file(status)) add(found, index, name);
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(name, error);
+  if (is_block_file(status) || is_regular_file(status)) return add(found, index, name);
+  constexpr std::array kLeadsNowhere{0, ENOENT, ENOTDIR, ENAMETOOLONG, ELOOP};
+  if (std::ranges::count(kLeadsNowhere, error.value()) == 0)
+    found.push_back({index, {.path = std::string(name), .error = error.value()}});
 }
 
 // libvirt's library works out for itself which leases an image needs.

@@ -62,6 +62,11 @@ std::string handle_on_ceph(const std::string& file) {
 
 }  // namespace
 
+uint64_t birth_in(const struct statx& file) {
+  if ((file.stx_mask & STATX_BTIME) == 0) return 0;
+  return static_cast<uint64_t>(file.stx_btime.tv_sec) * 1'000'000'000 + file.stx_btime.tv_nsec;
+}
+
 // sysfs reuses no inode number.
 BlockDevice BlockDevice::with_number(uint64_t number) {
   const std::string folder = fmt::format("/sys/dev/block/{}:{}", major(number), minor(number));
@@ -122,12 +127,18 @@ Location locate(const std::string& path, const fs::path& root) {
 
   if (S_ISREG(status.st_mode)) found.kind = kFile;
   found.inode = status.st_ino;
+  found.file_system = status.st_dev;
   found.file = fs::canonical(path, missing);
   if (missing) found.file = path;
   found.mount = mount_of(found.file, root);
   found.mount.source = source_of_bound_part(found.mount, root);
   if (found.mount.kind.starts_with("nfs")) found.handle = handle_on_nfs(found.file);
   if (found.mount.kind == "ceph") found.handle = handle_on_ceph(found.file);
+  // FUSE may give another time at each look, as from another replica.
+  if (struct statx file{}; !found.mount.kind.starts_with("fuse") &&
+                           statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &file) == 0 &&
+                           file.stx_ino == found.inode)
+    found.born = birth_in(file);
   if (is_cluster_file_system(found.mount) && stat(found.mount.source.c_str(), &status) == 0)
     found.device = BlockDevice::with_number(status.st_rdev);
   return found;

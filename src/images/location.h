@@ -4,6 +4,8 @@
 // its own mount namespace. So the daemon follows no client's path: it could show a user what the
 // user may not see, or hang on a file server.
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -44,7 +46,12 @@ struct Location {
   Mount mount;
   // On NFS or CephFS: what tells the file from any other on any server, whatever its path.
   std::string handle;
+  uint64_t born = 0;         // When a file was made, in nanoseconds. 0 if that is not known.
+  uint64_t file_system = 0;  // A file's st_dev.
+  int32_t error = 0;         // For kOther: the errno, if an image may be there all the same.
 };
+
+uint64_t birth_in(const struct statx& file);
 
 // Where /proc and /sys are looked for: "/", unless $TENURE_LIBVIRT_ROOT is set.
 std::filesystem::path system_root();

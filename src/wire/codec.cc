@@ -51,7 +51,8 @@ auto fields(OneOf<Hello> auto& v) {
 auto fields(OneOf<Located> auto& v) {
   auto& at = v.location;
   return std::tie(v.index, at.kind, at.path, at.device.number, at.device.serial, at.file, at.inode,
-                  at.mount.source, at.mount.folder, at.mount.kind, at.mount.address, at.handle);
+                  at.mount.source, at.mount.folder, at.mount.kind, at.mount.address, at.handle,
+                  at.born, at.file_system, at.error);
 }
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images, v.guest);
@@ -140,7 +141,7 @@ constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 5;
 template <>
-constexpr size_t kOptionalFields<Located> = 1;
+constexpr size_t kOptionalFields<Located> = 4;
 template <>
 constexpr size_t kOptionalFields<Offer> = 2;
 template <>

@@ -5,12 +5,10 @@
 #include <linux/major.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <memory>
 #include <mutex>
-#include <sstream>
 
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/procfs.h"
@@ -34,15 +32,6 @@ bool is_closed(dev_t device) {
                                  static_cast<int>(minor(device)), 0) != 0 &&
          dm_task_run(task.get()) != 0 && dm_task_get_info(task.get(), &info) != 0 &&
          info.exists != 0 && info.open_count == 0;
-}
-
-// The words after a key of /proc/PID/status, such as "Uid:".
-std::set<std::string> values_of(const std::string& status, const std::string& key) {
-  const size_t start = status.find('\n' + key);
-  if (start == std::string::npos) return {};
-  const size_t first = start + 1 + key.size();
-  std::istringstream words(status.substr(first, status.find('\n', first) - first));
-  return {std::istream_iterator<std::string>(words), {}};
 }
 
 }  // namespace
@@ -82,30 +71,6 @@ std::set<dev_t> ImageDevices::opened_in(const ledger::Entries& ledger) {
 bool ImageDevices::are_closed() const {
   return counted_ && std::ranges::all_of(images_, is_closed, &BlockDevice::number) &&
          std::ranges::all_of(images_, &BlockDevice::is_still_there);
-}
-
-std::optional<bool> ImageDevices::may_be_opened_by(pid_t pid) const {
-  const std::filesystem::path process = fmt::format("/proc/{}", pid);
-  const std::string status = procfs::text_of(process / "status");
-  const std::set<std::string> users = values_of(status, "Uid:");
-  if (users.empty()) return std::nullopt;
-  std::set<std::string> groups = values_of(status, "Gid:");
-  groups.merge(values_of(status, "Groups:"));
-  // Any user has every capability in a user namespace of its own, where they open no device.
-  std::error_code hidden;
-  const bool is_contained = read_symlink(process / "ns/user", hidden) !=
-                                std::filesystem::read_symlink("/proc/self/ns/user") &&
-                            !hidden;
-  if (users.contains("0") ||
-      (!is_contained && !values_of(status, "CapPrm:").contains("0000000000000000")))
-    return true;
-  return std::ranges::any_of(block_devices::nodes(), [&](const block_devices::Node& node) {
-    struct stat access{};
-    if (!all_.contains(node.number) || stat(node.path.c_str(), &access) != 0) return false;
-    return users.contains(std::to_string(access.st_uid)) || (access.st_mode & S_IWOTH) != 0 ||
-           ((access.st_mode & S_IWGRP) != 0 && groups.contains(std::to_string(access.st_gid))) ||
-           getxattr(node.path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
-  });
 }
 
 }  // namespace tenure

@@ -32,9 +32,6 @@ class ImageDevices {
   bool are_counted() const { return counted_; }
   // False unless they are counted.
   bool are_closed() const;
-  // Whether that process has the right to open any of them for writing, or can gain it. Unset if it
-  // has gone.
-  std::optional<bool> may_be_opened_by(pid_t pid) const;
 
  private:
   std::vector<BlockDevice> images_;

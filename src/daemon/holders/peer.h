@@ -81,7 +81,9 @@ class Peer {
   // that it has to wait for.
   void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
                           std::function<void(pid_t)> found);
-  // As in ImageWriters. It fills in the holder.
+  // As in ImageWriters. They fill in the holder.
+  void survey_image(ImageWriters::Query query,
+                    std::function<void(std::optional<ImageWriters::Pids>)> done);
   void await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                            ImageWriters::Report report);
   bool has_other_connections() const { return enclosure_.is_shared(); }
@@ -109,6 +111,7 @@ class Peer {
   using Test = std::function<bool(pid_t)>;
 
   void find_descendant(const Test& test, std::function<void(pid_t)> answer);
+  ImageWriters& searcher_for(ImageWriters::Query& query);
   void record_forks();
   void tag_the_marked(int rounds);
   bool can_be_searched_for() const { return !marks_.empty() || tag_ != 0; }
@@ -191,7 +194,8 @@ class Peers {
   IoThreads writers_threads_{loop_.io(), {.threads = 256, .later = 256}};
   std::map<uint64_t, KernelWrites> shared_writes_;  // By image disks.
   ImageWriters devices_writers_{loop_, writers_threads_};
-  ImageWriters files_writers_{loop_, writers_threads_};  // Any user can slow this one.
+  ImageWriters files_writers_{loop_,
+                              writers_threads_};  // It has no count of openers to spare it a walk.
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
   MountWaits mount_waits_;

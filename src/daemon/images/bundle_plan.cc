@@ -25,6 +25,8 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
         "this program sent no handle for that file, so a hard link or a rename could give it a "
         "second writer. Link the program with this release's library, and start it again");
   }
+  if (lease.is_out_of_reach() && request.presents == 0)
+    return failure("{}", explain_unseen(lease.location));
   if (lease.naming == Naming::kLease) return request;
   // An array that is seen to have the image counts, whatever else the request or the map names.
   if (image.disks && request.image_disks != DiskSet())

@@ -4,6 +4,7 @@
 // whose generation the client gets: the lease of its name, or else the image's identity lease. The
 // rest are its *companions*, which images/leases.h lists.
 
+#include <cerrno>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,8 +28,10 @@ struct WantedLease {
 
   bool has_image() const {
     return naming == Naming::kImage || location.kind != Location::Kind::kOther ||
-           looks_like_an_address();
+           looks_like_an_address() || is_out_of_reach();
   }
+  // As on a file server that is failing. A process that may not follow a path cannot write there.
+  bool is_out_of_reach() const { return location.error != 0 && location.error != EACCES; }
   // QEMU also takes words such as "rbd:pool/vm" for network disks: a colon comes before any slash.
   bool looks_like_an_address() const {
     return location.kind == Location::Kind::kAddress ||

@@ -374,13 +374,17 @@ Task<BundleTaker::Refused> BundleTaker::follow_offer(Shared call) {
   for (Part& part : parts) {
     part.request.takes_back = own.contains(first.lease) && own.contains(part.request.lease);
     if (part.request.takes_back) part.request.presents = own.at(part.request.lease);
+    // Another host may have relayed it, and no cordon keeps a giver from its own offer.
+    part.request.is_admitted |= part.request.takes_back && &part.request != &first;
   }
   if (parts.size() == 1) co_return std::nullopt;
 
   const auto is_presented = [&](const OpenRescue& rescue) {
     return rescue.name == first.lease && rescue.generation == first.presents && !rescue.taken;
   };
-  if (!first.shared && !first.takes_back &&
+  // An offer that has been taken has lost its companions.
+  const bool is_own_offer = first.takes_back && node_.offers(first.lease, first.presents);
+  if (!first.shared && !is_own_offer &&
       std::ranges::none_of(node_.lost().rescues(), is_presented)) {
     if (Refused refusal = co_await find_companions_offers(call)) co_return refusal;
   }
@@ -425,6 +429,8 @@ Task<BundleTaker::Refused> BundleTaker::find_offer(Shared call, size_t place) {
     if (!seen.empty()) offered = offered_with(first, seen[0], seen[1]);
     if (offered) {
       companion.presents = *offered;
+      // A relay is in the name of its presenter's user. Only the first lease says who may take it.
+      companion.takes_back = *offered > first.presents;
       call->ties[place] = seen[1].tie.value_or(0);
       co_return std::nullopt;
     }
@@ -443,7 +449,6 @@ Task<BundleTaker::Refused> BundleTaker::present_companion(Shared call, size_t pl
     if (!refusal || call->cancelled || refusal->result.outcome != Ending::kOutdated)
       co_return refusal;
     const Generation outdated = companion.presents;
-    companion.takes_back = false;
     if (Refused missing = co_await find_offer(call, place)) co_return missing;
     if (companion.presents <= outdated || call->cancelled) co_return refusal;
   }

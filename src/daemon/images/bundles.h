@@ -26,6 +26,7 @@ class Bundles {
   Bundles(Host& host, const std::string& key, InUse in_use)
       : host_(host), key_(key), in_use_(std::move(in_use)) {}
 
+  bool has(const std::string& name) const { return bundles_.contains(name); }
   // The node's name for the lease whose generation the client has.
   const std::string& first_of(const std::string& name) const;
   // The generations of its companions that are on offer.

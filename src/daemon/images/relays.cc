@@ -7,8 +7,6 @@ namespace {
 
 constexpr Notebook::Kind kKind = Notebook::Kind::kBundle;
 constexpr Duration kLookEvery = 1s;
-// By then its client has timed out, so none is told that a busy image is free.
-constexpr Duration kGiversPatience = 60s;
 
 // A client's bundles have keys that start with random bytes.
 std::string key_of(const std::string& lease, Generation won) {
@@ -71,10 +69,9 @@ Task<> Relays::watch(std::vector<std::string> leases, Tie tie, std::function<voi
   const auto is_relayed = [tie](const LeaseStatus& lease) {
     return lease.tie == tie || (lease.state == LeaseStatus::State::kEnding && !lease.holder);
   };
-  for (const Time deadline = scheduler_.now() + kGiversPatience; scheduler_.now() < deadline;
-       co_await scheduler_.sleep(kLookEvery / 4)) {
+  for (;; co_await scheduler_.sleep(kLookEvery / 4)) {
     const ClusterStatus status = co_await look_at(leases);
-    if (std::ranges::none_of(status.leases, is_relayed)) break;
+    if (status.problem.empty() && std::ranges::none_of(status.leases, is_relayed)) break;
   }
   done();
 }

@@ -27,7 +27,7 @@ class Relays {
   void relay(const std::string& lease, Generation won, const Origin& origin);
 
   // For a giver that has closed its offers. `done` runs once no host relays any of those
-  // companions, or after a while if one does not answer.
+  // companions. A host that does not answer relays them until its verdict.
   void await_end(std::vector<std::string> leases, Tie tie, std::function<void()> done);
 
   // Relays what the last daemon had noted, and returns the grants and offers that it has taken up.

@@ -64,7 +64,8 @@ class Session {
     bool reads_any_device = false;
     std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
     std::vector<std::string> presented;         // See LostCalls::is_relisting.
-    Birth granted;                              // No later than any grant in `unsent`.
+    std::vector<uint64_t> unsurveyed;  // Grants that have yet to learn who has their image open.
+    Birth granted;                     // No later than any grant in `unsent`.
   };
   struct Grant {
     Generation generation = 0;
@@ -78,6 +79,7 @@ class Session {
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
+    std::optional<ImageWriters::Pids> had_it_open;
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
@@ -85,6 +87,8 @@ class Session {
     bool is_vouched_for = false;  // The client has said that nothing writes under it any more.
     Offspring offspring;          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
+
+    bool writes_one_image() const { return !shared && (image.serial != 0 || file.with_name != 0); }
   };
   using Grants = std::multimap<std::string, Grant>;
   using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.
@@ -202,6 +206,7 @@ class Session {
                          const EndGrant& end, const std::function<void()>& step_done);
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
+  void survey_images(const std::vector<uint64_t>& grants, std::function<void()> done);
   void after_other_writers(const std::string& lease, const Grant& grant,
                            const std::function<void()>& found, const std::function<void()>& ended);
   void end_after_writers(const std::string& lease, Grant& grant,

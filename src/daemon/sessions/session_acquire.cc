@@ -56,13 +56,29 @@ Result<> Session::check_room(const wire::Acquire& request, const std::vector<boo
     return failure("a client may wait for at most {} leases", kMaxOpenLeases);
   if (held_.size() + open_leases_ + count > kMaxGrants)
     return failure("a client may hold and wait for {} grants", kMaxGrants);
+  // An offer has its places already, which one open take-back may use.
+  std::vector<bool> has_places = settled;
+  size_t offers = offered_.size() - std::min(offered_.size(), open_leases_);
   size_t places = 0;
-  for (size_t index = 0; index < leases.size(); ++index)
-    places += settled[index] ? 0 : Places::needed_for(leases[index]);
-  for (const wire::Located& image : request.images)
-    places += image.index < settled.size() && settled[image.index] ? 0 : Bundles::kPlaces;
-  return host_.check_room(count).and_then(
-      [&] { return peer_->user().check_room(Users::kLeases, places, host_.spent_room()); });
+  for (size_t index = 0; index < leases.size(); ++index) {
+    if (settled[index]) continue;
+    const auto offer = offered_.find(known_as(leases[index]));
+    has_places[index] = offers > 0 && offer != offered_.end() &&
+                        offer->second.generation == leases[index].presents &&
+                        leases[index].value.empty();
+    has_places[index] ? --offers : places += Places::needed_for(leases[index]);
+  }
+  for (const wire::Located& image : request.images) {
+    const bool is_paid_for =
+        image.index < settled.size() &&
+        (settled[image.index] ||
+         (has_places[image.index] && bundles_.has(known_as(leases[image.index]))));
+    places += is_paid_for ? 0 : Bundles::kPlaces;
+  }
+  return host_.check_room(count).and_then([&] {
+    return places == 0 ? Result<>()
+                       : peer_->user().check_room(Users::kLeases, places, host_.spent_room());
+  });
 }
 
 void Session::acquire_each(wire::Id id, const std::vector<LeaseRequest>& leases,
@@ -236,6 +252,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   acquires_[id].reads_any_device |= reads_any_device(made);
+  if (made.writes_one_image()) acquires_[id].unsurveyed.push_back(made.number);
   queue(id, {index, generation});
 }
 
@@ -290,6 +307,10 @@ void Session::prepare_decisions(wire::Id id) {
     if (!open->second.presented.empty()) {
       return lost_.once_relisted(std::exchange(open->second.presented, {}),
                                  [this, id] { prepare_decisions(id); });
+    }
+    if (!open->second.unsurveyed.empty()) {
+      return survey_images(std::exchange(open->second.unsurveyed, {}),
+                           [this, id] { prepare_decisions(id); });
     }
     if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
     peer_->drop_stale_pages(lifetime_.guard(

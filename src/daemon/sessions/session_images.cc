@@ -96,9 +96,17 @@ void Session::report_on_images(wire::AskStatus request, std::function<void(Statu
       }
       question.add(name, request.only_images ? "" : bundles_.first_of(name), storage);
     }
-    const auto answer = [question, done](Status status) {
-      done(question.answer(std::move(status)));
-    };
+    const auto answer =
+        lifetime_.guard([this, id = request.id, locations, question, done](Status status) {
+          status = question.answer(std::move(status));
+          for (size_t index = 0; index < status.leases.size(); ++index) {
+            const Status::Lease& lease = status.leases[index];
+            if (locations[index].error != 0 && lease.is_free())
+              return refuse_if_failed(
+                  id, failure("{}: {}", in_quotes(lease.name), explain_unseen(locations[index])));
+          }
+          done(std::move(status));
+        });
     refuse_if_failed(request.id, host_.status(question.leases(), answer,
                                               {.only_holders = request.only_holders}));
   };

@@ -1,16 +1,36 @@
 // Grants that end only once no other process has their image open: see ImageWriters.
 
+#include "base/countdown.h"
 #include "daemon/sessions/session.h"
 
 namespace tenure {
+
+void Session::survey_images(const std::vector<uint64_t>& grants, std::function<void()> done) {
+  const auto step_done = after(grants.size() + 1, std::move(done));
+  for (const uint64_t number : grants) {
+    const auto note = [this, number, step_done](std::optional<ImageWriters::Pids> found) {
+      if (const auto held = by_number_.find(number); held != by_number_.end()) {
+        auto& [lease, grant] = *held->second;
+        grant.had_it_open = std::move(found);
+        note_grant(lease, grant);
+      }
+      step_done();
+    };
+    if (const auto held = by_number_.find(number); held != by_number_.end()) {
+      const Grant& grant = held->second->second;
+      peer_->survey_image({grant.image, grant.file}, lifetime_.guard(note));
+    } else {
+      step_done();
+    }
+  }
+  step_done();
+}
 
 // `found` runs, once, if there is a writer to wait for. `ended` may run at once.
 void Session::after_other_writers(const std::string& lease, const Grant& grant,
                                   const std::function<void()>& found,
                                   const std::function<void()>& ended) {
-  if (grant.shared || grant.is_vouched_for ||
-      (grant.image.serial == 0 && grant.file.with_name == 0))
-    return ended();
+  if (grant.is_vouched_for || !grant.writes_one_image()) return ended();
   const auto report = [this, lease, generation = grant.generation, found, ended,
                        any = std::make_shared<bool>()](pid_t writer) {
     if (writer == 0) return ended();
@@ -22,8 +42,8 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
     host_.notebook().commit();
     found();
   };
-  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted}, lifetime_.watch(),
-                             report);
+  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted, grant.had_it_open},
+                             lifetime_.watch(), report);
 }
 
 // They may run for days, so the client has its answer as soon as one is found. Nobody has then

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <optional>
 #include <sstream>
 
 #include "daemon/holders/procfs.h"
@@ -28,6 +29,27 @@ bool has_writers_lock(const std::string& fdinfo) {
   return false;
 }
 
+bool is_writable(const std::filesystem::path& link) {
+  struct stat mode{};
+  return lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0;
+}
+
+std::optional<OpenImage> image_behind(const std::filesystem::path& link) {
+  struct statx file{};
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_INO | STATX_MNT_ID | STATX_BTIME, &file) != 0 ||
+      !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
+    return std::nullopt;
+  std::error_code closed;
+  return OpenImage{.path = read_symlink(link, closed),
+                   .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
+                   .inode = file.stx_ino,
+                   .mount = file.stx_mnt_id,
+                   .is_writable = is_writable(link),
+                   .born = birth_in(file),
+                   .file_system = makedev(file.stx_dev_major, file.stx_dev_minor)};
+}
+
 }  // namespace
 
 // libvirt gives each QEMU a /dev of its own, so only a device's number is the same.
@@ -40,21 +62,24 @@ std::vector<OpenImage> images_open_in(pid_t pid) {
   const std::filesystem::path process = fmt::format("/proc/{}", pid);
   std::vector<OpenImage> images;
   for (const std::filesystem::path& link : procfs::listing_of(process / "fd")) {
-    struct statx file{};
-    if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID,
-              &file) != 0 ||
-        !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
-      continue;
-    std::error_code closed;
-    struct stat mode{};
-    images.push_back(
-        {.path = read_symlink(link, closed),
-         .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
-         .inode = file.stx_ino,
-         .mount = file.stx_mnt_id,
-         .may_write = has_writers_lock(procfs::text_of(process / "fdinfo" / link.filename())),
-         .is_writable = lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0});
+    std::optional<OpenImage> image = image_behind(link);
+    if (!image) continue;
+    image->may_write = has_writers_lock(procfs::text_of(process / "fdinfo" / link.filename()));
+    images.push_back(std::move(*image));
   }
+  return images;
+}
+
+std::vector<OpenImage> images_writable_in(pid_t pid, bool mapped_too) {
+  std::vector<OpenImage> images;
+  const auto add_those_in = [&](const char* folder) {
+    for (const auto& link : procfs::listing_of(fmt::format("/proc/{}/{}", pid, folder))) {
+      if (auto image = is_writable(link) ? image_behind(link) : std::nullopt)
+        images.push_back(std::move(*image));
+    }
+  };
+  add_those_in("fd");
+  if (mapped_too) add_those_in("map_files");
   return images;
 }
 

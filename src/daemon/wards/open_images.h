@@ -22,11 +22,16 @@ struct OpenImage {
   uint64_t mount = 0;        // Its ID.
   bool may_write = false;    // By QEMU's lock.
   bool is_writable = false;  // By how it was opened.
+  uint64_t born = 0;         // As in Location.
+  uint64_t file_system = 0;  // The same.
 
   bool is_at(const Location& image) const;
 };
 
 // It asks nothing of a file server, and throws as procfs::text_of does.
 std::vector<OpenImage> images_open_in(pid_t pid);
+// Only those that were opened for writing, and without `may_write`. A mapping outlasts its
+// descriptor.
+std::vector<OpenImage> images_writable_in(pid_t pid, bool mapped_too);
 
 }  // namespace tenure
