@@ -345,6 +345,17 @@ TEST(Maintenance, BelievesNoSectorFromBefore) {
   EXPECT_THAT(shop.acquire(kRival, image_on(kC)), granted());
 }
 
+// The disks are closed a second before its wait ends, too late for its usual look at the labels.
+TEST(Maintenance, IsJoinedByNoHostThatLastReadTheLabelsBeforeIt) {
+  Workshop shop;
+  shop.kill_all();
+  shop.world.start(kRival);
+  shop.wait(kDefaultTimers.fence - 7s);
+  Maintainer run(shop.world, kWitness, kChange);
+  EXPECT_FALSE(shop.joins(kRival, 40s));
+  EXPECT_TRUE(run.await());
+}
+
 TEST(Maintenance, TellsDamageNearTheStartOfADiskFromOtherData) {
   Workshop shop;
   shop.kill_all();

@@ -89,6 +89,22 @@ TEST(Repair, TheOldDiskCompletesNoAudit) {
   EXPECT_EQ(cluster.acquire(kWitness, "vm", 2min).outcome, Outcome::kTimeout);
 }
 
+// A new daemon learns of the replacement from the very reading that has the old disk's answer.
+TEST(Repair, TheOldDiskEarnsTheOthersNoTrust) {
+  Stage cluster;
+  cluster.kill_host(kWitness);
+  cluster.world.array(kC).divert(kWitness, cluster.contents(kC));
+  cluster.swap_disk(kC, cluster.world.blank_disk());
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kRival, kC));
+  cluster.wait(3min);
+  cluster.end_doubt(kC);
+  for (const HostNumber host : {kHolder, kRival}) cluster.kill_host(host);
+  cluster.world.start(kWitness);
+  cluster.wait(20s);
+  EXPECT_EQ(cluster.state_of(kA, kWitness), DiskState::kUnverified);
+}
+
 // The lease is on B and C, and B forgets. C is sound, but the rival's path leads to a blank disk.
 TEST(WrongPath, ABlankDiskCompletesNoAudit) {
   Stage cluster;
@@ -104,6 +120,16 @@ TEST(WrongPath, ABlankDiskCompletesNoAudit) {
   cluster.wait(1s);
   cluster.world.start(kRival);
   EXPECT_EQ(cluster.acquire(kRival, "vm", 2min).outcome, Outcome::kTimeout);
+}
+
+// No peer runs, so only an audit could let them vote before a fence time has passed.
+TEST(WrongPath, ABlankDiskEarnsTheOthersNoTrust) {
+  Stage cluster;
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.world.array(kC).divert(kRival, cluster.world.blank_disk());
+  cluster.world.start(kRival);
+  cluster.wait(20s);
+  EXPECT_EQ(cluster.state_of(kA, kRival), DiskState::kUnverified);
 }
 
 // A host with no ID and the old address sleeps through the repair, in the midst of a post. Its late
