@@ -128,3 +128,16 @@ can hold or await 16,384 names. The library has the limits on clients.
 A host with many leases fills its filter, so peers must read its area to
 rule a name out. A few such hosts add up to three round trips. With 80 of 800 hosts holding 1,000 leases
 each, the others' cold start took 1.6 s and a lone acquire about 10 ms, on a busy machine.
+
+## At `7169a8af`
+
+Three runs of `scripts/bench main power-loss`, with 800 real hosts on a separate machine with 32 cores. None had a reset. No earlier commit ran beside them.
+
+| Work | Runs |
+| --- | --- |
+| Failover, the last lease | 38.22, 38.23 and 38.21 s |
+| Lone acquire, p50 | 7.35, 9.26 and 7.62 ms |
+| Cold start | 1.53, 1.53 and 1.28 s |
+| `power-loss`, the last of 60,000 grants | 46.77, 47.33 and 46.94 s |
+
+One earlier run of `power-loss`, on the machine that also runs the tests, took 62.3 s and so missed its target of 55 s. That was not traced.

@@ -62,3 +62,27 @@ Seed 1 and 800 hosts, on 8 of 32 virtual cores while the other 24 were full. Tho
 
 In the first, a restored disk was still stale when another was emptied, and the cluster granted nothing from then on.
 Walks of the daemons' heaps showed that what they gained was mostly the buffers of reads under way: 1.6 MiB for each disk in an audit, and 0.6 MiB in a ballot.
+
+## At `7169a8af`
+
+Seed 1, 800 hosts and 12 rounds, on 12 of 32 virtual cores while the other 20 were full. Those 12 were about 72% busy in a calm, and 98% in the one recovery that was sampled. So 8 such cores are too few. It failed.
+
+| Check | Result |
+| --- | --- |
+| Promises | Held, over 626,130 grants and 2,555,603 image writes |
+| Needless resets | **20 of 171** |
+| Hosts that outlived 36 s with no daemon | **4**, for up to 37.5 s. Their spans had probably grown on slow arrays, which the check does not allow for. |
+| Repairs | 40 s, **83 s** and 52 s |
+| Least leases held through a calm | **55,483 of 60,000** |
+| Requests that were neither granted nor busy | **287 to 636 in each calm** after the first. Most were skipped, as hosts that had been reset needlessly stayed down. |
+| The daemons' mean memory, KiB | **6,498 to 7,203** |
+| The busy ones' | **8,989 to 9,558** |
+| p50 in the calms | 8 to 18 ms in nine, and **0.9 to 13 s in four** |
+
+| Resets | When | Cause |
+| --- | --- | --- |
+| 13 | 29.3 to 30.4 s into an outage, within a minute of a slow array beside a missing or stale one | Their last renewals were 4 to 5 s old as it began, which fits the thin pulses of [Z1](../bugs/Z1.md). |
+| 3 | About 3 s after a stall had ended, or the daemon was back | The renewal took that long. |
+| 4 | On a cut from one disk, while another was empty | The repair had not begun 38 s after it was asked for, as one of the other two was slow for 26 s. The host that ran it was then cut off: [K107](../bugs/K107.md). |
+
+Between 50 s and 1,000 s, two idle daemons' live heaps grew by 0.4 and 1.1 MiB. Part was blocks that stop at one for each 32 host IDs, and part was buffers of reads under way.
