@@ -1,10 +1,9 @@
 # C1. While a disk is down, one bad record of an ID that has no verdict holds up every acquire
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc`
+- **Test:** `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire`, `BadRecordsOfTheDead.DelayNoFailoverAndHoldUpNoUnmappedLease`, `BadRecordsOfTheDead.HideNoLastGrant` in `tools/sim/stories/dead_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc`
 - **Found by:** CI
-- **Known issue:** While only a bare majority of the disks answers, a bad sector in the record of a host that has just died holds up every acquire. The refusal names the ID. Bring a disk back.
 
 ## How it showed
 
@@ -18,9 +17,15 @@ The first story waited for 10 minutes in vain with each of 12 seeds, with `defau
 `is_harmless` passes over a record that too few disks prove only if its ID's newest epoch has a verdict. `heard_of` counts a disk towards a verdict only if the record
 is intact there, since the verdict says how high a generation the record may hide. Each waits for the other, and nobody is left to write the record again.
 
-## Options
+## Fix
 
-An ID whose holder never pulsed has granted nothing in that epoch, so its verdict now needs no record. That closes the case that CI met.
+An ID whose holder never pulsed has granted nothing in that epoch, so its verdict needs no record. That closes the case that CI met.
 
-For a dead host, the generation could be bounded by the clock. But that host's clock may have leapt since its last pulse, so this would risk a lower generation to end a wait. A host could be made to pulse after each leap before it grants, which release 0.4 does not do.
-That was not built. The record would then count as hidden, so each grant would wait for a drain check of the missing disk, and leases with default image disks would gain nothing.
+For a dead host, the judge reads the area on the disk whose record is bad, since every claim is written there too. If nothing in it is newer than the good record, that record lacks no grant, and the failover is on time.
+Otherwise the verdict names a generation above all in the area. The record then counts as hidden, so each grant waits for a drain check of its image disks.
+
+A bound from the clock was the other option. It would have hidden the record every time, and the dead host's clock may have leapt.
+
+## Cost
+
+None. Acquires still wait for the verdict: [R241](R241.md).

@@ -33,4 +33,4 @@ It rests on what the host wrote, and not on what a bad slot shows, so the two wa
 
 ## Cost
 
-Such a failover takes 51 s. Two bad slots in one ring of a bare majority still give no verdict, and nor does a bad record ([C1](C1.md)).
+Such a failover takes 51 s. Two bad slots in one ring of a bare majority still give no verdict.

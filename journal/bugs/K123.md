@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem` in `tools/sim/stories/missing_arrays_test.cc`
+- **Test:** `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** If one array is down, a second loses its last writes, and a holder dies that joined, or lost its path to the third, within the lost time, its last write to the first can land after the next grant. Restore no disk while another is down.
+- **Known issue:** If one array is down and a second loses all trace of a dead holder's grant, its last write to the first can land after the next grant of a lease that names no image disks. Name them for each lease, as `tenure doctor` demands.
 
 ## How it showed
 
@@ -16,11 +16,11 @@ Since [K17](K17.md), grants do not wait for an array that is down for every host
 
 ## Fix
 
-A missing array is no longer passed over if a dead host that has not been drained for needed it for its majority, as its last pulse says. The second story showed a late write without that.
+A lease that names the missing array now always waits for it, as it did before K17. So the eased story passes as it first was. Any other lease waits if a dead host needed that array for its majority, as its last pulse says.
 
-What is left is a holder whose lack of the third array is itself among the lost writes. If another host lost a pulse too, the disk is caught and nothing is granted. Otherwise the disks read as after a plain restart, which is the first story.
-Only undoing K17 would cover that. Any restart of a second array would then stop every lease with default image disks until the first is back, against promises A2 and A11.
+What is left is a lease that names no image disks, whose holder joined or lost its third path within the lost writes. If another host lost a pulse too, the disk is caught and nothing is granted.
+Otherwise the disks read as after a plain restart beside a dead array. There the image may be on a sound array, and the brief wants its lease to move. As in [P3](P3.md), only the request can tell the two apart.
 
 ## Cost
 
-After such a death and a restart of a second array, leases that have the missing one among their image disks wait until it is back, or is declared gone.
+While an array is down, a host that trusts the others blind grants no lease that names it, even a new one. That lasts until it is back or is declared gone. Such a lease's image is out of reach anyway.

@@ -1,12 +1,11 @@
 # R940. On long timers, an autostart gives up before a host with no running peer has joined
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py`
 - **Found by:** a check of the waits after the fix of [S1](S1.md)
-- **Known issue:** With a fence time of over about 2 minutes, libvirt's autostart can fail on a host that boots while no other runs. Start the guest with `virsh start` once the host has joined.
 
-**This is a regression,** from S1's fix.
+It was a regression from S1's fix.
 
 ## How it showed
 
@@ -20,7 +19,7 @@ The test passes with the daemon of release 0.4, with `patient` timers, and with 
 
 ## Fix
 
-None was tried. `is_rebooting` could add the fence time to its wait for a join, as it does for the leases of the last boot.
+The wait for a join is now a fence time and a drain longer, as the daemon reports them.
 
 ## Cost
 

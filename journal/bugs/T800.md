@@ -1,10 +1,10 @@
-# T800. A newcomer waits too little on disks that were restored to before the timers grew
+# T800. A machine that has not heard of longer timers waits too little on disks from before them
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `OlderCopies.OfShorterTimersGiveNoSecondHolder` in `tools/sim/open_bugs/first_hosts_test.cc`
+- **Test:** `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc`
 - **Found by:** a tester of the fix of [S1](S1.md), who wrote none of the code
-- **Known issue:** If most disks are restored under a running holder to before `tenure timers set` lengthened the timers, a host that starts then can be granted its lease. Stop every host first, and run `tenure maintain` before they start again.
+- **Known issue:** If most disks are restored under a running holder to before its timers grew, a machine that has not run since they did can be granted its lease. Stop every host first, and run `tenure maintain` before they start again.
 
 ## How it showed
 
@@ -16,8 +16,13 @@ Only the disks tell a newcomer how long a host can run. The copies read as hones
 
 ## Fix
 
-None was tried. Each machine could keep the longest span that it has heard of in a local file, which would cover all but a new one.
+Each machine now notes the timer setting in its state folder. If the disks show an older and shorter one when it starts, that is a sign of a restore. It trusts no disk and gives no verdict until the longer time has passed.
+In the story it used to take the lease 38 s early, and now waits for the holder's reset.
+
+That attempt fails for a machine that is new, or has been off since the change, which is the tester's case. Take a second run in which the timers never changed, and the holder died as the copies were made.
+That machine has the same files and reads the same sectors in both runs, and in the second the brief wants the lease moved within about a minute. So it takes the lease by then in the first too.
+The holder cannot stop sooner, as it sees only the cut that its operator told it to ride out. Only a ban on ever lengthening the timers past a minute would close it.
 
 ## Cost
 
-None.
+A machine that had heard of a change which the disks never got waits the longer time once, if no peer runs.

@@ -32,10 +32,11 @@ class PulseNoter {
     for (; !clocks_.empty() && clocks_.front().first < *vitals.renewed; clocks_.pop_front())
       reached = clocks_.front().second;
     if (reached == 0) return rest();
+    const TimerSetting setting = vitals.setting;
     threads_.run(IoThreads::Turn::kFirst, [=, this, files = files_, cluster = *vitals.cluster] {
       // A daemon that has taken over from 0.4.0 has had no join at which to do so.
       std::ignore = files.remember(cluster);
-      files.note_renewal(cluster, reached);
+      files.note_renewal(cluster, reached, setting);
       return [this] { rest(); };
     });
   }

@@ -26,7 +26,9 @@ constexpr Duration kPatienceWithJoin = 90s;
 // once. A claim may be the one that this host has just given up. A share stays one while its
 // ended reader's writes are awaited.
 bool is_on_its_way_out(const Status& status) {
-  if (status.leases.empty()) return false;
+  // Nothing shows the holder while disks that have come back wait to be trusted.
+  if (status.leases.empty())
+    return std::ranges::count(status.disks, "unverified", &Status::Disk::state) > 0;
   const Status::Lease& seen = status.leases.front();
   const bool here = seen.holder && seen.holder->host_id == status.host_id;
   const bool has_exited =
@@ -36,17 +38,19 @@ bool is_on_its_way_out(const Status& status) {
          seen.is_free();
 }
 
-// A host that lost its power may join with another ID, and its old one lives for a fence time.
+// A host with no running peer takes a fence time to join. One that lost its power may join with
+// another ID, and its old one lives for as long.
 bool is_rebooting(const Status& status, Clock::duration waited) {
-  if (status.state == "joining") return waited < kPatienceWithJoin;
-  if (status.leases.empty() || !status.timers) return false;
+  const std::chrono::duration<double> wait(
+      status.timers ? status.timers->fence_s + status.timers->drain_s : 0);
+  if (waited >= kPatienceWithJoin + wait) return false;
+  if (status.state == "joining") return true;
+  if (status.leases.empty()) return false;
   const auto is_old_self = [&](const LeaseHolder& host) {
     return host.host_name == status.host_name && host.host_id != status.host_id;
   };
   const Status::Lease& seen = status.leases.front();
-  return (seen.holder ? is_old_self(*seen.holder)
-                      : std::ranges::any_of(seen.readers, is_old_self)) &&
-         waited < kPatienceWithJoin + std::chrono::duration<double>(status.timers->fence_s);
+  return seen.holder ? is_old_self(*seen.holder) : std::ranges::any_of(seen.readers, is_old_self);
 }
 
 // A saved guest's leases drain twice.

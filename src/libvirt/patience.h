@@ -16,9 +16,9 @@ Result<> check_not_cordoned(const Status& status);
 
 // Repeats `hold` for up to 30 s, while it fails for a lease whose holder has ended. So a guest that
 // runs elsewhere is refused soon, and one that has just ended is waited for. So is any reader on
-// another host. The first 90 s do not count while this host is joining: tenured is ready before it
-// has joined, and libvirtd tries to autostart a guest only once. Nor does a fence time more, while
-// this host's last boot has the lease. A long drain adds to the wait.
+// another host. A fence time and 90 s do not count while this host is joining, or its last boot has
+// the lease: tenured is ready before it has joined, and libvirtd tries to autostart a guest only
+// once. A long drain adds to the wait.
 Expected<> patiently(const std::function<Expected<>()>& hold);
 
 // libvirt asks only once, and kills a guest that is refused in a reboot or in post-copy. So for

@@ -30,6 +30,8 @@ constexpr Duration kPatienceWithLastEvent = 1s;
 constexpr Duration kStatusPatience = 3s;
 // While slow disks keep answering. The command gives up on the daemon after 15 s.
 constexpr Duration kStatusPatienceWithSlowDisks = 14s;
+// Running peers end a probation within this time, so a question about a lease waits for that.
+constexpr Duration kTimeToCheckIn = 4s;
 constexpr Duration kRepairPatience = 10s;
 constexpr Duration kAdmissionPatience = 2s;
 constexpr Duration kPausePatience = 3s;
@@ -93,6 +95,7 @@ class Node::Impl {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     vitals.timers = own_timers();
+    vitals.setting = disks_.setting();
     for (size_t place = 0; place < disks_.size(); ++place) {
       vitals.disks.push_back({disk_status(place), disks_[place].delay(),
                               !disks_[place].has_stray_writes(), disks_[place].traffic(),
@@ -233,6 +236,7 @@ class Node::Impl {
     if (auto known = co_await identify(disks_, config_.newest_seen, config_.last_renewal); !known)
       co_return known;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
+    disks_.recall(config_.last_setting(disks_.cluster()));
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
     make_parts();
@@ -361,6 +365,8 @@ class Node::Impl {
     return {status.address, DiskStatus::State::kDegraded, describe_own_drain(disks_)};
   }
 
+  bool has_served() const { return recovery_->probation().is_served(); }
+
   bool is_slowly_served() const {
     return disks_.is_majority(disks_.answering()) && (disks_.slow() & disks_.answering()).any();
   }
@@ -369,6 +375,10 @@ class Node::Impl {
                 StatusScope scope) {
     co_await scheduler_.yield();
     ClusterStatus status;
+    if (roster_ && (!leases.empty() || scheduler_.now() < reconnects_until_)) {
+      const auto is_settled = [this] { return has_served() || trouble_with(disks_); };
+      co_await disks_.changed().until(is_settled, scheduler_.now() + kTimeToCheckIn);
+    }
     // Only one at a time may take long, or their reads would crowd out the ballots.
     const auto self = std::make_shared<const Time>(scheduler_.now());
     const Wanted worth_waiting = [&] {
@@ -417,8 +427,14 @@ class Node::Impl {
       co_await member_->mirror().await_majority(member_->mirror().touch(),
                                                 scheduler_.now() + kStatusPatience / 3);
     for (;;) {
+      const bool was_served = has_served();
       const bool read =
           co_await read_hosts_and_leases(disks_, *roster_, *areas_, leases, scope, status);
+      if (read && !(was_served && has_served()) && scheduler_.defends("no-status-on-probation")) {
+        status.leases.clear();
+        status.problem = "this host cannot yet tell that the disks are not older copies" +
+                         describe_wait_for_trust(disks_);
+      }
       if ((read && status.problem.empty()) || scheduler_.now() >= reconnects_until_) co_return read;
       co_await scheduler_.sleep(kRestWhileReconnecting);
       status = {};

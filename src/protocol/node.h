@@ -32,9 +32,10 @@ struct NodeConfig {
   // The host guards real images, so it uses no disk that could be a snapshot, unless the cluster
   // allows those.
   bool demands_identities = false;
-  // These two may block, and are asked only before the watchdog is armed.
+  // These three may block, and are asked only before the watchdog is armed.
   ClusterMemory newest_seen = std::identity();
   LastRenewal last_renewal = never_renewed;
+  LastSetting last_setting = [](const Cluster&) { return TimerSetting(); };
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.

@@ -6,8 +6,8 @@
 
 namespace tenure {
 
-// The files behind a ClusterMemory and a LastRenewal: for each cluster, a copy of the newest header
-// seen, and a generation.
+// The files behind cluster_memory.h: for each cluster, a copy of the newest header seen, and a note
+// of the last renewal.
 class SeenClusters {
  public:
   explicit SeenClusters(const std::filesystem::path& state_dir) : folder_(state_dir) {}
@@ -18,10 +18,18 @@ class SeenClusters {
   Result<> remember(const Cluster& seen) const;
 
   Generation last_renewal(const Cluster& cluster) const;
+  TimerSetting last_setting(const Cluster& cluster) const;
   // It is not synced, and a failure is ignored: an older one is true too.
-  void note_renewal(const Cluster& cluster, Generation reached) const;
+  void note_renewal(const Cluster& cluster, Generation reached, const TimerSetting& setting) const;
 
  private:
+  struct Note {
+    Generation reached = 0;
+    ClusterId revision = 0;
+    TimerSetting setting;
+  };
+
+  Note last_note(const Cluster& cluster) const;
   std::filesystem::path file_of(const Cluster& cluster) const;
   Cluster recall(const Cluster& cluster) const;
 

@@ -1,7 +1,9 @@
 #include "protocol/core/verdicts.h"
 
 #include <algorithm>
+#include <map>
 
+#include "protocol/core/last_claims.h"
 #include "protocol/core/rings.h"
 #include "protocol/trust/check_ins.h"
 #include "protocol/trust/vouching.h"
@@ -40,15 +42,18 @@ DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Re
   return rings_short_of_a_slot(reading, disks.layout(), id) & disks.settled(earlier);
 }
 
-// The verdict tells what the record holds, in case that is lost later, so it must be read too.
 DiskSet heard_of(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
-  const DiskSet rings =
-      whole_rings(reading, disks.layout(), id) | silent_but_for_a_slot(disks, roster, reading, id);
+  return whole_rings(reading, disks.layout(), id) |
+         silent_but_for_a_slot(disks, roster, reading, id);
+}
+
+// The verdict tells what the record holds, in case that is lost later, so it must be read too.
+DiskSet records_read(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
   DiskSet has_told = reading.intact(disks.layout().record(id));
   // A claimant that has sent no pulse has granted nothing.
   if (roster.pulse(id).stamp.epoch < roster.renewals(id).epoch())
     has_told |= whole_rings(reading, disks.layout(), id);
-  return rings & has_told;
+  return has_told;
 }
 
 // Silence counts only if a majority shows it, in a read that started after the deadline.
@@ -80,8 +85,9 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.note_expiry(reading.answered());
 }
 
-bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
-  const DiskSet heard = heard_of(disks, roster, reading, id);
+bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id,
+                  DiskSet among) {
+  const DiskSet heard = heard_of(disks, roster, reading, id) & among;
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
          is_conclusive(disks, reading, heard) &&
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
@@ -138,14 +144,23 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   // A reading that began too early for a verdict must not hold up the one that can give it.
   std::vector<HostId> due;
   std::ranges::copy_if(ids, std::back_inserter(due), is_due);
+  std::map<HostId, LastClaims> claims;
+  for (const HostId id : due) {
+    const DiskSet heard = heard_of(disks, roster, reading, id);
+    const DiskSet told = records_read(disks, roster, reading, id);
+    if (is_conclusive(disks, reading, heard) && !is_conclusive(disks, reading, heard & told) &&
+        disks.scheduler().defends("an-area-stands-in-for-a-bad-record"))
+      claims[id] = co_await read_last_claims(disks, roster, id, heard & ~told);
+  }
   co_await hear_other_witnesses(disks, roster, reading.answered(), due);
   if (!disks.is_everything(reading.answered()) && !roster.knows_the_longest_span())
     co_await roster.read(disks.layout().table(), {From::kAll, Lane::kUrgent});
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     if (!may_lack_last_pulses(disks, reading)) look_for_expiry(disks, roster, reading, id);
-    if (proves_reset(disks, roster, reading, id))
-      roster.retire(id, highest_saved(disks, roster, reading, id));
+    const DiskSet told = records_read(disks, roster, reading, id) | claims[id].told;
+    if (proves_reset(disks, roster, reading, id, told))
+      roster.retire(id, std::max(highest_saved(disks, roster, reading, id), claims[id].highest));
   }
 }
 

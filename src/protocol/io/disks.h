@@ -31,13 +31,21 @@ class Disks {
   Span claim_span() const { return cluster_.timers.claim_span(); }
   // No host's span is longer, so a wait for hosts that may be unseen goes by this. It can rise with
   // any read of the roster: look again after the read that ends the wait.
-  Span longest_span() const { return at_least_a_claims(setting_.awaited); }
+  Span longest_span() const {
+    return at_least_a_claims((have_forgotten_a_span() ? recalled_ : setting_).awaited);
+  }
   // In that time each host renews, or is reset and its writes have had time to end.
   Duration time_to_settle() const { return longest_span().fence_with_drift() + timers().drain; }
   // The span with that fence time, or a claim's if that is longer.
   Span at_least_a_claims(Duration fence) const;
   const TimerSetting& setting() const { return setting_; }
   void adopt(const TimerSetting& setting);
+  // For one that this machine heard of before it started. Restored disks may show a shorter one.
+  void recall(const TimerSetting& setting) { recalled_ = setting; }
+  bool have_forgotten_a_span() const {
+    return recalled_ > setting_ && recalled_.awaited > setting_.awaited &&
+           scheduler_.defends("a-machine-recalls-the-longest-span");
+  }
 
   size_t size() const { return links_.size(); }
   size_t majority() const { return majority_of(size()); }
@@ -189,6 +197,7 @@ class Disks {
   std::deque<Link> links_;
   Cluster cluster_;
   TimerSetting setting_;
+  TimerSetting recalled_;
   Timers timers_{};
   uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;

@@ -162,6 +162,7 @@ void Probation::begin(Sign sign, Time since) {
 
 void Probation::on_change() {
   note();
+  if (is_served()) disks_.recall({});
   // A newcomer needs trust to join, and abstains from ballots by itself.
   disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
   disks_.set_was_briefly_away(was_brief_);
@@ -181,6 +182,7 @@ Task<> Probation::serve() {
   Tasks finding_out;
   if (is_open_) {
     if (since_ == kNever) since_ = last_connected(disks_.all());
+    saw_a_sign_ = saw_a_sign_ || disks_.have_forgotten_a_span();
     on_change();
     list_the_shown();
     pioneer_ = roster_.board().marks().pioneer;

@@ -15,7 +15,8 @@ namespace tenure {
 //
 // - when it starts, as old copies look just as the disks would after a power loss;
 // - on a *sign* of a restore: most disks have broken their connections, or have been caught losing
-//   writes. A quick restart of the daemon is a sign only if there is one disk.
+//   writes, or lack longer timers that this machine has heard of. A quick restart of the daemon is
+//   a sign only if there is one disk.
 //
 // Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
 // audits and vouchers say. The first of these ends it:

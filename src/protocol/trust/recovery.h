@@ -17,7 +17,7 @@ namespace tenure {
 // disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
 // Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
 // the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
-// It does not wait for a disk that is down for everyone.
+// Only a lease that names it waits for a disk that is down for everyone.
 class Recovery {
  public:
   Recovery(Disks& disks, Roster& roster, Notebook& notebook);

@@ -24,17 +24,6 @@ class OlderCopies : public testing::Test {
   std::vector<Storage> copies;
 };
 
-// T800.
-TEST_F(OlderCopies, OfShorterTimersGiveNoSecondHolder) {
-  cluster.kill_host(kRival);
-  cluster.wait(1min);
-  take_copies();
-  cluster.clients(kHolder).set_timers(70s, [](auto) {});
-  cluster.wait(2min);
-  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
-  expect_the_holder_to_be_outlasted();
-}
-
 // T801.
 TEST_F(OlderCopies, HideNoHostThatIgnoredTheHeadStart) {
   for (const HostNumber host : {kHolder, kRival}) cluster.kill_host(host);

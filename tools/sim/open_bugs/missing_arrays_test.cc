@@ -1,6 +1,6 @@
 // One array is down for every host.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/forgotten_holder.h"
 
 namespace tenure::sim {
 namespace {
@@ -13,18 +13,9 @@ TEST(MissingArray, KeepsNoHostFromTheFirstIdBehindAGate) {
   EXPECT_TRUE(cluster.joins(kHolder, 10min));
 }
 
-// K123. B restarts, and so may have lost the claim of a dead host whose last write is queued at A.
-TEST(BlindFleet, GrantsNothingThatNamesTheMissingArrayUntilItIsBack) {
-  Stage cluster;
-  cluster.wait(1min);
-  cluster.kill_disk(kA);
-  cluster.crash_disk(kB, 1ms, 100ms);
-  cluster.wait(1min);
-  EXPECT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
-  EXPECT_THAT(cluster.acquire(kHolder, image_on(kA)).reason,
-              HasSubstr("could not compare every disk"));
-  cluster.start_disk(kA);
-  EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 10s), granted());
+// K123.
+TEST(MissingArrays, AreDrainedForAForgottenHolderOfAnUnmappedLease) {
+  expect_a_forgotten_holders_write_to_be_awaited(false);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // When a grant waits for an array that is away.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/forgotten_holder.h"
 
 namespace tenure::sim {
 namespace {
@@ -43,6 +43,25 @@ TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
   // Now it does need the fourth.
   cluster.kill_disk(kC);
   EXPECT_THAT(ask("last", kFailover + 3s), granted());
+}
+
+// K123. B restarts, and so may have lost the claim of a dead host whose last write is queued at A.
+TEST(MissingArrays, KeepABlindFleetFromGrantingWhatNamesThem) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.kill_disk(kA);
+  cluster.crash_disk(kB, 1ms, 100ms);
+  cluster.wait(1min);
+  EXPECT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+  EXPECT_THAT(cluster.acquire(kHolder, image_on(kA)).reason,
+              HasSubstr("could not compare every disk"));
+  cluster.start_disk(kA);
+  EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 10s), granted());
+}
+
+// K123.
+TEST(MissingArrays, AreDrainedForAForgottenHolderIfTheLeaseNamesThem) {
+  expect_a_forgotten_holders_write_to_be_awaited(true);
 }
 
 }  // namespace
