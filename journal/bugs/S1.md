@@ -17,7 +17,7 @@ The rival reads what it would in a cluster that has just been formatted, where t
 
 A host claims no ID until a peer that votes has renewed twice, or a fence time has passed, whatever the disks show. [The first join](../the-first-join.md) has the design.
 
-Two cases remain: copies from before the timers grew ([T800](T800.md)), and a host of release 0.4 on a new format ([T801](T801.md)).
+One case remains: copies from before the timers grew ([T800](T800.md)). A host of release 0.4 is kept off a new format ([T801](T801.md)).
 
 A host that took an offer and died still leaves no trace if every disk loses that. No wait helps there, as in [H19](H19.md).
 

@@ -1,10 +1,9 @@
 # T801. A host of release 0.4 joins during the head start
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `OlderCopies.HideNoHostThatIgnoredTheHeadStart` in `tools/sim/open_bugs/first_hosts_test.cc`
+- **Test:** `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` in `tools/sim/stories/levels_test.cc`
 - **Found by:** a tester of the fix of [S1](S1.md), who wrote none of the code
-- **Known issue:** If a host of release 0.4 joins a new cluster, and every disk is restored within a fence time of the format, the first upgraded host can be granted its lease. Upgrade every host before you format or maintain.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ The head start rests on every other host's waiting a fence time. One that does n
 
 ## Fix
 
-None was tried. Dropping the head start would close it, and so would a feature level that keeps old hosts out.
+`tenure format` and `tenure maintain`, which give the head start, now write feature level 1. Release 0.4 refuses such disks. Those that it formatted itself stay at level 0, so a rolling upgrade still works.
 
 ## Cost
 
-None.
+After the first format or maintenance with this release, no host can go back to 0.4.

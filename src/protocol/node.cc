@@ -502,10 +502,17 @@ class Node::Impl {
     done(std::move(result));
   }
 
+  Task<> hasten_the_join() {
+    co_await disks_.changed().until([this] { return recovery_.has_value(); });
+    co_await recovery_->probation().ask_stranded_peers();
+  }
+
   Task<> repair(size_t disk, bool vacated, Wanted wanted, std::function<void(Chore<>)> done) {
     const Change adopt = [&] {
       return adopt_disk(disks_, *roster_, *areas_, disk, vacated, wanted);
     };
+    Tasks hastening;
+    if (!member_) hastening.spawn(hasten_the_join());
     Chore<> result = co_await change_disk(disk, adopt, "the repair");
     if (result) {
       chronicle_.record({"disk", "", fmt::format("disk {} was replaced or repaired", disk)});

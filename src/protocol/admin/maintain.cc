@@ -297,6 +297,7 @@ class Maintenance {
     Cluster& next = result_.cluster = last;
     next.id = scheduler_.random();
     ++next.revision;
+    next.level = kFeatureLevel;
     last_floor_ = last.floor;
     if (Result<> counted = plan_disks(); !counted) return counted;
     next.allows_no_wwid = options_.allows_no_wwid.value_or(next.allows_no_wwid);

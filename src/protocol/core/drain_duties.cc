@@ -89,8 +89,9 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
     if (!first) first = std::move(obstacle);
   }
   if (first) return first;
-  const DiskSet undrained = drain_for_the_unknown(
-      disks_, roster_, bid, wanted, bid.stage >= Bid::Stage::kClaiming ? bid.sight.read_at : kNever);
+  const DiskSet undrained =
+      drain_for_the_unknown(disks_, roster_, bid, wanted,
+                            bid.stage >= Bid::Stage::kClaiming ? bid.sight.read_at : kNever);
   if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,

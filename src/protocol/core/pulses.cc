@@ -331,6 +331,7 @@ Task<> Pulses::write(size_t place, Write write) {
   const Duration earned_fence = earned_fence_;
   pulse.vouches = link.standing().voucher() != Voucher::kNone;
   pulse.vouches_fully = link.standing().voucher() == Voucher::kFull;
+  pulse.has_served = pulse.votes;
   pulse.votes = pulse.votes && disks_.is_majority(disks_.trusted());
   pulse.has_settled =
       disks_.settled(scheduler_.now())[place] || disks_.settled_for_peers(scheduler_.now())[place];

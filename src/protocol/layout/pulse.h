@@ -23,6 +23,7 @@ struct Pulse {
   std::array<uint8_t, kMaxDisks> lags{};
   bool vouches = false;        // For the disk that it is on: see Vouching.
   bool vouches_fully = false;  // That word stems from a comparison of every disk.
+  bool has_served = false;     // Its host is past its probation, even if it trusts no majority.
   bool has_settled = false;    // It has not broken every connection for a fence time.
   DiskSet disowned;  // Its host's disks in these places are not its peers': see Divergence.
   // Unset in a daemon's first pulse.

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "protocol/core/wall_floor.h"
 #include "protocol/trust/check_ins.h"
+#include "protocol/trust/stranded_peers.h"
 #include "protocol/trust/voters.h"
 
 namespace tenure {
@@ -202,6 +203,7 @@ Task<> Probation::listen_for_a_voter() {
     if (source_.own_id() == 0 && scheduler_.defends("a-pioneer-says-where-it-is"))
       co_await voters.find_the_pioneer();
     const std::optional<DiskSet> owed = co_await voters.look(listens_to_the_first());
+    if (source_.own_id() == 0 && !is_served()) voters.name_a_survivor();
     const Time now = scheduler_.now();
     // A peer that votes on disks that have been caught has yet to hear of that.
     if (owed && !(disks_.is_majority(caught()) && scheduler_.defends("no-word-on-caught-disks")))
@@ -215,6 +217,20 @@ Task<> Probation::listen_for_a_voter() {
         std::max(timers.renew / kLooksPerRenewal, std::min((now - began) / 4, longest));
     co_await scheduler_.sleep_until(std::min(now + rest, now < reset_by() ? reset_by() : kNever));
   }
+}
+
+// A summons would disturb a running peer's own repair, so such a peer gets its time to be heard.
+Task<> Probation::ask_stranded_peers() {
+  co_await disks_.changed().until(
+      [this] { return since_ != kNever && (disks_.reached() & ~disks_.usable()).any(); });
+  const auto is_needless = [this] { return is_served(); };
+  if (co_await disks_.changed().until(is_needless, since_ + 5 * disks_.timers().renew / 2))
+    co_return;
+  const auto hear = [this]() -> Task<> {
+    const DiskSet owed = co_await await_word_of_stranded_peers(disks_, roster_);
+    if (!disks_.is_majority(caught())) take_word(owed);
+  };
+  co_await unless(disks_.changed(), is_needless, hear());
 }
 
 void Probation::take_word(DiskSet owed) {

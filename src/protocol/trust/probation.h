@@ -21,7 +21,7 @@ namespace tenure {
 // Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
 // audits and vouchers say. The first of these ends it:
 //
-// - A peer that votes has renewed twice.
+// - A peer that votes has renewed twice, or peers that cannot renew vouch for most disks.
 // - Every host is accounted for: it has checked in, left, or been found dead. That will not do if
 //   the copies may lack whole hosts, as a newcomer's may, unless it has the head start.
 // - A fence time has passed, so each host has renewed or has been reset.
@@ -57,6 +57,8 @@ class Probation {
   bool forbids_a_claim() const {
     return !is_served() && scheduler_.defends("no-claim-on-probation");
   }
+  // For a newcomer that is asked to repair a disk: see stranded_peers.h.
+  Task<> ask_stranded_peers();
   // For the drain checks that this host owes by its own findings.
   Task<> await_quick_drains() const;
 

@@ -25,6 +25,7 @@ class Recovery {
   // Call one of these once: see Probation.
   void start(TakeHeadStart take_head_start) { probation_.start(std::move(take_head_start)); }
   void resume(Time renewed);
+  Probation& probation() { return probation_; }
   const Probation& probation() const { return probation_; }
 
   // The first hosts in rank audit before the others, who can then take their word.

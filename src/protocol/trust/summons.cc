@@ -15,17 +15,23 @@ Summons::Summons(Disks& disks, Roster& roster, size_t place)
 
 void Summons::post() { roster_.board().post(Marks{.summons = number_}); }
 
-bool Summons::is_answered(const Reading& rings, HostId id) const {
+std::vector<std::pair<size_t, Pulse>> Summons::answers(const Reading& rings, HostId id) const {
+  std::vector<std::pair<size_t, Pulse>> found;
   for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
     const SectorNo sector = disks_.layout().pulse(id, slot);
     for (const size_t place : places_in(rings.intact(sector))) {
       const Pulse pulse = decode_pulse(rings.copy(place, sector));
-      if (pulse.word.summons == number_ && pulse.word.unusable[place_] &&
-          pulse.stamp.epoch == roster_.record(id).stamp.epoch)
-        return true;
+      if (pulse.word.summons == number_ && pulse.stamp.epoch == roster_.record(id).stamp.epoch)
+        found.emplace_back(place, pulse);
     }
   }
-  return false;
+  return found;
+}
+
+bool Summons::is_answered(const Reading& rings, HostId id) const {
+  return std::ranges::any_of(answers(rings, id), [this](const auto& answer) {
+    return answer.second.word.unusable.test(place_);
+  });
 }
 
 Task<> answer_summonses(Disks& disks, Roster& roster, Pulses& pulses) {

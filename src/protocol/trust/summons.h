@@ -11,10 +11,12 @@ namespace tenure {
 
 class Summons {
  public:
-  Summons(Disks& disks, Roster& roster, size_t place);
+  Summons(Disks& disks, Roster& roster, size_t place = 0);
 
   // Any other host's write of the marks can wipe it out, so call this until all have answered.
   void post();
+  // The pulses that the host has written since the first post, each with the disk that it is on.
+  std::vector<std::pair<size_t, Pulse>> answers(const Reading& rings, HostId id) const;
   // Whether that host's ring says that it has found the disk unusable since the first post.
   bool is_answered(const Reading& rings, HostId id) const;
 

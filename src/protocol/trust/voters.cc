@@ -26,6 +26,25 @@ Task<> Voters::find_the_pioneer() {
     pioneers_.push_back(id);
 }
 
+// Each of a large fleet's newcomers listens to a few IDs, so most would miss a lone survivor.
+void Voters::name_a_survivor() {
+  const auto has_risen = [this](HostId id) {
+    return std::any_of(rises_.lower_bound({id, 0}), rises_.lower_bound({id + 1, 0}),
+                       [](const auto& one) { return one.second.count > 0; });
+  };
+  const auto survivor = std::ranges::find_if(
+      watched_, [&](HostId id) { return has_risen(id) && roster_.pulse(id).votes; });
+  if (!disks_.layout().has_cache() || survivor == watched_.end() || disks_.slow().any() ||
+      scheduler_.now() < began_ + 5 * disks_.timers().renew / 4 ||
+      std::ranges::any_of(pioneers_, has_risen) ||
+      2 * std::ranges::count_if(watched_, has_risen) > std::ssize(watched_) ||
+      std::exchange(has_named_one_, true) || !scheduler_.defends("a-newcomer-names-a-survivor"))
+    return;
+  Marks marks;
+  marks.set_pioneer(*survivor, roster_.clock().next());
+  roster_.board().post(marks);
+}
+
 Task<std::optional<DiskSet>> Voters::look(bool at_the_first) {
   // Hosts that died just before this one started look no older than the rest until then. A large
   // fleet with a cache could not afford this read.

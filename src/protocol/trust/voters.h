@@ -19,6 +19,8 @@ class Voters {
   Task<std::optional<DiskSet>> look(bool at_the_first);
   // Later looks take in the host that the marks name, which may have joined since any audit.
   Task<> find_the_pioneer();
+  // Names a running peer there, if that host and most others that were looked at are silent.
+  void name_a_survivor();
 
   static bool is_first(const Roster& roster, HostId id);
   // As a fleet boots, each host knows of only a few of the others.
@@ -34,6 +36,8 @@ class Voters {
   Scheduler& scheduler_ = disks_.scheduler();
   std::vector<HostId> watched_;
   std::vector<HostId> pioneers_;
+  const Time began_ = scheduler_.now();
+  bool has_named_one_ = false;
   Time turn_ends_ = kLongAgo;
   size_t turns_ = 0;
   int looks_left_ = 0;

@@ -27,7 +27,6 @@ TEST(BadRecords, OfAHostThatHasJustDiedHoldUpNoAcquire) {
   EXPECT_THAT(cluster.acquire(kRival, "vm", 5min), granted());
 }
 
-
 TEST_F(BadRecordsOfTheDead, DelayNoFailoverAndHoldUpNoUnmappedLease) {
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
   cluster.wait(1min);
@@ -40,7 +39,8 @@ TEST_F(BadRecordsOfTheDead, DelayNoFailoverAndHoldUpNoUnmappedLease) {
 TEST_F(BadRecordsOfTheDead, HideNoLastGrant) {
   cluster.wait(1min);
   const Layout layout = cluster.layout();
-  cluster.hold_up(kHolder, Range::between(layout.pulse(1, 0), layout.pulse(1, Layout::kPulseSlots)));
+  cluster.hold_up(kHolder,
+                  Range::between(layout.pulse(1, 0), layout.pulse(1, Layout::kPulseSlots)));
   cluster.hide(kHolder, {kB});
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 5s), granted());
   strike();

@@ -120,5 +120,33 @@ TEST(FirstHosts, WaitOneFenceTimeTogetherWithNoHeadStart) {
   EXPECT_TRUE(cluster.start_all(5s));
 }
 
+// R222.
+TEST(LoneSurvivors, AreSoonHeardByALargeFleetWithACache) {
+  constexpr HostNumber kHosts = 270;
+  World world({.hosts = 1000});
+  Story cluster(world);
+  for (HostNumber host = 0; host < kHosts; ++host) world.start(host);
+  ASSERT_TRUE(world.run_until([&] { return world.members().size() == kHosts; }, 1min));
+  cluster.wait(3s);
+  for (HostNumber host = 1; host < kHosts; ++host) {
+    cluster.kill_host(host);
+    world.start(host);
+  }
+  cluster.wait(8s);
+  EXPECT_EQ(world.members().size(), kHosts);
+}
+
+// T702.
+TEST(LoneNewcomer, IsGrantedOnTimeAfterAPowerLossWithAnArrayDown) {
+  Stage cluster;
+  cluster.kill_disk(kA);
+  cluster.wait(2min);
+  for (const HostNumber host : {kHolder, kWitness}) cluster.kill_host(host);
+  cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
+  const Instant started = cluster.now();
+  ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 2min), granted());
+  EXPECT_LT(to_seconds(cluster.now() - started), to_seconds(kFailover));
+}
+
 }  // namespace
 }  // namespace tenure::sim

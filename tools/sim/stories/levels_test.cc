@@ -72,5 +72,18 @@ TEST(Levels, AndTheEndOfAHeaderThatTheyMend) {
   EXPECT_EQ(cluster.headers(kA)->back(), 77);
 }
 
+// T801. Release 0.4 has level 0, and would join beside the host that has the head start.
+TEST(Levels, OfANewRevisionKeepOutHostsThatDoNotWait) {
+  LaterRelease cluster;
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    Label label = cluster.label(disk);
+    EXPECT_GT(std::exchange(label.cluster.level, 0), 0);
+    cluster.contents(disk).write(Layout::kHeaders.first, *encode_headers(label).data);
+  }
+  ASSERT_TRUE(Maintainer(cluster.world, kWitness, {}).await());
+  for (const DiskNumber disk : {kA, kB, kC}) EXPECT_GT(cluster.label(disk).cluster.level, 0);
+}
+
 }  // namespace
 }  // namespace tenure::sim
