@@ -594,3 +594,9 @@ None of these could fail a run. See [K126](bugs/K126.md).
 | O10 | The long backlog is now a story. The short one still runs on real hosts. |
 | T501 | `test_slowest_status.py` is deleted, and its story stays. |
 | R920 | The black-box test loses its last mark, and accepts the same one line as before. Its story stays. |
+## Status on probation, and the head start
+
+| Change | Why |
+| --- | --- |
+| `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder` expects a lone newcomer to list no lease, where it expected one with no holder | To call it free was [R240](bugs/R240.md). |
+| `OlderCopies.HideNoHostThatIgnoredTheHeadStart` gave way to `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` | Such a host is now refused: [T801](bugs/T801.md). |

@@ -26,4 +26,4 @@ At first each waiting host gave verdicts and checked their drains, as nobody had
 
 After a power loss, the last of 300 simulated hosts joins about 3 s later than before. With two arrays at 450 ms, the last of 20 takes 66 s in place of 55.
 
-If a disk that its peers need is lost in a host's first two renewals, it cannot repair it before they are reset: [R223](bugs/R223.md). That was so already if the disk was lost before it started.
+A newcomer whose peers have lost their majority hears no renewal. For a repair it asks them instead: [R223](bugs/R223.md), which leaves [R242](bugs/R242.md).

@@ -21,4 +21,4 @@ The first fix let a newcomer bid for the lease of repairs during its probation. 
 
 ## Cost
 
-A host can repair only from two renewals after its start. A repair that is asked for sooner is held: [R223](R223.md).
+A host can repair only from two renewals after its start. A repair that is asked for sooner is held until then: see [R223](R223.md).

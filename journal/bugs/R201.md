@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`
+- **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc`
 - **Found by:** the fix of [Z10](Z10.md)
 - **Known issue:** If a host dies while an array takes seconds to answer, its leases move about that many seconds late.
 

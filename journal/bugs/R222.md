@@ -1,10 +1,9 @@
 # R222. With a cache, hundreds of hosts that reboot are slow to find the few that did not
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `LoneSurvivors.AreSoonHeardByALargeFleetWithACache` in `tools/sim/open_bugs/first_hosts_test.cc`
+- **Test:** `LoneSurvivors.AreSoonHeardByALargeFleetWithACache`, `LoneSurvivors.LetAFewHostsWithACacheJoinInFiveSeconds` in `tools/sim/stories/first_hosts_test.cc`
 - **Found by:** the fix of [T805](T805.md)
-- **Known issue:** In a cluster formatted for over 960 hosts, if over 256 run and nearly all reboot at once, they can take as long to join as after a power loss. Fewer can take 8 s, where 5 are promised.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ Each newcomer listens to 16 IDs at a time, and the dead look no older than the l
 
 ## Fix
 
-None was tried. A second read of every pulse would cost each of 2,000 hosts over 1 MiB.
+A newcomer that sees one host renew among silent ones names it in the marks, as a pioneer names itself. The others read that sector already.
 
 ## Cost
 
-None.
+At most one write of the marks for each newcomer that finds such a host before the marks name one.

@@ -1,12 +1,11 @@
 # R223. A disk that is lost in a host's first two seconds cannot be repaired by it in time
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `EarlyRepairs.WaitForNoProbation` in `tools/sim/open_bugs/first_hosts_test.cc`
+- **Test:** `EarlyRepairs.WaitForNoProbation`, `EarlyRepairs.NeedAWordOnMostDisks` in `tools/sim/stories/early_repairs_test.cc`
 - **Found by:** the fix of [S1](S1.md)
-- **Known issue:** If a disk that every other host needs is lost within 2 s of a host's start, `tenure disk repair` there waits a fence time, and the others are reset. Mend lost paths promptly.
 
-**This is a regression,** and the price of S1's fix.
+It was a regression, and the price of S1's fix.
 
 ## How it showed
 
@@ -18,8 +17,10 @@ A repair takes a lease, so it needs an ID. The host claims none until a peer has
 
 ## Fix
 
-None was built. An early claim for a repair would reopen [Q1](Q1.md)'s free ID, and a repair with no lease could overlap another.
+A newcomer that is asked for a repair now posts a summons. Peers answer that on the disks that they still have, with no renewal. If those answers vouch for a majority, its probation ends.
+
+Where they cannot, the wait stays: [R242](R242.md).
 
 ## Cost
 
-None.
+One flag in each pulse.

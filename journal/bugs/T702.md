@@ -16,7 +16,8 @@ A host that lacks an array trusts the others only after a fence time and a drain
 
 ## Fix
 
-None was tried. A joiner could judge and drain while it waits for trust.
+A joiner that judged while it waited for trust had its verdicts after 37.2 s, but was still granted only after 41.4 s. That was undone. Its claim waits for a drain check that begins with blind trust, and it spends its first second waiting for the missing disk's label.
+Without that check it would still miss by the second. Safety forces the fence time itself.
 
 ## Cost
 

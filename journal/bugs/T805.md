@@ -15,8 +15,8 @@ On disks formatted for 1,000 hosts, 11 of 12 rebooted. The last joined after 38.
 
 ## Fix
 
-It is left out only if the disks show over 256 hosts, which is [R222](R222.md).
+It is left out only if the disks show over 256 hosts. [R222](R222.md) covers those.
 
 ## Cost
 
-One more read for each such newcomer. Its join can take up to 8 s.
+One more read for each such newcomer.

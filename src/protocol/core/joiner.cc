@@ -129,9 +129,6 @@ Task<> Joiner::await_first_survey() {
     // Disks that were restored to different moments are unshared until the old hosts' verdicts.
     const bool unshared = disks_.where([this](size_t d) { return disks_[d].unshared(); }).any();
     if (unshared) co_await judge_due(disks_, roster_, roster_.ids());
-    // The dead hosts' drain checks can overlap the one that blind trust waits for.
-    if (!unshared && !is_held_back() && scheduler_.defends("a-joiner-judges-before-it-trusts"))
-      co_await judge_due(disks_, roster_, watched_);
     were_unshared = were_unshared || unshared;
   }
   if (were_unshared && scheduler_.defends("joiners-doubt-restored-pulses"))

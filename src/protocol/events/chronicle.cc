@@ -8,14 +8,16 @@ namespace {
 
 constexpr size_t kMostWaiting = 8192;  // More than a ring holds.
 constexpr size_t kMostRecentKeys = 256;
+constexpr uint64_t kNoPage = UINT64_MAX;
 constexpr Duration kBurstOfVerdicts = 1min;
 constexpr Duration kCountVerdictsFor = 2s;
 constexpr Duration kFirstRetry = 1s;
 constexpr Duration kLongestRetry = 1min;
 
-std::vector<EventPage> copies_in(const Reading& reading, const Cluster& cluster, SectorNo sector) {
+std::vector<EventPage> copies_in(const Reading& reading, const Cluster& cluster, SectorNo sector,
+                                 DiskSet ignored = {}) {
   std::vector<EventPage> pages;
-  for (const size_t place : places_in(reading.answered())) {
+  for (const size_t place : places_in(reading.answered() & ~ignored)) {
     if (auto page = decode_page(reading.copy(place, sector), cluster, sector))
       pages.push_back(std::move(*page));
   }
@@ -106,6 +108,7 @@ Task<> Chronicle::keep_up(size_t place) {
   Link& link = disks_[place];
   const SectorNo head = disks_.layout().event_head(log_->id);
   uint64_t session = 0;  // The one in which the disk took `saved_`.
+  uint64_t differs_from = kNoPage;
   for (Backoff backoff(disks_.scheduler(), kFirstRetry, kLongestRetry);;) {
     co_await disks_.changed().until([&] {
       return link.session() != 0 && (link.session() != session || saved_[place] != appended_) &&
@@ -115,9 +118,13 @@ Task<> Chronicle::keep_up(size_t place) {
     // A disk's head says which pages it has, since it is written after them.
     if (const Buffer old = co_await link.read(Range{head}, Lane::kHint)) {
       const auto has = decode_page(sector_at(*old, 0), disks_.cluster(), head);
+      std::optional<uint64_t> first = has ? has->number : 0;
+      if (has && began != session) first = co_await take_in_forgotten(place, *has);
+      differs_from = std::min(differs_from, first.value_or(kNoPage));
       const uint64_t appended = appended_;
-      if (co_await write(*log_, has ? has->number : 0, place)) {
+      if (first && co_await write(*log_, differs_from, place)) {
         session = began;
+        differs_from = kNoPage;
         saved_[place] = appended;
         disks_.changed().notify();
         backoff.reset();
@@ -126,6 +133,43 @@ Task<> Chronicle::keep_up(size_t place) {
     }
     co_await disks_.scheduler().sleep(backoff.next());
   }
+}
+
+// The disks that the log was loaded from may have forgotten events that only this one has. Appends
+// those, and returns the first page that differs there, or nothing if the disk could not be read.
+Task<std::optional<uint64_t>> Chronicle::take_in_forgotten(size_t place, EventPage head) {
+  const Cluster& cluster = disks_.cluster();
+  const Range ring = cluster.layout.event_ring(log_->id);
+  const auto begins = [](const EventPage& page, const EventPage& whole) {
+    return page.number == whole.number &&
+           std::ranges::mismatch(page.events, whole.events).in1 == page.events.end();
+  };
+  if (begins(head, log_->head)) co_return head.number;
+  const Buffer found = co_await disks_[place].read(ring, Lane::kHint);
+  if (!found) co_return std::nullopt;
+  if (log_->head.number > 0) co_await fetch_ring(*log_, DiskSet().set(place));
+
+  std::map<uint64_t, EventPage> ours{{log_->head.number, log_->head}};
+  for (const auto& [number, page] : log_->ring)
+    ours[number] = decode_page(sector_at(*page.data, 0));
+  std::map<uint64_t, EventPage> theirs{{head.number, head}};
+  for (SectorNo slot = ring.first; slot < ring.end(); ++slot) {
+    const auto page = decode_page(sector_at(*found, slot - ring.first), cluster, slot);
+    if (page && page->number < head.number) theirs[page->number] = *page;
+  }
+  const uint64_t oldest = log_->head.number - std::min<uint64_t>(log_->head.number, ring.count);
+  uint64_t first = head.number;
+  for (const auto& [number, page] : theirs) {
+    if (number < oldest || begins(page, ours[number])) continue;
+    first = std::min(first, number);
+    for (const Event& event : page.events) {
+      const auto has_it = [&](const auto& own) {
+        return std::ranges::count(own.second.events, event) > 0;
+      };
+      if (std::ranges::none_of(ours, has_it)) append(event);
+    }
+  }
+  co_return first;
 }
 
 void Chronicle::copy_idle_logs_to(size_t place, const Roster& roster) {
@@ -169,13 +213,13 @@ Task<Reading> Chronicle::read(Range range) {
   return tenure::read(disks_, range, options);
 }
 
-Task<> Chronicle::fetch_ring(Log& log) {
+Task<> Chronicle::fetch_ring(Log& log, DiskSet ignored) {
   const Range ring = disks_.layout().event_ring(log.id);
   const Range used{ring.first,
                    static_cast<uint32_t>(std::min<uint64_t>(ring.count, log.head.number))};
   const Reading reading = co_await read(used);
   for (SectorNo slot = used.first; slot < used.end(); ++slot) {
-    for (const EventPage& page : copies_in(reading, disks_.cluster(), slot)) {
+    for (const EventPage& page : copies_in(reading, disks_.cluster(), slot, ignored)) {
       if (page.number < log.head.number && log.head.number - page.number <= ring.count)
         log.ring.try_emplace(page.number, encode_page(page, disks_.cluster(), slot));
     }

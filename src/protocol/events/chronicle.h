@@ -39,10 +39,11 @@ class Chronicle {
   Task<> load();
   void append(const Event& event);
   Task<> keep_up(size_t place);
+  Task<std::optional<uint64_t>> take_in_forgotten(size_t place, EventPage head);
   Task<> keep_idle_logs_up(size_t place, const Roster& roster);
   Task<> copy_logs(size_t place, const Roster& roster);
   Task<Reading> read(Range range);
-  Task<> fetch_ring(Log& log);
+  Task<> fetch_ring(Log& log, DiskSet ignored = {});
   Task<bool> write(Log& log, uint64_t first_page, size_t place);
 
   Disks& disks_;

@@ -43,6 +43,7 @@ TEST_F(BadRecordsOfTheDead, HideNoLastGrant) {
                   Range::between(layout.pulse(1, 0), layout.pulse(1, Layout::kPulseSlots)));
   cluster.hide(kHolder, {kB});
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 5s), granted());
+  cluster.wait(100ms);  // No write that could mend the record is still in flight.
   strike();
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 1min), granted());
   EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 1min), testing::Not(granted()));

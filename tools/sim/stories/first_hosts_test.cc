@@ -136,16 +136,22 @@ TEST(LoneSurvivors, AreSoonHeardByALargeFleetWithACache) {
   EXPECT_EQ(world.members().size(), kHosts);
 }
 
-// T702.
-TEST(LoneNewcomer, IsGrantedOnTimeAfterAPowerLossWithAnArrayDown) {
-  Stage cluster;
-  cluster.kill_disk(kA);
-  cluster.wait(2min);
-  for (const HostNumber host : {kHolder, kWitness}) cluster.kill_host(host);
-  cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
-  const Instant started = cluster.now();
-  ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 2min), granted());
-  EXPECT_LT(to_seconds(cluster.now() - started), to_seconds(kFailover));
+// T805.
+TEST(LoneSurvivors, LetAFewHostsWithACacheJoinInFiveSeconds) {
+  for (const HostNumber hosts : {2, 12, 20}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      World world({.seed = seed, .hosts = 1000});
+      Story cluster(world);
+      for (HostNumber host = 0; host < hosts; ++host) world.start(host);
+      cluster.wait(45s);
+      for (HostNumber host = 1; host < hosts; ++host) {
+        cluster.kill_host(host);
+        world.start(host);
+      }
+      cluster.wait(5s);
+      EXPECT_EQ(world.members().size(), hosts) << seed;
+    }
+  }
 }
 
 }  // namespace

@@ -156,7 +156,7 @@ TEST(Verdicts, ANewcomerNeitherShowsNorWaitsForALongDeadHolder) {
   cluster.kill_host(kWitness);
   cluster.reboot(kRival);
   cluster.wait(1s);
-  EXPECT_FALSE(cluster.holder_of("other", kRival));
+  EXPECT_THAT(cluster.view(kRival, {"other"}).leases, testing::IsEmpty());
   EXPECT_THAT(cluster.acquire(kRival, "other", kFailover - 1s), granted());
 }
 
