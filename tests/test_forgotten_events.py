@@ -6,13 +6,13 @@ import pytest
 from onlooker import SECTOR, overwrite
 from small_cluster import eventually
 from test_events import events, join_as, on_one_disk, restart_guests, restarted, told
-from test_maintenance import leave
+from test_maintenance import QUICK, leave
 
 
 @pytest.mark.parametrize("count", [1, 20], ids=["in the head", "in the ring"])
 def test_an_heir_keeps_events_that_the_other_disks_forgot(cluster, count):
     guests = [f"guest-{number}" for number in range(count)]
-    cluster.format()
+    cluster.format(*QUICK)
     join_as(cluster, "peer", 2)
     first = join_as(cluster, "first", 1)
     copies = {name: cluster.start_of(name) for name in ("disk1", "disk2")}
