@@ -600,3 +600,9 @@ None of these could fail a run. See [K126](bugs/K126.md).
 | --- | --- |
 | `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder` expects a lone newcomer to list no lease, where it expected one with no holder | To call it free was [R240](bugs/R240.md). |
 | `OlderCopies.HideNoHostThatIgnoredTheHeadStart` gave way to `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` | Such a host is now refused: [T801](bugs/T801.md). |
+## Spare wills, reverts and huge pages
+
+- `Growth.AWillThatADiskDidNotFillIsListedWhileAnotherIsDown` keeps its host from the disk for good, and not for a minute. Since [R429](bugs/R429.md), a host that reaches the disk fills it, and the story asserts a blank.
+- `test_or_another_host_unless_the_base_gets_a_new_overlay` makes its revert with no reader last. Since [R423](bugs/R423.md), that revert takes the base, so no reader could follow.
+- The guest of `test_but_not_for_a_guest_that_used_none` now maps its memory, beside a `tenure-ha`. Before, it had the same set-up as `test_free_huge_pages_are_room`, and wanted the opposite.
+- The destination in `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` now has libvirtd's status of a migration, as a real one does. [V34](bugs/V34.md)'s fix goes by that.

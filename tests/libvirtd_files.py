@@ -71,8 +71,8 @@ def disk(path, extra=""):
 
 
 def as_domain(parts):
-    """All but an <os> are devices."""
-    firmware = "".join(part for part in parts if part.startswith("<os>"))
+    """All but an <os> or <metadata> are devices."""
+    firmware = "".join(part for part in parts if part.startswith(("<os>", "<metadata>")))
     return f"{firmware}<devices>{''.join(parts).replace(firmware, '')}</devices>"
 
 

@@ -73,6 +73,15 @@ def test_it_is_changing_from_before_the_first_call_until_after_the_last(vm):
     vm.await_published("second")
 
 
+def test_the_mark_of_a_revert_goes_though_the_guest_stays_paused(vm):
+    revert = vm.change("disks ")
+    vm.qemu.save("paused", reason="from snapshot")
+    revert.end()
+    eventually(lambda: vm.state() is None)
+    vm.qemu.save()
+    vm.await_published("first")
+
+
 def test_a_call_that_libvirtd_never_finished_keeps_it_so(vm):
     vm.change("disks ").end("")
     assert vm.libvirtd.hook("vm", "reconnect").returncode == 0

@@ -1,7 +1,10 @@
 """Pauses that nobody asked for. Such a guest must still come back if its host dies."""
 
+import signal
+
 import pytest
 from libvirtd_files import disk, guest_lease
+from sanlock_driver import Guest, resource
 from small_cluster import eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
@@ -62,13 +65,55 @@ def test_its_files_alias_stays_unlisted_through_that(hosts, filer, driver, path,
     assert len(before.keys() - lost(hosts[1]).keys()) == 1
 
 
+def stop_for(job, vm, driver):
+    vm.qemu.save("paused", job, reason="migration")
+    (guest := driver(vm.qemu)).pause()
+    eventually(lambda: own_lease(vm)["state"] == "offered")
+    return guest
+
+
+@pytest.mark.parametrize("job", ["migration out", "snapshot"])
+def test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives(hosts, vm, driver, tmp_path,
+                                                                   job):
+    stop_for(job, vm, driver)
+    assert is_listed_after_death(hosts, tmp_path)
+
+
+def test_but_no_longer(hosts, vm, driver, library, tmp_path):
+    state = stop_for("migration out", vm, driver).state
+    alpha, beta = hosts
+    (tmp_path / "witness").touch()
+    alpha.hold("witness", "--definition", tmp_path / "witness", "--wait", "30")
+    alpha.daemon.send_signal(signal.SIGSTOP)  # So it never sees that the offer is taken.
+    lockspace, name = guest_lease("vm").split("/")
+    own = resource(name, "/tenure/image-disk-0", lockspace=lockspace)
+    arrived = Guest(library, beta.socket, beta.cluster.start("sleep", "600"), [own], state)
+    arrived.resume()
+    arrived.destroy()
+    alpha.daemon.kill()
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    assert list(lost(beta)) == ["witness"]
+
+
+def test_one_that_is_suspended_has_no_definition_though_it_cannot_drain(cluster, vm, driver):
+    guest = driver(vm.qemu, resource("vm"))
+    guest.resume()
+    cluster.stop_disk(0)
+    guest.pause()
+    vm.qemu.save("paused")
+    vm.qemu.toggle("park")
+    eventually(lambda: vm.state() is None)
+
+
 class Unlisted(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=Unlisted, reason="R428")
-def test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives(hosts, vm, driver, tmp_path):
-    vm.qemu.save("paused", "migration out", reason="migration")
+@pytest.mark.xfail(strict=True, raises=Unlisted, reason="R442")
+def test_so_is_one_that_is_stopped_and_resumed_past_libvirt(hosts, vm, driver, tmp_path):
+    # The host dies before the hook next sees this guest.
+    folder = vm.libvirtd.root / "run/libvirt/qemu"
+    (folder / "vm.pid").rename(folder / "hidden")
     driver(vm.qemu).pause()
     eventually(lambda: own_lease(vm)["state"] == "offered")
     if not is_listed_after_death(hosts, tmp_path):

@@ -281,25 +281,86 @@ def test_or_another_host_unless_the_base_gets_a_new_overlay(hosts, filer, path):
         return Guard(hosts[0], "revert", "vm", xml=xml).refusal
 
     filer.start("vm", disk(path, "<readonly/>"), key("vm"))
-    assert refusal() is None
     shares = [lease["name"] for lease in hosts[0].status()["leases"] if lease["readers"]]
-    hosts[1].hold(*(f"--shared={name}" for name in shares), "--wait", "30")
+    reader = hosts[1].hold(*(f"--shared={name}" for name in shares), "--wait", "30")
     assert "in use by host beta" in refusal()
     assert refusal("<disks><disk name='vda' snapshot='external'/></disks>") is None
+    reader.communicate()
+    assert refusal() is None
 
 
-class ShutOff(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=ShutOff, reason="R423")
-def test_a_revert_keeps_the_leases_between_its_two_qemus(hosts, filer, path):
-    old = filer.start("vm", disk(path), key("vm"))
-    call = Guard(hosts[0], "revert", "vm", xml=snapshot(disk(path), key("vm"), state="running"))
+def begin_revert(host, *devices):
+    call = Guard(host, "revert", "vm", xml=snapshot(*devices, key("vm"), state="running"))
     assert call.refusal is None
+    return call
+
+
+def test_a_revert_keeps_the_leases_between_its_two_qemus(hosts, filer, path):
+    def holder():
+        return hosts[0].status("guests/vm")["leases"][0]["holder"]
+
+    old = filer.start("vm", disk(path), key("vm"))
+    before = holder()["generation"]
+    call = begin_revert(hosts[0], disk(path))
+    rival = hosts[1].start_tenure("run", "guests/vm", "--wait", "600", "--", "true")
+    assert hosts[1].tenure("cordon", "alpha").returncode == 0
     old.process.kill()
-    if hosts[1].gets("guests/vm", wait=PATIENCE):
-        raise ShutOff
+    old.process.wait()
+    eventually(lambda: (holder() or {}).get("generation") != before)
+    new = filer.start("vm", disk(path), key("vm"))
+    call.end()
+    assert holder()["generation"] > before and rival.poll() is None
+    new.process.kill()
+    assert rival.wait(PATIENCE) == 0
+
+
+def test_and_frees_them_if_no_second_comes(hosts, filer, path, volume):
+    old = filer.start("vm", disk(path), key("vm"))
+    call = begin_revert(hosts[0], disk(path), disk(volume))
+    old.process.kill()
+    eventually(lambda: (held := hosts[0].status("guests/vm")["leases"][0])["state"] == "held"
+               and held["holder"].get("pid") != old.process.pid)
+    call.process.kill()
+    eventually(lambda: not hosts[0].status()["leases"])
+
+
+def test_it_is_refused_while_a_program_here_shares_what_it_would_write(hosts, filer, path):
+    filer.start("vm", disk(path, "<readonly/>"), key("vm"))
+    shares = [lease["name"] for lease in hosts[0].status()["leases"] if lease["readers"]]
+    hosts[0].hold(*(f"--shared={name}" for name in shares), "--wait", "30")
+    xml = snapshot(disk(path), key("vm"), state="running")
+    assert "alpha" in (Guard(hosts[0], "revert", "vm", xml=xml).refusal or "")
+
+
+@pytest.mark.parametrize("kind, runs", [("revert", True), ("revert", False), ("forget", False)])
+def test_qemu_img_gets_no_snapshot_of_an_image_that_is_read(hosts, filer, path, volume, kind, runs):
+    (filer.start if runs else filer.define)("vm", disk(path), key("vm"))
+    filer.start("reader", disk(volume, "<readonly/>"), key("reader"))
+    xml = snapshot(disk(path), disk(volume), key("vm"), state="shutoff")
+    assert str(volume) in (Guard(hosts[0], kind, "vm", xml=xml).refusal or "")
+
+
+def test_a_revert_is_no_late_rescue(hosts, filer):
+    rescue = "<metadata><rescue xmlns='urn:tenure:rescue:1' generation='7'/></metadata>"
+    assert "has ended" in filer.launch("vm", rescue).outcome
+    xml = snapshot(state="running").replace("<devices>", rescue + "<devices>")
+    assert Guard(hosts[0], "revert", "vm", xml=xml).refusal is None
+    filer.start("vm", rescue)
+
+
+def test_a_cordoned_host_ends_no_guest_for_a_revert(hosts, filer, path):
+    filer.start("vm", disk(path), key("vm"))
+    assert hosts[1].tenure("cordon", "alpha").returncode == 0
+    xml = snapshot(disk(path), key("vm"), state="shutoff")
+    assert "cordoned" in (Guard(hosts[0], "revert", "vm", xml=xml).refusal or "")
+
+
+def test_nor_does_one_that_cannot_drain_its_image_disk(cluster, hosts, filer, path):
+    filer.start("vm", disk(path), key("vm"))
+    cluster.stop_disk(1)
+    eventually(lambda: hosts[0].status()["disks"][1]["state"] == "unreachable")
+    xml = snapshot(disk(path), key("vm"), state="running")
+    assert "cannot reach disk 1" in (Guard(hosts[0], "revert", "vm", xml=xml).refusal or "")
 
 
 @pytest.mark.parametrize("is_new", [False, True], ids=["old", "new"])

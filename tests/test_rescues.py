@@ -1,6 +1,7 @@
 """A lost guest leaves the list only when its starter says that it runs."""
 
 import copy
+import fcntl
 import os
 import select
 import signal
@@ -16,6 +17,7 @@ from small_cluster import PATIENCE, Host, eventually, running
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import PAST_A_START, finish, lose, lost
 from test_restart import crash_and_resume
+from test_users import ALICE, needs_root
 
 # flake8: noqa: F811
 
@@ -36,10 +38,10 @@ until [ -e up ] || ! [ -e "$0" ]; do sleep 0.05; done
 class Start:
     """tenure-ha has rescued a guest, and begun its start command."""
 
-    def __init__(self, cluster, folder, lease="vm"):
+    def __init__(self, cluster, folder, lease="vm", script=START):
         self.folder = folder
         self.host = lose(cluster, folder, lease)
-        (folder / "start").write_text(START)
+        (folder / "start").write_text(script)
         (folder / "start").chmod(0o755)
         (folder / "ha.toml").write_text(
             f'[ha]\nstart = ["{folder}/start", "{cluster.bin_dir}/tenure"]\n')
@@ -116,7 +118,6 @@ def test_one_that_is_stopped_then_after_its_start_succeeded_stays_so(start, faul
     assert not lost(start.host)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R422")
 def test_so_does_one_whose_holder_is_killed(start):
     start.launch()
     start.host.daemon.kill()
@@ -129,6 +130,35 @@ def test_so_does_one_whose_holder_is_killed(start):
     log = start.folder / "log"
     eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
     assert "failed to start" not in log.read_text()
+    eventually(lambda: start.host.status("vm")["leases"][0]["state"] == "free")
+    assert not lost(start.host)
+
+
+@pytest.mark.parametrize("succeeds_first", [True, False], ids=["stopped", "failed"])
+def test_the_same_goes_for_a_librarys_holder(cluster, tmp_path, python, succeeds_first):
+    start = Start(cluster, tmp_path, script=START.replace("[ -e go ]", "[ -e up ] && exit"))
+    holder = python(start.host, """
+        lease = client.acquire("vm", wait=30)
+        print()
+        input()
+        lease.release()
+        """)
+    assert holder.stdout.readline()
+    start.host.daemon.kill()
+    start.host.daemon.wait()
+    if succeeds_first:
+        start.succeed()
+    print(file=holder.stdin, flush=True)
+    with open(f"{start.host.socket}.rescues", "a") as marks:
+        fcntl.lockf(marks, fcntl.LOCK_EX)  # It waits until the release has begun.
+    start.succeed()
+    start.host.start_daemon()
+    log = start.folder / "log"
+    eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
+    assert ("started " in log.read_text()) == succeeds_first
+    start.service.terminate()
+    eventually(lambda: start.host.status("vm")["leases"][0]["state"] == "free"
+               and start.is_lost() != succeeds_first)
 
 
 def test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own(cluster, tmp_path):
@@ -145,6 +175,17 @@ def test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own(clu
     run.kill()
     eventually(lambda: host.status("vm")["leases"][0]["state"] == "free")
     assert lost(host).get("vm", {}).get("definition") == "ready"
+
+
+@needs_root
+def test_a_user_who_may_not_define_a_guest_leaves_it_lost(cluster, tmp_path):
+    host = lose(cluster, tmp_path, "vm")
+    done = subprocess.run(["setpriv", "--reuid", str(ALICE), "--inh-caps", "+dac_override",
+                           "--ambient-caps", "+dac_override", cluster.bin_dir / "tenure", "run",
+                           "vm", "--wait", "30", "--definition", tmp_path / "old", "--", "true"],
+                          env=host.environment, capture_output=True, text=True)
+    assert done.returncode == 2 and "only root" in done.stderr
+    assert lost(host)["vm"]["definition"] == "ready"
 
 
 def test_a_command_takes_its_rescue_only_once_it_has_its_other_leases(cluster, python, tmp_path):
@@ -251,6 +292,15 @@ def test_an_old_copy_of_a_guest_has_no_say_over_its_rescue(cluster, python, tmp_
     assert eventually(lambda: lost(host))[guest_lease("vm")]["definition"] == "ready"
 
 
+@pytest.mark.parametrize("kind", ["overlay", "revert", "forget"])
+def test_a_lost_guests_snapshots_stay_as_they_are(cluster, tmp_path, library_path, kind):
+    host = lose(cluster, tmp_path, guest_lease("vm"))
+    Libvirtd(host, library_path).define("vm")
+    assert "was lost" in (Guard(host, kind, "vm", xml="<domainsnapshot/>").refusal or "")
+    assert host.tenure("lost", "--forget", guest_lease("vm")).returncode == 0
+    assert Guard(host, kind, "vm", xml="<domainsnapshot/>").refusal is None
+
+
 def relay_one_client(listener, path, before_undefine):
     """Passes its traffic to and from the daemon at `path`, until it hangs up."""
     with listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as daemon:
@@ -269,7 +319,6 @@ def relay_one_client(listener, path, before_undefine):
                 return
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R820")
 def test_nor_over_one_that_is_won_just_as_it_ends(cluster, python, tmp_path, library_path):
     def rescue():
         rescuers.append(python(host, "print(client.rescue(client.lost()[0], wait=30)); input()"))

@@ -135,10 +135,13 @@ class AsyncClient {
   Expected<> rescue(const LostLease& lease, std::chrono::microseconds wait, OnTerm done);
   // The guest runs. From now on the grant is an ordinary one, and it keeps the definition.
   Expected<> settle(std::string lease, uint64_t generation, OnDone done);
-  // The same for a guest that was up at that time, by CLOCK_MONOTONIC_RAW. If `tenure run` says
-  // that its command ended after that, it has been stopped, and is not lost again.
+  // The same for a guest that was up at that time, by CLOCK_MONOTONIC_RAW. If it has ended since,
+  // it has been stopped, and is not lost again. `tenure run` says when its command ended. For a
+  // holder that says nothing, `was_held` is the caller's word that it still held the lease then.
   Expected<> settle_as_of(std::string lease, uint64_t generation, std::chrono::microseconds up_at,
-                          OnDone done);
+                          bool was_held, OnDone done);
+  // Sets GuestFacts::has_ordinary_pages, and leaves the rest of the definition as it is.
+  Expected<> note_pages(std::string lease, uint64_t generation, bool are_ordinary, OnDone done);
   // Refused while a process holds the lease. It succeeds if that rescue has ended already.
   Expected<> give_back(std::string lease, uint64_t generation, OnDone done);
   Expected<> open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done);

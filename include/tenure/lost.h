@@ -15,6 +15,7 @@ struct GuestFacts {
   int32_t priority = 0;
   uint64_t memory_bytes = 0;
   std::vector<uint32_t> image_disks;  // Those of all its images.
+  bool has_ordinary_pages = false;    // It is known to use no huge pages.
 
   bool operator==(const GuestFacts&) const = default;
 };
@@ -50,6 +51,7 @@ struct LostLease {
   uint32_t hosts_lost = 0;
   // Those among them that went with the whole cluster. A rescuer may raise it for the last.
   uint32_t power_cuts = 0;
+  uint32_t pid = 0;  // Of its holder. Only guests_here() gives it.
 
   bool operator==(const LostLease&) const = default;
 };

@@ -45,6 +45,13 @@ class Proxy {
   // when all their image disks have drained. Whoever presents one must first know that the process
   // will write no more. A hold() that wins another process's offer waits for a drain too.
   Expected<> offer_all() const;
+  // The same for a guest that nobody has asked to pause. Its own lease stays among those that are
+  // lost if this host dies, until it arrives elsewhere or unlist_offers() is called.
+  Expected<> offer_all_listed() const;
+  Expected<> unlist_offers() const;
+  // For a guest that is to get another process. Until the caller exits, this host keeps each of
+  // those leases that a process holds alone and gives up, and no cordon refuses a hold of one.
+  Expected<> reserve(const std::vector<std::string>& leases) const;
   // For a QEMU that is about to migrate. `images` are all that it writes and another host can
   // reach. It drains their disks now, so that the next offer_all() need not: if no write fails
   // meanwhile, the offers open as soon as QEMU has unlocked its images, and are *clean*. A failure
@@ -52,7 +59,7 @@ class Proxy {
   Expected<> prepare_to_leave(const std::vector<std::string>& images,
                               std::chrono::microseconds wait) const;
   // A hold() that needs no drain after a clean offer. The caller must know that the giver has not
-  // written since it made the offer.
+  // written since it made the offer. No other offer is taken until all have drained.
   Expected<> take_over(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const;
   // A hold() of every lease that it has offered, for the image disks that each has.
   Expected<> take_back(std::chrono::microseconds wait) const;

@@ -1,10 +1,9 @@
 # R422. A rescued guest whose holder vanishes while the daemon is away is started again
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_so_does_one_whose_holder_is_killed` in `tests/test_rescues.py`
+- **Test:** `test_so_does_one_whose_holder_is_killed`, `test_the_same_goes_for_a_librarys_holder` in `tests/test_rescues.py`; `Starts.ARescueWhoseTakerHasEndedIsSettledOnlyIfThatHeldItWhenItWasUp` in `tools/sim/stories/starts_test.cc`
 - **Found by:** the fix of [T683](T683.md)
-- **Known issue:** If `tenured` is away from before a rescued guest's start ends until after its `tenure run` has been killed, the guest is started once more. So is one that holds its lease through a library, and ends then. Stop it again.
 
 ## How it showed
 
@@ -16,9 +15,11 @@ Nothing is left that knows when such a holder ended. If that was before its star
 
 ## Fix
 
-T683's fix covers only a holder that lives to say so. To take the start command's word for the others would bring [K353](K353.md) back for them.
-Left to try: `tenure-ha` notes which processes live as its command succeeds, and the libraries date their releases.
+A client that is granted a rescue locks a byte of a file beside the daemon's socket, until it gives the lease up or dies. `tenure-ha` tests that lock as its command succeeds, which needs no daemon. For libvirt, the success of `virsh` is that proof.
+A rescue whose taker has gone waits 2 s for its rescuer's word. That replaces T683's wait in the flush.
+
+A list of the processes that live would have cost a walk of `/proc` for each start, and would not show a release that has begun.
 
 ## Cost
 
-None yet.
+Any guest that fails to start is lost again 2 s later, and not only one under `tenure run`. A holder that cannot open that file, as in a container that has only the socket, is tried again as before.

@@ -1,10 +1,9 @@
 # R423. A revert lets its guest's leases go between the old QEMU and the new
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_revert_keeps_the_leases_between_its_two_qemus` in `tests/test_libvirt_writes.py`
+- **Test:** `test_a_revert_keeps_the_leases_between_its_two_qemus`, `test_and_frees_them_if_no_second_comes`, `test_it_is_refused_while_a_program_here_shares_what_it_would_write` in `tests/test_libvirt_writes.py`
 - **Found by:** a reader who compared the journal and the manual with the ledger, as part of [K115](K115.md)
-- **Known issue:** `virsh snapshot-revert` fails and leaves its guest shut off if a lease is taken or the host cordoned just then, or if a program on that host shares an image that the guest must then write. Revert again once the lease is free.
 
 ## How it showed
 
@@ -16,9 +15,9 @@ libvirt kills one QEMU and starts another. A lease ends with its process, and th
 
 ## Fix
 
-K115's fix checks all that can be seen beforehand, which leaves this. The guard cannot hold the leases itself, as the new QEMU would then be refused.
-Left to try: offer the old QEMU's leases, and have the new one present them. An offer now closes 2 s after its process ends, and the reverting of large images can take longer.
+For as long as a revert's guard runs, the daemon keeps each of its exclusive leases that a process gives up. It drains it, offers it and takes it back, and passes that grant on as it does a rescue. No cordon refuses the taker.
+The guard first takes what the guest lacks, and turns the shares of what it will write into exclusive leases. So a refusal comes while the guest still runs. An image that becomes a base is kept from other guests by its gate, as in a snapshot.
 
 ## Cost
 
-None yet.
+One more ballot for each lease. A base stays exclusive if libvirt then refuses the revert. A restart of the daemon during a revert releases what it kept, and disks with no wills keep nothing.

@@ -19,4 +19,4 @@ They first ask for the open rescues. They leave one alone that no process has, u
 
 ## Cost
 
-One more call to the daemon, which reads no disk, before each change of a definition. A rescue that is won between the two calls is still exposed: see [R820](R820.md).
+One more call to the daemon, which reads no disk, before each change of a definition. [R820](R820.md)'s fix has since moved the check into the daemon.

@@ -1,10 +1,9 @@
 # R820. An old copy of a guest that ends just as its host wins the rescue takes the guest off the list
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py`
 - **Found by:** a second reader of the fixes, who wrote none of the code
-- **Known issue:** If an old, paused copy of a lost guest is destroyed or changed in the instant that its host wins the rescue, nobody may start that guest. Start it by hand. Cordon a host before you destroy such a copy.
 
 ## How it showed
 
@@ -16,5 +15,8 @@ The hook asks for the open rescues in one call. In the next it changes the defin
 
 ## Fix
 
-None was tried. Naming a generation that was read earlier would not do: a resume gives a live guest a new one, and a missed change would leave a stale definition.
-Left to try: the request names its caller's own rescue, and the daemon makes the check.
+The request names its caller's own rescue, and the daemon makes the check in the same step as the change. Naming a generation that was read earlier would not do: a resume gives a live guest a new one.
+
+## Cost
+
+None. Each change of a definition takes one call less.

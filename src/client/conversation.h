@@ -22,6 +22,7 @@ class Conversation {
   Result<> open_unmarked(const std::string& path);
   int fd() const { return link_.fd(); }
   int socket() const { return link_.socket(); }
+  const std::string& path() const { return link_.path(); }
   Expected<> dispatch();
   bool has_leftovers() const { return link_.unanswered().frees_leases(); }
 

@@ -28,6 +28,7 @@ class DaemonLink {
   int fd() const { return epoll_.get(); }
   // The descriptor that children inherit, or -1 while the daemon is away.
   int socket() const { return socket_.get(); }
+  const std::string& path() const { return path_; }
 
   // Fails only if the request is too large.
   Result<> send(const wire::Request& request);

@@ -163,6 +163,7 @@ Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, End
       } else {
         held->add_name(place->first);
       }
+      if (!running_.empty()) running_.erase(std::string(place->first));
       entries_.erase(place);
     }
     offers_ -= request.offers.size();
@@ -197,6 +198,7 @@ Expected<wire::Offer> Holdings::offer(const Picks& picks) {
                         .written = written_under(places, Writes::kEnded),
                         .origins = origins_of(places)};
     for (const Place place : places) {
+      if (!running_.empty()) running_.erase(std::string(place->first));
       place->second.offered = true;
       place->second.giver = picks.caller;
       lapsed_.forget(place->first, picks.caller);

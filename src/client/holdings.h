@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -10,6 +11,7 @@
 #include "client/write_tally.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
+#include "wire/running_mark.h"
 
 namespace tenure {
 
@@ -36,6 +38,12 @@ class Holdings {
   Expected<wire::Release> release(const Picks& picks, Writes writes, Ends ends = Ends::kOfferFirst);
   Expected<wire::Offer> offer(const Picks& picks);
   Expected<> check_held(std::string_view name, uint64_t generation);
+
+  // For the grant of a rescue. Its mark lasts until it is given up, or the guests have ended.
+  void mark_as_running(std::string_view name, uint64_t generation, const std::string& socket) {
+    running_.try_emplace(std::string(name), socket, generation).first->second.raise();
+  }
+  void note_end_of_guests() { running_.clear(); }
 
   // The daemon has been made to wait for all that was written so far.
   void forget_writes();
@@ -90,6 +98,7 @@ class Holdings {
   std::shared_ptr<Arrival> arrival_;  // The latest.
   size_t offers_ = 0;
   LapsedOffers lapsed_;
+  std::map<std::string, wire::RunningMark> running_;
   std::chrono::microseconds sure_until_{};
 };
 

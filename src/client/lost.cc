@@ -109,16 +109,24 @@ Expected<> AsyncClient::rescue(const LostLease& lease, Client::Wait wait, OnTerm
 }
 
 Expected<> AsyncClient::settle(std::string lease, uint64_t generation, OnDone done) {
-  return settle_as_of(std::move(lease), generation, {}, std::move(done));
+  return settle_as_of(std::move(lease), generation, {}, false, std::move(done));
 }
 
 Expected<> AsyncClient::settle_as_of(std::string lease, uint64_t generation,
-                                     std::chrono::microseconds up_at, OnDone done) {
+                                     std::chrono::microseconds up_at, bool was_held, OnDone done) {
   return impl_->call(wire::AboutLost{.action = Action::kSettle,
                                      .lease = std::move(lease),
                                      .generation = generation,
-                                     .up_at_us = static_cast<uint64_t>(up_at.count())},
+                                     .up_at_us = static_cast<uint64_t>(up_at.count()),
+                                     .was_held = was_held},
                      std::move(done));
+}
+
+Expected<> AsyncClient::note_pages(std::string lease, uint64_t generation, bool are_ordinary,
+                                   OnDone done) {
+  wire::AboutLost request{0, Action::kNotePages, std::move(lease), generation};
+  request.definition.guest.has_ordinary_pages = are_ordinary;
+  return impl_->call(std::move(request), std::move(done));
 }
 
 Expected<> AsyncClient::give_back(std::string lease, uint64_t generation, OnDone done) {

@@ -133,6 +133,18 @@ Expected<> Proxy::offer_all() const {
   return change(socket_path_, {.pid = pid_, .action = Action::kOfferAll});
 }
 
+Expected<> Proxy::offer_all_listed() const {
+  return change(socket_path_, {.pid = pid_, .action = Action::kOfferAll, .stays_listed = true});
+}
+
+Expected<> Proxy::unlist_offers() const {
+  return change(socket_path_, {.pid = pid_, .action = Action::kUnlistOffers});
+}
+
+Expected<> Proxy::reserve(const std::vector<std::string>& leases) const {
+  return change(socket_path_, {.pid = pid_, .action = Action::kReserve, .leases = named(leases)});
+}
+
 Expected<> Proxy::prepare_to_leave(const std::vector<std::string>& images,
                                    std::chrono::microseconds wait) const {
   return change(socket_path_, {.pid = pid_,

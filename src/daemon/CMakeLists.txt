@@ -25,7 +25,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   sessions/session_release.cc sessions/session_reports.cc sessions/session_writers.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
   wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc
-  wards/departure.cc)
+  wards/departure.cc wards/reservations.cc)
 target_link_libraries(tenured PRIVATE image_question clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc

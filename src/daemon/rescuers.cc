@@ -27,6 +27,7 @@ void Rescuers::note(const std::string& lease) {
   const Rescuer& rescuer = by_lease_.at(lease);
   notebook_.put(Notebook::Kind::kRescuer, lease, rescuer.client, rescuer.request, rescuer.pid,
                 rescuer.generation, rescuer.attends);
+  if (rescuer.attends) lost_.note_attendance(lease, rescuer.generation);
 }
 
 void Rescuers::add(const std::string& lease, Rescuer rescuer) {

@@ -2,7 +2,7 @@ add_library(ha STATIC line.cc placer.cc placer_plan.cc rescues.cc service.cc vie
 target_link_libraries(ha PUBLIC config protocol)
 
 find_package(pugixml REQUIRED)
-add_executable(tenure-ha daemon_client.cc main.cc program.cc starter.cc)
+add_executable(tenure-ha daemon_client.cc main.cc page_watch.cc program.cc starter.cc)
 target_link_libraries(tenure-ha PRIVATE ha libtenure platform pugixml::pugixml)
 
 tenure_test(ha_test SOURCES fleet_test.cc test_fleet.cc LIBRARIES ha)

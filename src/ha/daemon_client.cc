@@ -39,9 +39,9 @@ Task<Expected<Definition>> DaemonClient::definition(std::string lease, uint64_t 
   return client_.ask<Definition>(&AsyncClient::definition, std::move(lease), generation);
 }
 
-Task<Expected<>> DaemonClient::settle(std::string lease, uint64_t generation, Time up_at) {
+Task<Expected<>> DaemonClient::settle(std::string lease, uint64_t generation, Success start) {
   return client_.ask<void>(&AsyncClient::settle_as_of, std::move(lease), generation,
-                           up_at.time_since_epoch());
+                           start.at.time_since_epoch(), start.was_held);
 }
 
 Task<Expected<>> DaemonClient::give_back(std::string lease, uint64_t generation) {

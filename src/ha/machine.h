@@ -10,6 +10,12 @@
 
 namespace tenure::ha {
 
+// Of a guest's start.
+struct Success {
+  Time at;                // Time() if it has not succeeded.
+  bool was_held = false;  // The guest is known to have held its lease then.
+};
+
 // This host's tenured. The calls are as in AsyncClient.
 class LocalDaemon {
  public:
@@ -25,8 +31,7 @@ class LocalDaemon {
 
   virtual Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) = 0;
   virtual Task<Expected<Definition>> definition(std::string lease, uint64_t generation) = 0;
-  // `up_at` is when its start succeeded, or Time() if it has not.
-  virtual Task<Expected<>> settle(std::string lease, uint64_t generation, Time up_at) = 0;
+  virtual Task<Expected<>> settle(std::string lease, uint64_t generation, Success start) = 0;
   virtual Task<Expected<>> give_back(std::string lease, uint64_t generation) = 0;
   virtual Task<Expected<std::vector<OpenRescue>>> open_rescues() = 0;
   virtual Task<Expected<>> record_rescue(LostLease guest, bool runs) = 0;
@@ -42,6 +47,8 @@ class Hypervisor {
   virtual uint64_t room(uint64_t promised, uint64_t unclaimed) const = 0;
   // The guest is to take the lease itself, which this host has rescued at that generation.
   virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) = 0;
+  // Whether a guest whose start has just succeeded is known to hold that lease. It asks no daemon.
+  virtual bool holds(const GuestFacts& /*guest*/, uint64_t /*generation*/) const { return false; }
 };
 
 }  // namespace tenure::ha

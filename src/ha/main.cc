@@ -4,6 +4,7 @@
 #include "config/option.h"
 #include "ha/daemon_client.h"
 #include "ha/insist.h"
+#include "ha/page_watch.h"
 #include "ha/service.h"
 #include "ha/starter.h"
 
@@ -40,6 +41,8 @@ ExitCode serve(EventLoop& loop, const Config& config) {
   asio::signal_set signals(loop.io(), SIGINT, SIGTERM);
   signals.async_wait([&](asio::error_code, int) { loop.stop(); });
   Service service(loop.scheduler(), daemon, starter, config.ha);
+  Tasks watching;
+  watching.spawn(watch_pages(client));
   if (exit_code == kStopped) loop.run();
   return exit_code;
 }

@@ -77,7 +77,7 @@ Task<> Rescues::rescue(LostLease guest) {
   bool runs = false;
   if (won) {
     rescue.won = true;
-    const Result<Time> started = co_await start(rescue, *won);
+    const Result<Success> started = co_await start(rescue, *won);
     if (started) {
       // The next need not wait for the disks.
       rescue.started = kLongAgo;
@@ -126,7 +126,7 @@ Task<Expected<uint64_t>> Rescues::win(Rescue& rescue) {
   co_return won;
 }
 
-Task<Result<Time>> Rescues::start(Rescue& rescue, uint64_t generation) {
+Task<Result<Success>> Rescues::start(Rescue& rescue, uint64_t generation) {
   const auto goes_first = [&](const auto& other) {
     return (other.second.won || !other.second.is_late) && other.second.started == kNever &&
            other.second.guest.guest.priority > rescue.guest.guest.priority;
@@ -155,10 +155,10 @@ Task<Result<Time>> Rescues::start(Rescue& rescue, uint64_t generation) {
       hypervisor_.start(lease, generation, std::move(*definition)));
   if (!started) co_return failure("that took over {} s", config_.start_timeout);
   if (!*started) co_return failure("{}", started->error());
-  const Time up_at = scheduler_.now();
-  if (!co_await await_taker(lease, generation))
+  const Success success{scheduler_.now(), hypervisor_.holds(rescue.guest.guest, generation)};
+  if (!success.was_held && !co_await await_taker(lease, generation))
     co_return failure("its command succeeded, but nothing took its lease");
-  co_return up_at;
+  co_return success;
 }
 
 // It had at the claim, but other guests may have come since. Those behind this one do not count.
@@ -200,13 +200,16 @@ Task<bool> Rescues::await_taker(std::string lease, uint64_t generation) {
 
 // Settles the rescue if a process holds its lease once the guest is up or has proved to run, and
 // gives it back if none does. Returns whether the guest runs.
-Task<bool> Rescues::conclude(std::string lease, uint64_t generation, std::optional<Time> up_at) {
-  const Time proved = up_at.value_or(proved_alive(lease, scheduler_.now()));
+Task<bool> Rescues::conclude(std::string lease, uint64_t generation, std::optional<Success> start) {
+  const Time proved = start ? start->at : proved_alive(lease, scheduler_.now());
+  const Success success = start.value_or(Success());
   while (const std::optional<OpenRescue> open = co_await find_open(lease, generation)) {
     if (!open->taken) {
+      // A QEMU that has ended leaves its grant for the next.
+      if (success.was_held && co_await daemon_.settle(lease, generation, success)) co_return true;
       if (co_await daemon_.give_back(lease, generation)) co_return false;
     } else if (scheduler_.now() >= proved) {
-      if (co_await daemon_.settle(lease, generation, up_at.value_or(Time()))) co_return true;
+      if (co_await daemon_.settle(lease, generation, success)) co_return true;
     }
     co_await scheduler_.sleep(kLongestPoll);
   }

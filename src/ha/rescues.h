@@ -39,11 +39,10 @@ class Rescues {
 
   Task<> rescue(LostLease guest);
   Task<Expected<uint64_t>> win(Rescue& rescue);
-  // Returns when the guest was up.
-  Task<Result<Time>> start(Rescue& rescue, uint64_t generation);
+  Task<Result<Success>> start(Rescue& rescue, uint64_t generation);
   Task<bool> has_room_for(const LostLease& guest);
   Task<bool> await_taker(std::string lease, uint64_t generation);
-  Task<bool> conclude(std::string lease, uint64_t generation, std::optional<Time> up_at);
+  Task<bool> conclude(std::string lease, uint64_t generation, std::optional<Success> start);
   Task<> adopt_open_rescues();
   Task<std::optional<OpenRescue>> find_open(std::string lease, uint64_t generation);
   size_t starting() const;

@@ -12,6 +12,7 @@
 #include "ha/wording.h"
 #include "libvirt/comeback/metadata.h"
 #include "platform/small_files.h"
+#include "wire/running_mark.h"
 
 namespace tenure::ha {
 namespace {
@@ -115,8 +116,9 @@ uint64_t Starter::room(uint64_t promised, uint64_t unclaimed) const {
 
 Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {
   const GuestFacts& guest = definition.guest;
-  if (guest.kind == kLibvirt && !config_.memory && !uses_huge_pages(definition.body) &&
-      guest.memory_bytes > meminfo("MemAvailable:"))
+  const bool is_ordinary =
+      guest.kind == kLibvirt ? !uses_huge_pages(definition.body) : guest.has_ordinary_pages;
+  if (is_ordinary && !config_.memory && guest.memory_bytes > meminfo("MemAvailable:"))
     co_return failure("there is no room here outside huge pages, which it does not use");
   if (guest.kind == kLibvirt) definition.body = with_rescue(definition.body, generation);
   Program program{.words = command_for(guest.kind),
@@ -126,7 +128,13 @@ Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition
                                 {"TENURE_GUEST", guest.name},
                                 {"TENURE_KIND", guest.kind}},
                   .input = std::move(definition.body)};
+  std::ignore = wire::RunningMark(socket_, generation, O_CREAT);
   co_return co_await run_program(loop_, std::move(program));
+}
+
+// virsh succeeds only once QEMU runs.
+bool Starter::holds(const GuestFacts& guest, uint64_t generation) const {
+  return guest.kind == kLibvirt || wire::RunningMark(socket_, generation).is_raised();
 }
 
 }  // namespace tenure::ha

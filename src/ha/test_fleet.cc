@@ -220,7 +220,7 @@ Task<Expected<Definition>> TestFleet::Host::definition(std::string lease, uint64
 }
 
 Task<Expected<>> TestFleet::Host::settle(std::string lease, uint64_t /*generation*/,
-                                         Time /*up_at*/) {
+                                         Success /*start*/) {
   Guest& guest = *fleet_.by_name_[lease];
   EXPECT_EQ(guest.state, Guest::kStarting) << lease << " does not run";
   guest.state = Guest::kRunning;

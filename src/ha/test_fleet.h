@@ -38,7 +38,7 @@ class TestFleet {
     Task<Expected<std::vector<LostLease>>> guests_here() override;
     Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) override;
     Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override;
-    Task<Expected<>> settle(std::string lease, uint64_t generation, Time up_at) override;
+    Task<Expected<>> settle(std::string lease, uint64_t generation, Success start) override;
     Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
     Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
     Task<Expected<>> record_rescue(LostLease /*guest*/, bool /*runs*/) override { co_return {}; }

@@ -252,6 +252,11 @@ void keep_only_image(pugi::xml_node disk) {
   disk.child("driver").remove_attribute("cache");
 }
 
+uint64_t rescue_in(pugi::xml_node domain) {
+  const std::string rescue = fmt::format("metadata/*[namespace-uri() = '{}']", kRescueNamespace);
+  return domain.select_node(rescue.c_str()).node().attribute("generation").as_ullong();
+}
+
 }  // namespace
 
 bool can_have_base(std::string_view format) {
@@ -282,8 +287,7 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   guest.firmware = firmware_of(domain, pools);
-  const std::string rescue = fmt::format("metadata/*[namespace-uri() = '{}']", kRescueNamespace);
-  guest.rescue = domain.select_node(rescue.c_str()).node().attribute("generation").as_ullong();
+  guest.rescue = rescue_in(domain);
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
   guest.is_read_only_disk_in_limbo =
       !domain.select_nodes("devices/disk[readonly]/mirror[@job = '']").empty();
@@ -309,7 +313,8 @@ GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
   return {.uuid = domain.child_value("uuid"),
           .leases = leases_among(domain.child("devices")),
           .disks = writable_among(domain.child("devices"), pools),
-          .firmware = firmware_of(domain, pools)};
+          .firmware = firmware_of(domain, pools),
+          .rescue = rescue_in(domain)};
 }
 
 std::vector<std::string> outputs_in(const std::string& xml) {
@@ -365,7 +370,8 @@ Snapshot read_snapshot(const std::string& snapshot) {
   return {
       .runs = state == "running" || state == "paused",
       .has_memory_file = !text_at(document, "domainsnapshot/memory/@file").empty(),
-      .overlaid = attributes_at(document, "domainsnapshot/disks/disk[@snapshot='external']/@name")};
+      .overlaid = attributes_at(document, "domainsnapshot/disks/disk[@snapshot='external']/@name"),
+      .left_out = attributes_at(document, "domainsnapshot/disks/disk[@snapshot='no']/@name")};
 }
 
 Pool read_pool(const std::string& xml) {

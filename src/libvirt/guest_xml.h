@@ -81,6 +81,7 @@ struct GuestStatus {
   bool stays_paused() const {
     return state == "paused" && (reason == "user" || reason == "ioerror");
   }
+  bool has_no_job() const { return job.empty() || job == "none"; }
   bool is_starting() const { return job == "start"; }
   bool is_arriving() const { return job == "migration in"; }
   // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.
@@ -95,7 +96,7 @@ struct GuestStatus {
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
 
-// Only its UUID, leases, disks and firmware, from a definition or a status. It has none if that
+// Only its UUID, leases, disks, firmware and rescue, from a definition or a status. It has none if that
 // cannot be read.
 GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
 
@@ -118,6 +119,7 @@ struct Snapshot {
   bool runs = false;  // A revert to it starts a QEMU.
   bool has_memory_file = false;
   std::vector<std::string> overlaid;  // The targets of the disks that a revert gives a new overlay.
+  std::vector<std::string> left_out;  // Those of the disks that it does not cover.
 };
 Snapshot read_snapshot(const std::string& snapshot);
 

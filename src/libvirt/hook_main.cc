@@ -67,18 +67,6 @@ Result<> follow_migration(const Libvirtd& libvirtd, const std::string& name, pid
   }
 }
 
-// Unset if all the image disks of those leases answer, or need no drain.
-std::optional<uint32_t> lost_image_disk(const Status& status) {
-  for (const Status::Lease& lease : status.leases) {
-    for (const uint32_t disk : lease.image_disks) {
-      if (disk < status.disks.size() && status.disks[disk].state == "unreachable" &&
-          status.disks[disk].detail != "it was declared gone")
-        return disk;
-    }
-  }
-  return std::nullopt;
-}
-
 // It waits for disks that have stalled: the guest still runs at its source.
 Expected<Status> look_up(const std::vector<std::string>& names) {
   const Time deadline = host_now() + kPatienceWithDisks;

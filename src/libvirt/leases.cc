@@ -59,11 +59,15 @@ auto patient_if_leaving(pid_t pid, const auto& call) {
   return call();
 }
 
-// A guest that is stopped for a dump goes nowhere, and must come back if its host dies meanwhile.
+// A guest that is only stopped for a job must come back if its host dies meanwhile. In a dump it
+// goes nowhere.
 Expected<> offer_at_pause(pid_t pid) {
   const std::optional<GuestStatus> guest = Libvirtd().status_of(pid);
   if (guest && guest->is_being_dumped()) return {};
-  return patient_if_leaving(pid, [pid] { return Proxy(pid).offer_all(); });
+  const bool is_brief =
+      guest && (guest->is_leaving() || guest->job == "snapshot") && !guest->stays_paused();
+  return patient_if_leaving(
+      pid, [=] { return is_brief ? Proxy(pid).offer_all_listed() : Proxy(pid).offer_all(); });
 }
 
 // A guest can run on an open offer: QEMU resumes by itself when a migration breaks, and a resume

@@ -104,6 +104,17 @@ Result<> check_not_cordoned(const Status& status) {
   return {};
 }
 
+std::optional<uint32_t> lost_image_disk(const Status& status) {
+  for (const Status::Lease& lease : status.leases) {
+    for (const uint32_t disk : lease.image_disks) {
+      if (disk < status.disks.size() && status.disks[disk].state == "unreachable" &&
+          status.disks[disk].detail != "it was declared gone")
+        return disk;
+    }
+  }
+  return std::nullopt;
+}
+
 Expected<> patiently(const std::function<Expected<>()>& hold) {
   const auto began = Clock::now();
   bool was_joining = false;

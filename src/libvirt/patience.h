@@ -13,6 +13,8 @@ namespace tenure::libvirt {
 std::optional<Status> look_up(const std::string& lease, const std::string& socket);
 // For work that takes its leases only once it is too late to refuse it. That is then `admitted`.
 Result<> check_not_cordoned(const Status& status);
+// Unset if all the image disks of its leases answer, or need no drain.
+std::optional<uint32_t> lost_image_disk(const Status& status);
 
 // Repeats `hold` for up to 30 s, while it fails for a lease whose holder has ended. So a guest that
 // runs elsewhere is refused soon, and one that has just ended is waited for. So is any reader on

@@ -12,7 +12,10 @@
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/overlaps.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
+#include "protocol/api.h"
+#include "tenure/client.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -71,6 +74,22 @@ Result<> check_unused(std::vector<LeaseRequest> leases) {
   return hold_here(leases).map([&] {
     if (!names.empty()) (void)Proxy(getpid()).release(names);
   });
+}
+
+// tenure-ha would start it from a definition that is older than the change.
+Result<> check_not_lost(const GuestStatus& guest) {
+  if (guest.uuid.empty()) return {};
+  const Expected<LostList> lost = Client::connect().and_then([&](Client client) {
+    return client.lost({.names = {guest_lease(guest)}, .only_defined = true});
+  });
+  if (!lost)
+    return lost.error().message == kNoRoomForWills ? Result<>()
+                                                   : failure("{}", lost.error().message);
+  if (std::ranges::count(lost->leases, Defined::kReady, &LostLease::defined) == 0) return {};
+  return failure(
+      "the guest was lost with host {}, and would be restarted as it was then. Start it first, or "
+      "run tenure lost --forget {}",
+      lost->leases.front().host_name, guest_lease(guest));
 }
 
 }  // namespace
@@ -143,7 +162,11 @@ Result<> check_runs_nowhere(const std::string& guest) {
         "nothing shows whether the guest runs on another host. Give it a <lease>, or make its "
         "volume a <disk type='block'>, with the path that virsh vol-path shows");
   }
-  return leases_of(defined, settings).and_then(check_unwritten);
+  // A rescue hides it from the list, but has its lease.
+  return check_not_lost(defined)
+      .and_then([&] { return leases_of(defined, settings); })
+      .and_then(check_unwritten)
+      .and_then([&] { return check_not_lost(defined); });
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {

@@ -86,24 +86,38 @@ Task<Answered<Estates>> LostCalls::await_change(uint64_t seen) {
   co_return co_await leases_.lost()->await_change(seen);
 }
 
-void LostCalls::define(std::string lease, Generation generation, Definition definition,
-                       Done<> done) {
+// A copy of a guest can stay on a host, paused, after its lease has moved on.
+Answered<> LostCalls::check_no_other_rescue(const std::string& lease,
+                                            std::optional<Generation> own) const {
+  if (!own || leases_.is_reserved(lease, 0) != true || leases_.lost()->held(lease) == own)
+    return {};
+  return tl::make_unexpected(AcquireResult{.outcome = AcquireResult::Outcome::kOutdated,
+                                           .reason = "it has run elsewhere since"});
+}
+
+void LostCalls::define(std::string lease, Generation generation, Definition definition, Done<> done,
+                       std::optional<Generation> own_rescue) {
   std::vector<uint32_t>& disks = definition.guest.image_disks;
   std::ranges::sort(disks);
   disks.erase(std::unique(disks.begin(), disks.end()), disks.end());
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
     if (const Result<> checked = check(definition, disks_); !checked)
       co_return refuse(checked.error());
+    if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
     co_return co_await lost.change(lease, generation, {{Defined::kReady, definition}});
   };
   tasks_.spawn(answer(start, std::move(done)));
 }
 
 // Where there is no room for definitions, none can be stale.
-void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done) {
+void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done,
+                     std::optional<Generation> own_rescue) {
   if (leases_.is_open() && leases_.lost() == nullptr)
     done = [done = std::move(done)](const Answered<>&) { done({}); };
-  const auto start = [=](LostLeases& lost) { return lost.change(lease, generation, {{defined}}); };
+  const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
+    if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
+    co_return co_await lost.change(lease, generation, {{defined}});
+  };
   tasks_.spawn(answer(start, std::move(done)));
 }
 
@@ -112,8 +126,24 @@ void LostCalls::definition(std::string lease, Generation generation, Done<Defini
   tasks_.spawn(answer(start, std::move(done), usual_patience()));
 }
 
-void LostCalls::settle(std::string lease, Generation generation, Done<> done) {
-  const auto start = [=](LostLeases& lost) { return lost.change(lease, generation, std::nullopt); };
+void LostCalls::settle_as_of(std::string lease, Generation generation, Time up_at, bool was_held,
+                             Done<> done) {
+  const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
+    if (up_at != Time()) lost.note_start(lease, generation, up_at, was_held);
+    if (was_held && leases_.is_reserved(lease, generation) == true) {
+      if (!lost.was_taken(lease)) co_return refuse("nothing has taken that lease");
+      std::ignore = leases_.release(lease, ImageWrites::kEnded, [] {});
+    }
+    co_return co_await lost.change(lease, generation, std::nullopt);
+  };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+void LostCalls::note_pages(std::string lease, Generation generation, bool are_ordinary,
+                           Done<> done) {
+  const auto start = [=](LostLeases& lost) {
+    return lost.note_pages(lease, generation, are_ordinary);
+  };
   tasks_.spawn(answer(start, std::move(done)));
 }
 
@@ -175,8 +205,20 @@ void LostCalls::note_run(const std::string& lease, Time began, Time ended) {
   if (leases_.lost() != nullptr) leases_.lost()->note_run(lease, began, ended);
 }
 
-void LostCalls::note_start(const std::string& lease, Generation generation, Time up_at) {
-  if (leases_.lost() != nullptr) leases_.lost()->note_start(lease, generation, up_at);
+void LostCalls::note_attendance(const std::string& lease, Generation generation) {
+  if (leases_.lost() != nullptr) leases_.lost()->note_attendance(lease, generation);
+}
+
+void LostCalls::keep_listed(const std::string& lease, bool keeps) {
+  if (leases_.lost() != nullptr) leases_.lost()->keep_listed(lease, keeps);
+}
+
+void LostCalls::note_arrival(const std::string& lease) {
+  if (leases_.lost() != nullptr) leases_.lost()->note_arrival(lease);
+}
+
+void LostCalls::note_end(const std::string& lease) {
+  if (leases_.lost() != nullptr) leases_.lost()->note_rest(lease, false);
 }
 
 bool LostCalls::is_relisting(const std::string& lease) const {
@@ -198,7 +240,7 @@ std::vector<OpenRescue> LostCalls::rescues() const {
   if (leases_.lost() == nullptr) return {};
   std::vector<OpenRescue> open = leases_.lost()->rescues();
   for (OpenRescue& rescue : open)
-    rescue.taken = leases_.is_reserved(rescue.name, rescue.generation) == false;
+    rescue.taken = leases_.is_reserved(rescue.name, rescue.generation) != true;
   return open;
 }
 

@@ -37,11 +37,19 @@ class LostCalls {
   // It waits for the host to join. Destroy the task before the node.
   Task<Answered<Estates>> await_change(uint64_t seen);
 
-  void define(std::string lease, Generation generation, Definition definition, Done<> done);
-  // With kNone or kChanging.
-  void mark(std::string lease, Generation generation, Defined defined, Done<> done);
+  // A caller that names `own_rescue`, if only as 0, has no say over another that awaits its taker.
+  void define(std::string lease, Generation generation, Definition definition, Done<> done,
+              std::optional<Generation> own_rescue = {});
+  // The same, with kNone or kChanging.
+  void mark(std::string lease, Generation generation, Defined defined, Done<> done,
+            std::optional<Generation> own_rescue = {});
   void definition(std::string lease, Generation generation, Done<Definition> done);
-  void settle(std::string lease, Generation generation, Done<> done);
+  void settle(std::string lease, Generation generation, Done<> done) {
+    settle_as_of(std::move(lease), generation, Time(), false, std::move(done));
+  }
+  void settle_as_of(std::string lease, Generation generation, Time up_at, bool was_held,
+                    Done<> done);
+  void note_pages(std::string lease, Generation generation, bool are_ordinary, Done<> done);
   void give_back(std::string lease, Generation generation, Done<> done);
   void forget(std::string lease, Done<> done);
   // For tentative grants. Their holder may hear of them only once this has succeeded.
@@ -52,7 +60,13 @@ class LostCalls {
   bool note_taker(const std::string& lease, Taker taker);
   // A guest that has ended may still be settled, if its command ran when its rescuer found it up.
   void note_run(const std::string& lease, Time began, Time ended);
-  void note_start(const std::string& lease, Generation generation, Time up_at);
+  // If its taker ends, that rescue then waits a moment for its rescuer's word.
+  void note_attendance(const std::string& lease, Generation generation);
+  // These two are as in wills::Migrations.
+  void keep_listed(const std::string& lease, bool keeps);
+  void note_arrival(const std::string& lease);
+  // Its holder has ended, though the lease cannot be released yet.
+  void note_end(const std::string& lease);
   // A guest that is taken back must not hear of that while this holds, or it could die unlisted.
   bool is_relisting(const std::string& lease) const;
   // For a rescue whose taker has ended and wrote nothing. It waits for the next.
@@ -60,6 +74,7 @@ class LostCalls {
   // Whether that rescue has yet to be taken or settled.
   bool is_open(const std::string& lease, Generation generation) const;
 
+  bool has_wills() const { return !refusal(); }
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 
@@ -67,6 +82,7 @@ class LostCalls {
   template <typename T, typename Start>
   Task<> answer(Start start, Done<T> done, Wanted worth_waiting = {});
   Wanted usual_patience() const;
+  Answered<> check_no_other_rescue(const std::string& lease, std::optional<Generation> own) const;
   std::optional<AcquireResult> refusal() const;
 
   Scheduler& scheduler_;

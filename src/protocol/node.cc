@@ -281,6 +281,7 @@ class Node::Impl {
     const std::optional<Membership::Identity> kept = Membership::identity_in(notebook_);
     cordons_.emplace(
         disks_, kept ? kept->host_name : config_.host_name, [this] { return expiry() != kLongAgo; },
+        [this] { return roster_->live_ids().size(); },
         [this](bool cordoned) { leases_.set_cordoned(cordoned); });
   }
 
@@ -520,6 +521,7 @@ class Node::Impl {
       errands_.spawn(admit_early(disks_, *roster_, disk));
       const auto admitted = [&] { return disks_.usable()[disk] && disks_[disk].admitted(); };
       co_await disks_.changed().until(admitted, scheduler_.now() + kAdmissionPatience);
+      if (cordons_) co_await cordons_->copy_to(disk);
     }
     done(std::move(result));
   }

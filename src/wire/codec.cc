@@ -71,7 +71,7 @@ auto fields(OneOf<Release> auto& v) {
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) {
-  return std::tie(v.id, v.written, v.succeeded, v.devices, v.began_us, v.ended_us);
+  return std::tie(v.id, v.written, v.succeeded, v.devices, v.began_us, v.ended_us, v.only_reports);
 }
 auto fields(OneOf<AskStatus> auto& v) {
   return std::tie(v.id, v.leases, v.images, v.only_images, v.most_listed, v.only_holders);
@@ -94,23 +94,23 @@ auto fields(OneOf<Watch> auto& v) {
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account,
-                  v.is_admitted);
+                  v.is_admitted, v.stays_listed);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
-auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions); }
+auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions, v.rescues); }
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
 auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
 auto fields(OneOf<MetricsReply> auto& v) { return std::tie(v.id, v.text); }
 auto fields(OneOf<GuestFacts> auto& v) {
-  return std::tie(v.name, v.kind, v.priority, v.memory_bytes, v.image_disks);
+  return std::tie(v.name, v.kind, v.priority, v.memory_bytes, v.image_disks, v.has_ordinary_pages);
 }
 auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
 auto fields(OneOf<LostLease> auto& v) {
   return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
-                  v.guest, v.tries, v.hosts_lost, v.power_cuts);
+                  v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid);
 }
 auto fields(OneOf<LostQuery> auto& v) {
   return std::tie(v.estates, v.names, v.only_defined, v.unchecked);
@@ -125,7 +125,7 @@ auto fields(OneOf<OpenRescue> auto& v) {
 }
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
-                  v.wait_us, v.power_cuts, v.up_at_us);
+                  v.wait_us, v.power_cuts, v.up_at_us, v.was_held, v.own_rescue);
 }
 auto fields(OneOf<LostReply> auto& v) {
   return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
@@ -139,7 +139,7 @@ concept Record = requires(T& value) { fields(value); };
 template <typename T>
 constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
 template <>
-constexpr size_t kOptionalFields<Flush> = 5;
+constexpr size_t kOptionalFields<Flush> = 6;
 template <>
 constexpr size_t kOptionalFields<Located> = 4;
 template <>
@@ -173,13 +173,17 @@ constexpr size_t kOptionalFields<LeaseRequest> = 6;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
-constexpr size_t kOptionalFields<ForProcess> = 3;
+constexpr size_t kOptionalFields<ForProcess> = 4;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
-constexpr size_t kOptionalFields<LostLease> = 1;
+constexpr size_t kOptionalFields<LostLease> = 2;
 template <>
-constexpr size_t kOptionalFields<AboutLost> = 2;
+constexpr size_t kOptionalFields<GuestFacts> = 1;
+template <>
+constexpr size_t kOptionalFields<AboutLost> = 4;
+template <>
+constexpr size_t kOptionalFields<Decisions> = 1;
 
 }  // namespace
 }  // namespace tenure::wire
@@ -211,6 +215,10 @@ struct msgpack::adaptor::pack<T> {
             },
             tenure::wire::fields(value));
       }
+    }
+    if constexpr (std::same_as<T, tenure::wire::Decisions>) {
+      if (value.rescues.empty())
+        return out.pack(std::tie(value.id, value.valid_us, value.decisions));
     }
     return out.pack(tenure::wire::fields(value));
   }

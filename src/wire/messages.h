@@ -140,6 +140,7 @@ struct Flush {
   std::vector<uint64_t> devices;  // The block devices that the command and its leases name.
   uint64_t began_us = 0;          // The command's run, by CLOCK_MONOTONIC_RAW.
   uint64_t ended_us = 0;
+  bool only_reports = false;  // It is done once no process is found, whatever their writes.
 };
 struct Cordon {
   Id id = 0;
@@ -198,7 +199,9 @@ struct ForProcess {
     kTakeBack,
     kPrepareToLeave,
     kTakeOver,
-    kGiveBack
+    kGiveBack,
+    kUnlistOffers,
+    kReserve
   };
 
   Id id = 0;
@@ -210,6 +213,7 @@ struct ForProcess {
   std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
   std::optional<std::string> account;  // If set, it stands in for the process.
   bool is_admitted = false;            // See Proxy::admitted.
+  bool stays_listed = false;           // See Proxy::offer_all_listed.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.
@@ -228,7 +232,8 @@ struct AboutLost {
     kSettle,
     kGiveBack,
     kForget,
-    kAttend,  // This one does not.
+    kAttend,     // This one does not.
+    kNotePages,  // As in the facts of `definition`.
   };
 
   Id id = 0;
@@ -240,7 +245,9 @@ struct AboutLost {
   std::vector<uint32_t> image_disks;  // These three are for kRescue.
   uint64_t wait_us = 0;
   uint32_t power_cuts = 0;
-  uint64_t up_at_us = 0;  // For kSettle: see AsyncClient::settle_as_of.
+  uint64_t up_at_us = 0;  // These two are for kSettle: see AsyncClient::settle_as_of.
+  bool was_held = false;
+  std::optional<uint64_t> own_rescue;  // For a change of a definition: see LostCalls::define.
 };
 
 struct Decision {
@@ -252,6 +259,7 @@ struct Decisions {
   Id id = 0;
   uint64_t valid_us = 0;  // The time left until the host's expiry.
   std::vector<Decision> decisions;
+  std::vector<uint32_t> rescues;  // The indexes of the grants that need a RunningMark.
 };
 struct Confirmed {
   Id id = 0;

@@ -2,8 +2,10 @@
 
 import pytest
 from sanlock_driver import Refused, resource
+from small_cluster import eventually
+from test_libvirt_clean_offers import move  # noqa: F401
 from test_libvirt_handovers import image_array_stalled
-from test_libvirt_library import expect, launch, library, library_path, start  # noqa: F401
+from test_libvirt_library import launch, library, library_path, start  # noqa: F401
 
 
 @pytest.mark.parametrize("then", ["migrates", "ends first", "resumes and migrates"])
@@ -24,15 +26,13 @@ def test_a_handover_outlasts_a_long_drain(cluster, start, launch, then):  # noqa
             source.resume()
 
 
-@pytest.mark.xfail(strict=True, reason="V34", raises=Refused)
 def test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow(
-        cluster, hosts, start, launch):  # noqa: F811
-    alpha, beta = hosts
-    source = start(alpha, resource("vm"))
-    source.pause()
-    expect(beta, alpha, "vm", offered=True)
-    destination = launch(beta, resource("vm"), state=source.state)
+        cluster, move):  # noqa: F811
+    move.start()
+    destination = move.destination(move.source.migration_state())
+    move.source.pause()
+    eventually(lambda: all(move.offered()))
     with image_array_stalled(cluster), pytest.raises(Refused):
         destination.resume()
     destination.destroy()
-    source.resume()
+    move.source.resume()

@@ -139,8 +139,13 @@ LeftMounts mounts_of(const Job& job) {
 
 // If the guest is lost, it then keeps its old definition until the new one has been saved.
 Expected<> name_guest(Client& client, const Job& job) {
+  if (!job.definition) return {};
+  // A user who may not define it would take it off the list.
+  if (const auto allowed = client.open_rescues();
+      !allowed && allowed.error().code == ErrorCode::kRefused)
+    return tl::make_unexpected(allowed.error());
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
-    if (job.definition) turn.core().acquires.name_guest(known_as(job.leases.front()));
+    turn.core().acquires.name_guest(known_as(job.leases.front()));
     return Expected<>();
   });
 }
@@ -223,10 +228,12 @@ Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
   const wire::Flush request{
       .written = written_by(job, ending, before),
       .succeeded = ending.writes == Writes::kEnded,
-      .devices = numbers_of(named_devices(job)),
+      .devices = ending.left_running ? std::vector<uint64_t>() : numbers_of(named_devices(job)),
       .began_us = static_cast<uint64_t>(ending.began.time_since_epoch().count()),
-      .ended_us = static_cast<uint64_t>(ending.ended.time_since_epoch().count())};
+      .ended_us = static_cast<uint64_t>(ending.ended.time_since_epoch().count()),
+      .only_reports = ending.left_running};
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) -> Expected<> {
+    turn.core().holdings.note_end_of_guests();
     const auto answer = std::make_shared<std::optional<Expected<>>>();
     const auto answered = [&] { return answer->has_value(); };
     return turn.core()
@@ -319,6 +326,8 @@ int carry_out(const std::string& socket, const Job& job) {
   // A leader may well start guests, and its term must not wait for them.
   if (!job.is_election && writes_to_images(job)) guests.await(ending);
   if (ending.left_running) {
+    // A mount that keeps the leases must not pass for a guest that runs.
+    if (ending.left_only_mounts) std::ignore = await_writes(client, job, ending, before);
     say("tenured keeps the leases held until then");
     if (!job.offer || ending.exit_code != 0) return ending.exit_code;
     return report(Error{ErrorCode::kTimeout, "no offer is made"});

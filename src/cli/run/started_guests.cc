@@ -85,6 +85,7 @@ void StartedGuests::await(Ending& ending) const {
   if (guests.empty()) return;
   if (named) {
     ending.left_running = true;
+    ending.left_only_mounts = false;
   } else {
     say(fmt::format("no longer waiting for guest {}, which runs on", in_quotes(guests[0].guest)));
   }

@@ -157,6 +157,7 @@ class Watch {
         fmt::format("the command has ended; waiting for {} to be unmounted (to leave that wait to "
                     "the daemon, kill -9 {})",
                     fmt::join(paths, " and "), getpid()));
+    ending_.left_only_mounts = true;
     let_run_go();
     LeftMounts::await_ends(left);
   }

@@ -19,6 +19,7 @@ struct Ending {
   bool changed_program = false;    // The command became another, as chroot and nsenter do.
   bool ran_mount = false;
   bool same_mounts = false;  // No file system has become writable since it began.
+  bool left_only_mounts = false;
   Time began{};
   Time ended{};  // With its last process.
 };

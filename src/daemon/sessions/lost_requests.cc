@@ -39,7 +39,7 @@ LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field,
 
 Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
   const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts,
-               up_at_us] = request;
+               up_at_us, was_held, own_rescue] = request;
   LostCalls& calls = host_.lost();
   std::erase_if(watches_, [](const auto& watch) { return watch.second.done(); });
   if (watches_.contains(id) || rescues_.contains(id)) return failure("that request ID is in use");
@@ -79,19 +79,21 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       calls.definition(lease, generation, answer(id, &wire::LostReply::definition, peer.user()));
       return {};
     case Action::kDefine:
-      calls.define(lease, generation, definition, confirm(id));
+      calls.define(lease, generation, definition, confirm(id), own_rescue);
       return {};
     case Action::kMarkChanging:
-      calls.mark(lease, generation, Defined::kChanging, confirm(id));
+      calls.mark(lease, generation, Defined::kChanging, confirm(id), own_rescue);
       return {};
     case Action::kUndefine:
-      calls.mark(lease, generation, Defined::kNone, confirm(id));
+      calls.mark(lease, generation, Defined::kNone, confirm(id), own_rescue);
       return {};
     case Action::kRescue:
       return rescue(request, peer.pid());
     case Action::kSettle:
-      if (up_at_us != 0) calls.note_start(lease, generation, Time(Duration(up_at_us)));
-      calls.settle(lease, generation, confirm(id));
+      calls.settle_as_of(lease, generation, Time(Duration(up_at_us)), was_held, confirm(id));
+      return {};
+    case Action::kNotePages:
+      calls.note_pages(lease, generation, definition.guest.has_ordinary_pages, confirm(id));
       return {};
     case Action::kGiveBack:
       calls.give_back(lease, generation, confirm(id));
@@ -123,19 +125,6 @@ Task<> LostRequests::await_relisted(std::vector<std::string> leases, std::functi
 void LostRequests::note_run(const std::string& lease, const wire::Flush& flush) {
   if (host_.rescuers().of(lease) == nullptr) return;
   host_.lost().note_run(lease, Time(Duration(flush.began_us)), Time(Duration(flush.ended_us)));
-  awaited_[lease] = scheduler_.now() + kTimeToHear;
-}
-
-void LostRequests::once_rescuers_are_heard(std::function<void()> done) {
-  tasks_.spawn(await_rescuers(std::move(done)));
-}
-
-Task<> LostRequests::await_rescuers(std::function<void()> done) {
-  for (const auto& [lease, until] : std::exchange(awaited_, {})) {
-    while (scheduler_.now() < until && host_.rescuers().is_taken_and_attended(lease))
-      co_await scheduler_.sleep(20ms);
-  }
-  done();
 }
 
 Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {

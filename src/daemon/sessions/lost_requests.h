@@ -22,10 +22,8 @@ class LostRequests {
   void serve(wire::AboutLost& request, Peer& peer, uint64_t token);
   // Calls `done`, perhaps at once, when those leases would be listed if this host died.
   void once_relisted(std::vector<std::string> leases, std::function<void()> done);
-  // The client's command has ended. If that was a rescued guest, its rescuer may be about to say
-  // that it had started, and the release must not come first. `done` may run at once.
+  // The client's command has ended, and may have been a rescued guest.
   void note_run(const std::string& lease, const wire::Flush& flush);
-  void once_rescuers_are_heard(std::function<void()> done);
   // No effect unless it is a watch that is open, or a rescue that no process has taken.
   void end(wire::Id id, const Error& error);
   // Call it before this is destroyed.
@@ -35,7 +33,6 @@ class LostRequests {
   Result<> start(wire::AboutLost& request, Peer& peer);
   Task<> watch(wire::Id id, uint64_t seen);
   Task<> await_relisted(std::vector<std::string> leases, std::function<void()> done);
-  Task<> await_rescuers(std::function<void()> done);
   Result<> rescue(const wire::AboutLost& request, int pid);
   LostCalls::Done<> confirm(wire::Id id);
   template <typename T>
@@ -49,7 +46,6 @@ class LostRequests {
   std::map<wire::Id, Node::RequestId> rescues_;  // Those that are undecided.
   uint64_t client_ = 0;
   bool attends_ = false;
-  std::map<std::string, Time> awaited_;  // Until when each lease's rescuer is.
   Tasks tasks_;
   Lifetime lifetime_;
 };

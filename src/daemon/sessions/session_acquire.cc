@@ -330,8 +330,10 @@ void Session::send_decisions(wire::Id id, size_t most) {
   unsent.erase(unsent.begin(), end);
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
-    if (const auto lost = open->second.were_lost.extract(decision.index); lost && !decision.error)
+    if (const auto lost = open->second.were_lost.extract(decision.index); lost && !decision.error) {
       host_.lost().note_taker(lost.mapped(), Taker::kRuns);
+      if (host_.rescuers().of(lost.mapped()) != nullptr) reply.rescues.push_back(decision.index);
+    }
   }
   if (!unsent.empty()) {
     turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));

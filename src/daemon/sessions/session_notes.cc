@@ -198,9 +198,11 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
       continue;
     settled[grant.index] = true;
     acquires_[request.id].reads_any_device |= reads_any_device(grant);
-    acquires_[request.id].presented.push_back(bundles_.first_of(lease));
     if (grant.writes_one_image() && !grant.had_it_open)
       acquires_[request.id].unsurveyed.push_back(grant.number);
+    const std::string& first = bundles_.first_of(lease);
+    acquires_[request.id].presented.push_back(first);
+    if (host_.rescuers().of(first) != nullptr) acquires_[request.id].were_lost[grant.index] = first;
     queue(request.id, {grant.index, grant.generation});
   }
   return settled;

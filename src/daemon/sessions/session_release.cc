@@ -156,10 +156,8 @@ void Session::handle(wire::Flush& request) {
   if (std::exchange(flushing_, true))
     return refuse_if_failed(id, failure("a client may have one flush open"));
   const auto answer = [this, id](std::optional<Error> error) {
-    lost_.once_rescuers_are_heard([this, id, error = std::move(error)] {
-      flushing_ = false;
-      connection_.send(wire::Done{id, error});
-    });
+    flushing_ = false;
+    connection_.send(wire::Done{id, std::move(error)});
   };
   const auto ended = [answer](bool failed) {
     answer(failed ? std::optional(lost_write_error()) : std::nullopt);
@@ -177,13 +175,19 @@ void Session::handle(wire::Flush& request) {
   const Scope scope = scope_of_all(
       {request.succeeded ? LateWrites::Holder::kSucceeded : LateWrites::Holder::kFailed,
        std::move(request.written)});
-  peer_->find_strays(lifetime_.guard([this, scope, answer, ended](bool any) {
+  const bool only_reports = request.only_reports;
+  peer_->find_strays(lifetime_.guard([=, this](bool any) {
     if (any) note_takers(Taker::kRuns);
     if (any) return answer(Error{ErrorCode::kBusy, "a process runs on in another PID namespace"});
+    for (const auto& [lease, grant] : held_) host_.lost().note_end(bundles_.first_of(lease));
+    if (only_reports) return answer(std::nullopt);
     // A connection that holds nothing asks for another one.
     const auto has_image = [](const auto& held) { return held.second.has_image; };
     if (!held_.empty() && std::ranges::none_of(held_, has_image)) return answer(std::nullopt);
-    peer_->on_writes_ended(scope, lifetime_.guard(ended), [](const std::string&) {});
+    const auto explain = [this](const std::string& cause) {
+      for (const auto& [lease, grant] : held_) bundles_.keep_until(lease, grant.generation, cause);
+    };
+    peer_->on_writes_ended(scope, lifetime_.guard(ended), lifetime_.guard(explain));
   }));
 }
 

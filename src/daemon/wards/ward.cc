@@ -10,6 +10,7 @@
 #include "base/words.h"
 #include "images/leases.h"
 #include "platform/clock.h"
+#include "wire/guest_leases.h"
 
 namespace tenure {
 namespace {
@@ -23,11 +24,12 @@ constexpr Duration kUnopenedOffersOutliveWard = 25s;
 
 }  // namespace
 
-Ward::Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
-           std::function<void()> idle, std::string account)
+Ward::Ward(EventLoop& loop, Host& host, IoThreads& threads, Reservations& reservations,
+           std::unique_ptr<Peer> peer, std::function<void()> idle, std::string account)
     : loop_(loop),
       host_(host),
       threads_(threads),
+      reservations_(reservations),
       peer_(std::move(peer)),
       idle_(std::move(idle)),
       account_(std::move(account)) {
@@ -69,7 +71,8 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation, bool
   Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
   if (lease.generation == 0 || lease.image_disks != request.image_disks)
     forget_departure("it has gained an image since it prepared to leave");
-  if (request.presents != 0 && lease.generation == 0 && !(clean && hold_->believes_clean_offers))
+  if (request.presents != 0 && lease.generation == 0 && !(clean && hold_->believes_clean_offers) &&
+      !hold_->winners.contains(request.lease))
     note_handover(lease);
   lease.generation = generation;
   lease.granted_at = loop_.now();
@@ -96,13 +99,20 @@ void Ward::log_grant(const std::string& name, bool resumed) {
                                   resumed, label ? label->describe_lease(name) : ""});
 }
 
-void Ward::offer_all(Answer answer) {
+void Ward::offer_all(bool stays_listed, Answer answer) {
   for (const Holding& holding : all_holdings()) {
+    if (wire::is_guest_lease(holding.name)) host_.lost().keep_listed(holding.name, stays_listed);
     if (!holding.shared && !holding.offered) offer(holding.name);
   }
   open_drained_offers();
   if (departure_) departure_->await_last_write();
   answer({});
+}
+
+void Ward::unlist_offers() {
+  for (const Holding& holding : all_holdings()) {
+    if (holding.offered) host_.lost().keep_listed(holding.name, false);
+  }
 }
 
 void Ward::open_offer(const std::string& name, bool clean) {
@@ -180,6 +190,7 @@ void Ward::close(const std::string& name, const std::function<void()>& done) {
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       note_release(name, offer);
+      leases_.at(name).generation = result.generation;
       release_held(name, ImageWrites::kAborted, done);
     } else {
       forget(name);
@@ -205,11 +216,28 @@ void Ward::release_held(const std::string& name, ImageWrites writes,
     forget(name);
     return host_.await_written(name, done);
   }
+  if (!leases_.at(name).shared && reservations_.keeps(name))
+    return leave_reserved(name, writes, done);
   const Result<> released = host_.release(name, writes, done);
   forget(name);
   if (released) return;
   loop_.log(LogLevel::kError, released.error());
   done();
+}
+
+void Ward::leave_reserved(const std::string& name, ImageWrites writes,
+                          const std::function<void()>& done) {
+  Lease& lease = leases_.at(name);
+  lease.closing = true;
+  lease.offered = false;
+  note(name);
+  const auto drained = [this, name] {
+    forget(name);
+    if (is_idle()) idle_();
+  };
+  reservations_.take_over(
+      {.lease = name, .image_disks = lease.image_disks, .is_alias = lease.guarded.is_alias}, writes,
+      drained, host_.monitor().leases().log_release_before(name, done));
 }
 
 void Ward::forget(const std::string& name) {
@@ -235,10 +263,7 @@ void Ward::on_gone() {
   for (const auto& [name, generation] : std::exchange(released_, {}))
     host_.notebook().erase(Notebook::Kind::kReleased, key_of(name));
   // An offer that it won now would be lost to its giver.
-  if (hold_ && !hold_->presenting.empty()) {
-    for (const auto& [name, request] : hold_->presenting) host_.cancel(request);
-    return end_hold();
-  }
+  if (hold_ && !hold_->presenting.empty()) return end_hold();
   give_up_what_is_due();
 }
 

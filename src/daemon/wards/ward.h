@@ -12,6 +12,7 @@
 #include "daemon/holders/peer.h"
 #include "daemon/host.h"
 #include "daemon/wards/departure.h"
+#include "daemon/wards/reservations.h"
 
 namespace tenure {
 
@@ -36,8 +37,8 @@ class Ward {
   };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
-  Ward(EventLoop& loop, Host& host, IoThreads& threads, std::unique_ptr<Peer> peer,
-       std::function<void()> idle, std::string account = "");
+  Ward(EventLoop& loop, Host& host, IoThreads& threads, Reservations& reservations,
+       std::unique_ptr<Peer> peer, std::function<void()> idle, std::string account = "");
 
   Peer& peer() { return *peer_; }
   bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
@@ -49,7 +50,8 @@ class Ward {
   // Call these only from a change.
   void hold(const std::vector<LeaseRequest>& leases, const Use& use, Duration wait, Answer answer);
   void prepare_to_leave(std::vector<Location> images, Duration wait, const Answer& answer);
-  void offer_all(Answer answer);
+  void offer_all(bool stays_listed, Answer answer);
+  void unlist_offers();
   void take_back(uint64_t token, Duration wait, Answer answer);
   void release(const std::vector<LeaseRequest>& leases, Answer answer);
   // An account's release. `unused` is the caller's word that no write under them has failed.
@@ -95,9 +97,14 @@ class Ward {
 
     bool is_offering() const { return offer_after != kNever; }
   };
+  // A ballot that has won another process's offer, and can still leave that open.
+  struct Winner {
+    Time drain_since;
+    std::function<void()> go_on;  // Empty once it has been called.
+  };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
-    std::vector<AcquireRequest> presented;
+    std::vector<AcquireRequest> presented;  // With those that are reserved here.
     std::vector<std::string> used_twice;
     std::set<std::string> widened;  // Those among `presented` that were held: see plan.
     Answer answer;
@@ -112,6 +119,7 @@ class Ward {
     std::map<std::string, Guarded> guarded;
     bool believes_clean_offers = false;
     bool is_admitted = false;
+    std::map<std::string, Winner> winners;
   };
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
@@ -120,6 +128,10 @@ class Ward {
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
   void take_fresh(Duration wait);
   void take_presented();
+  void note_winner(const std::string& name, std::function<void()> go_on);
+  void await_winners();
+  Time givers_check_since() const;
+  void wait_for_giver(const std::string& undrained, void (Ward::*next)());
   void await_givers_writes();
   void await_relisting();
   void fail_hold(const std::string& lease, AcquireResult refusal);
@@ -156,6 +168,8 @@ class Ward {
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
+  void leave_reserved(const std::string& name, ImageWrites writes,
+                      const std::function<void()>& done);
   void forget(const std::string& name);
   void on_gone();
   bool has_crashed() const { return peer_->wait_status().value_or(0) != 0; }
@@ -166,6 +180,7 @@ class Ward {
   EventLoop& loop_;
   Host& host_;
   IoThreads& threads_;
+  Reservations& reservations_;
   std::unique_ptr<Peer> peer_;
   std::function<void()> idle_;
   std::string account_;

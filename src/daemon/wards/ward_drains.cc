@@ -105,7 +105,35 @@ void Ward::check_beside_giver() {
 
 void Ward::note_handover(Lease& lease) {
   hold_->won = loop_.now();
-  lease.use_after = std::max(hold_->asked, hold_->won - kCheckBeforeGrant - takers_extra());
+  lease.use_after = givers_check_since();
+}
+
+Time Ward::givers_check_since() const {
+  return std::max(hold_->asked, hold_->won - kCheckBeforeGrant - takers_extra());
+}
+
+void Ward::note_winner(const std::string& name, std::function<void()> go_on) {
+  hold_->won = loop_.now();
+  hold_->winners[name] = {givers_check_since(), std::move(go_on)};
+  hold_->next = &Ward::await_winners;
+  look_at_drains_.set(loop_.now());
+}
+
+// No offer is taken until all can be, and have drained. So the giver can resume if this fails.
+void Ward::await_winners() {
+  if (hold_->error) return end_hold();
+  for (const AcquireRequest& request : hold_->presented) {
+    if (!hold_->presenting.contains(request.lease)) continue;
+    const auto winner = hold_->winners.find(request.lease);
+    if (winner == hold_->winners.end() ||
+        !has_drained({.image_disks = request.image_disks}, winner->second.drain_since))
+      return wait_for_giver(request.lease, &Ward::await_winners);
+  }
+  std::vector<std::function<void()>> steps;
+  for (auto& [name, winner] : hold_->winners) {
+    if (winner.go_on) steps.push_back(std::exchange(winner.go_on, {}));
+  }
+  for (const auto& go_on : steps) go_on();
 }
 
 void Ward::follow_drains() {
@@ -154,13 +182,17 @@ void Ward::await_givers_writes() {
   });
   if (hold_->error || gone_) return end_hold();
   if (undrained == hold_->names.end()) return await_relisting();
+  wait_for_giver(*undrained, &Ward::await_givers_writes);
+}
+
+void Ward::wait_for_giver(const std::string& undrained, void (Ward::*next)()) {
   const Time least = hold_->won + kLeastWaitForGiver + takers_extra();
   if (loop_.now() < std::max(hold_->asked + hold_->wait, least)) {
-    hold_->next = &Ward::await_givers_writes;
+    hold_->next = next;
     return look_at_drains_.set(loop_.now() + kLookEvery);
   }
-  fail_hold(*undrained, {.reason = "its image disks have not drained since it was handed over, so "
-                                   "a write of its last holder's may still land"});
+  fail_hold(undrained, {.reason = "its image disks have not drained since it was handed over, so "
+                                  "a write of its last holder's may still land"});
   end_hold();
 }
 

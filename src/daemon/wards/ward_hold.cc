@@ -50,7 +50,8 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   hold.believes_clean_offers = use.believes_clean_offers;
-  hold.is_admitted = use.is_admitted;
+  const auto is_reserved = [this](const auto& lease) { return reservations_.names(lease.name); };
+  hold.is_admitted = use.is_admitted || std::ranges::any_of(leases, is_reserved);
   const auto fail = [&](const Expected<>& refusal) {
     undo_earlier_attempt(use.token);
     answer(refusal);
@@ -78,7 +79,11 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
 
   hold.answer = std::move(answer);
   hold_ = std::move(hold);
-  for (const std::string& name : hold_->widened) offer(name);
+  for (const std::string& name : hold_->widened) {
+    host_.lost().keep_listed(name, true);
+    offer(name);
+  }
+  for (const AcquireRequest& request : hold_->fresh) reservations_.stop_keeping(request.lease);
   hold_->fresh.empty() ? take_presented() : take_fresh(wait);
 }
 
@@ -123,7 +128,10 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
     request->presents = 0;
   }
   if (request->presents != 0) request->wait = hold.wait;
-  (request->presents != 0 ? hold.presented : hold.fresh).push_back(std::move(*request));
+  // A call for all or none would release a reserved grant while it waited for another lease.
+  const bool comes_last =
+      request->presents != 0 || (!lease.shared && reservations_.keeps(lease.name));
+  (comes_last ? hold.presented : hold.fresh).push_back(std::move(*request));
   return {};
 }
 
@@ -170,7 +178,12 @@ void Ward::take_presented() {
       }
       decided();
     };
-    hold_->presenting[request.lease] = host_.acquire(request, on_result);
+    // Only at a switch does the giver wait to resume. Any other may be ending, with its offers.
+    AcquireRequest asked = request;
+    if (hold_->believes_clean_offers && asked.presents != 0 && asked.wait > 0s &&
+        !leases_.contains(asked.lease))
+      asked.on_winning = std::bind_front(&Ward::note_winner, this, asked.lease);
+    hold_->presenting[request.lease] = host_.acquire(std::move(asked), on_result);
   }
   decided();
 }
@@ -192,6 +205,8 @@ void Ward::undo_hold() {
     if (hold_->widened.contains(request.lease)) {
       lease->second.taken_by = 0;
       note(request.lease);
+    } else if (request.presents == 0) {
+      release_held(request.lease, ImageWrites::kEnded, [] {});
     } else {
       offer(request.lease);
     }
@@ -219,6 +234,7 @@ void Ward::undo_abandoned_holds() {
 }
 
 void Ward::end_hold() {
+  for (const auto& [name, request] : hold_->presenting) host_.cancel(request);
   std::optional<Error>& error = hold_->error;
   if (!error && gone_) error = Error{ErrorCode::kCancelled, "the process has exited"};
   if (!error && host_.time_left() == Duration()) error = expired_error();
@@ -233,6 +249,7 @@ void Ward::end_hold() {
   for (auto& [name, lease] : leases_) {
     if (!named.contains(name) && !lease.was_offer) continue;
     if (!error && std::exchange(lease.taken_by, 0) != 0) note(name);
+    if (!error) host_.lost().note_arrival(name);
   }
   if (!error && hold_->believes_clean_offers && !hold_->presented.empty() &&
       hold_->won == hold_->asked)

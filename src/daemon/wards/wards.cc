@@ -45,7 +45,10 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
     case Action::kPrepareToLeave:
       return ward.prepare_to_leave(images_in(request), wait, answer);
     case Action::kOfferAll:
-      return ward.offer_all(answer);
+      return ward.offer_all(request.stays_listed, answer);
+    case Action::kUnlistOffers:
+      ward.unlist_offers();
+      return answer({});
     case Action::kTakeBack:
       return ward.take_back(token, wait, answer);
     case Action::kRelease:
@@ -74,6 +77,10 @@ void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
   const Result<Ward*> ward = admit(asker, request);
   if (!ward) return answer(refusal(ward.error()));
   sweep(request.pid);
+  if (request.action == Action::kReserve) {
+    const Result<> added = reservations_.add(request.asker, request.leases);
+    return answer(added ? Expected<>() : refusal(added.error()));
+  }
 
   const auto list = [reply, ward = *ward, id = request.id] {
     reply(wire::ProcessHoldings{id, ward->holdings()});
@@ -112,14 +119,15 @@ Ward& Wards::add(std::unique_ptr<Peer> peer) {
   const auto idle = [this, pid] { sweep(pid); };
   return wards_
       .emplace(std::piecewise_construct, std::tuple(pid),
-               std::forward_as_tuple(loop_, host_, threads_, std::move(peer), idle))
+               std::forward_as_tuple(loop_, host_, threads_, reservations_, std::move(peer), idle))
       ->second;
 }
 
 Ward& Wards::account(const std::string& name) {
   if (const auto found = accounts_.find(name); found != accounts_.end()) return found->second;
-  return accounts_.try_emplace(
-                      name, loop_, host_, threads_, peers_.nobody(), [] {}, name)
+  return accounts_
+      .try_emplace(
+          name, loop_, host_, threads_, reservations_, peers_.nobody(), [] {}, name)
       .first->second;
 }
 

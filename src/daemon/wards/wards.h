@@ -37,6 +37,7 @@ class Wards {
   // A number can be reused while its last process's leases are still being released.
   std::multimap<pid_t, Ward> wards_;
   std::map<std::string, Ward> accounts_;
+  Reservations reservations_{loop_, host_};
 };
 
 }  // namespace tenure

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "base/in_quotes.h"
+#include "client/core.h"
+#include "client/shared_connection.h"
 #include "libvirt/arrays.h"
 #include "libvirt/comeback/metadata.h"
 #include "libvirt/comeback/xml.h"
@@ -13,10 +15,13 @@
 #include "libvirt/patience.h"
 #include "libvirt/programs.h"
 #include "platform/clock.h"
+#include "platform/small_files.h"
 #include "tenure/client.h"
 
 namespace tenure::libvirt {
 namespace {
+
+using Action = wire::AboutLost::Action;
 
 constexpr Duration kQuickestTry = 20ms;
 constexpr Duration kSlowestTry = 500ms;
@@ -56,20 +61,20 @@ Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const 
   if (!*facts) return std::nullopt;
   if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
     return failure("{}", shared.error());
+  if (xml.size() > kMaxDefinitionBytes)
+    return failure("the definition is {} bytes long, and the limit is {}", xml.size(),
+                   kMaxDefinitionBytes);
   (*facts)->image_disks = arrays_needed_by(guest, settings);
   return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
 }
 
 // A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
 // rescue that waits for another QEMU. `own` is as in Changes::rescue.
-Expected<> check_is_no_old_copy(Client& client, const std::string& lease, uint64_t own,
-                                const Canceller* canceller = nullptr) {
-  const auto is_anothers = [&](const OpenRescue& rescue) {
-    return rescue.name == lease && !rescue.taken && rescue.generation != own;
-  };
-  return client.open_rescues(canceller).and_then([&](const auto& open) -> Expected<> {
-    if (std::ranges::none_of(open, is_anothers)) return {};
-    return tl::make_unexpected(Error{ErrorCode::kOutdated, "it has run elsewhere since"});
+Expected<> change(Client& client, wire::AboutLost request, uint64_t own,
+                  const Canceller* canceller = nullptr) {
+  request.own_rescue = own;
+  return SharedConnection::of(client).use(canceller, [&](SharedConnection::Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn.core().call(request, done); });
   });
 }
 
@@ -85,10 +90,16 @@ Expected<> mark(const Libvirtd& libvirtd, const Changes& changes, const std::str
   await_daemon(Proxy(guest->pid));
   const std::string lease = guest_lease(*guest);
   return Client::connect().and_then([&](Client client) {
-    return check_is_no_old_copy(client, lease, changes.rescue()).and_then([&] {
-      return client.mark_changing(lease, 0);
-    });
+    return change(client, {0, Action::kMarkChanging, lease}, changes.rescue());
   });
+}
+
+Result<> undefine(const std::string& lease, uint64_t rescue) {
+  const Canceller impatience(
+      [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
+  return unless_unheld(Client::connect().and_then([&](Client client) {
+    return change(client, {0, Action::kUndefine, lease}, rescue, &impatience);
+  }));
 }
 
 class Publisher {
@@ -139,8 +150,11 @@ class Publisher {
     const auto own = std::ranges::find(*holdings, guest_lease(*guest), &Holding::name);
     if (own == holdings->end()) return failure("it lacks its own lease. See tenure doctor");
     // A pause offers the lease, which keeps it off the list. A guest that came paused has made
-    // none.
-    if (guest->state == "paused" && !own->offered) return std::nullopt;
+    // none, and may still have the mark of a revert.
+    if (guest->state == "paused" && !own->offered) {
+      if (guest->has_no_job() && !is_unmarked_) is_unmarked_ = unmark(*guest);
+      return std::nullopt;
+    }
     // A later start from a saved image or a copy of the XML is no rescue.
     if (guest->rescue != 0) {
       std::ignore = output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system",
@@ -166,13 +180,18 @@ class Publisher {
     changes_.hold_back();
     if (is_superseded(guest)) return Result<>();
     if (Result<> noted = changes_.note_running(); !noted) return noted;
-    const std::string lease = guest_lease(guest);
-    const Expected<> done = check_is_no_old_copy(*client, lease, changes_.rescue()).and_then([&] {
-      return wanted ? client->define(lease, 0, *wanted) : client->undefine(lease, 0);
-    });
+    const wire::AboutLost request{.action = wanted ? Action::kDefine : Action::kUndefine,
+                                  .lease = guest_lease(guest),
+                                  .definition = wanted.value_or(Definition())};
+    const Expected<> done = change(*client, request, changes_.rescue());
     if (done) return definition.map([](const auto&) {});
     if (done.error().code == ErrorCode::kRefused) return failure("{}", done.error().message);
     return std::nullopt;
+  }
+
+  bool unmark(const GuestStatus& guest) {
+    changes_.hold_back();
+    return is_superseded(guest) || undefine(guest_lease(guest), changes_.rescue()).has_value();
   }
 
   bool is_superseded(const GuestStatus& guest) const {
@@ -194,16 +213,11 @@ class Publisher {
   Changes changes_;
   uint64_t last_change_ = 0;
   int failures_ = 0;
+  bool is_unmarked_ = false;
 };
 
-Result<> undefine(const std::string& lease, uint64_t rescue) {
-  const Canceller impatience(
-      [deadline = host_now() + kPatienceAtTheEnd] { return host_now() > deadline; });
-  return unless_unheld(Client::connect().and_then([&](Client client) {
-    return check_is_no_old_copy(client, lease, rescue, &impatience).and_then([&] {
-      return client.undefine(lease, 0, &impatience);
-    });
-  }));
+std::filesystem::path note_of_revert(const GuestStatus& guest) {
+  return Libvirtd().notes("reverts") / guest.uuid;
 }
 
 // The generation of the guest's open rescue on this host, or 0.
@@ -236,8 +250,13 @@ Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
   return unless_unheld(mark(libvirtd, changes, name));
 }
 
+void note_revert(const GuestStatus& then) {
+  if (then.rescue != 0) std::ofstream(note_of_revert(then)) << then.rescue;
+}
+
 Result<> check_rescue_is_open(const GuestStatus& guest) {
-  if (guest.rescue == 0 || guest.is_arriving()) return {};
+  if (guest.rescue == 0 || guest.is_arriving() || count_in(note_of_revert(guest)) == guest.rescue)
+    return {};
   const Result<uint64_t> open = open_rescue_of(guest);
   if (!open) return failure("{}", open.error());
   if (*open == guest.rescue) return {};

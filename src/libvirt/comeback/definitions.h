@@ -36,6 +36,8 @@ Result<> note_power_off(const Libvirtd& libvirtd, const std::string& guest);
 // A libvirtd that hung may carry out tenure-ha's start after the guest has run elsewhere, and been
 // changed or stopped. While the rescue is open, no other host can have had it.
 Result<> check_rescue_is_open(const GuestStatus& guest);
+// A snapshot can keep the <rescue> of a guest that had just come back. Its revert is no late start.
+void note_revert(const GuestStatus& then);
 
 // Before a start. If that is a rescue, no QEMU has the overlays of the guest's <transient/> disks
 // any more, and libvirt would not start it while they are there.

@@ -11,6 +11,7 @@
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
+#include "libvirt/patience.h"
 #include "libvirt/programs.h"
 #include "platform/small_files.h"
 #include "tenure/proxy.h"
@@ -72,13 +73,25 @@ bool has_made_no_offer(const GuestStatus& guest) {
   return !holdings || std::ranges::any_of(*holdings, is_kept);
 }
 
-// QEMU can resume by itself, and libvirt then takes nothing back.
-bool runs_on_an_offer(const GuestStatus& guest) {
-  if (guest.state != "running" || (!guest.job.empty() && guest.job != "none")) return false;
+// An offer opens only after a drain. A guest that its lost array has paused is better restarted.
+bool cannot_open_offer(const GuestStatus& guest) {
+  if (!guest.stays_paused() || guest.reason != "user") return false;
+  const std::optional<Status> seen = look_up(guest_lease(guest), default_socket_path());
+  return seen && std::ranges::any_of(seen->leases, [&](const Status::Lease& own) {
+           return own.holder && own.holder->host_id == seen->host_id && !own.offered;
+         });
+}
+
+bool is_on_offer(const GuestStatus& guest) {
   const auto is_offered = [&](const Holding& held) {
     return held.name == guest_lease(guest) && held.offered;
   };
   return std::ranges::any_of(Proxy(guest.pid).list().value_or(std::vector<Holding>()), is_offered);
+}
+
+// QEMU can resume by itself, and libvirt then takes nothing back.
+bool runs_on_an_offer(const GuestStatus& guest) {
+  return guest.state == "running" && guest.has_no_job() && is_on_offer(guest);
 }
 
 // Follows the guests' processors.
@@ -110,7 +123,13 @@ class StandIn {
     const bool is_due =
         seen.is_withdrawn ? !is_still : seen.still_looks % kLooksPerQuestion == kStillLooks;
     const std::optional<GuestStatus> guest = is_due ? libvirtd_.status(qemu.guest) : std::nullopt;
-    if (guest && !seen.is_withdrawn && has_made_no_offer(*guest)) return withdraw(qemu, seen);
+    const bool is_overdue = seen.still_looks > kLooksPerQuestion;
+    if (guest && !seen.is_withdrawn &&
+        (has_made_no_offer(*guest) || (is_overdue && cannot_open_offer(*guest))))
+      return withdraw(qemu, seen);
+    // It may have been paused during a job, so that its offer has stayed listed.
+    if (guest && guest->stays_paused() && guest->has_no_job())
+      (void)Proxy(qemu.pid).unlist_offers();
     if (!guest || guest->state != "running") return;
     if (!answers_) answers_ = answers_for(libvirtd_, *guest);
     if (*answers_) {

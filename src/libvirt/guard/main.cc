@@ -80,8 +80,8 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
     return check_runs_nowhere(subject).and_then([&] { return guard_gain(subject, text, gain); });
   }
   if (kind == "revert" || kind == "revert-and-start")
-    return check_may_revert(subject, text, kind != "revert").map(run);
-  if (kind == "forget") return check_runs_nowhere(subject).map(run);
+    return guard_revert(subject, text, kind != "revert");
+  if (kind == "forget") return guard_deletion(subject, text);
   if (kind == "pull") return check_may_pull(subject, text).map(run);
   if (kind == "arrive") return check_copied(subject, text).map(run);
   if (kind == "listen") return check_socket_of(subject).map(run);

@@ -6,9 +6,9 @@
 
 namespace tenure::libvirt {
 
-// A revert first ends the guest's QEMU, and ignores a failure to remove an overlay. So this fails
-// beforehand if the guest runs elsewhere, or could not start as the snapshot has it. With `starts`,
-// the client has asked for a start whatever the snapshot's state.
-Result<> check_may_revert(const std::string& guest, const std::string& snapshot, bool starts);
+// Each refuses a call that libvirt could only half carry out. Otherwise it has tenured keep the
+// leases on this host, and returns when the call has. `snapshot` is the snapshot's XML.
+Result<> guard_revert(const std::string& guest, const std::string& snapshot, bool starts);
+Result<> guard_deletion(const std::string& guest, const std::string& snapshot);
 
 }  // namespace tenure::libvirt

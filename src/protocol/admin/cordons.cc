@@ -5,22 +5,31 @@ namespace {
 
 constexpr Duration kLookEvery = Cordons::kTimeToHear - 1s;
 constexpr Duration kPatienceWithWrites = 10s;
+constexpr Duration kPatienceAtFirst = 2s;
+// About so many hosts mend a disk that has returned.
+constexpr uint64_t kMenders = 16;
 
 }  // namespace
 
 Cordons::Cordons(Disks& disks, std::string own_name, std::function<bool()> may_write,
-                 std::function<void(bool)> on_news)
+                 std::function<size_t()> count_hosts, std::function<void(bool)> on_news)
     : disks_(disks),
       own_name_(std::move(own_name)),
       may_write_(std::move(may_write)),
+      count_hosts_(std::move(count_hosts)),
       on_news_(std::move(on_news)) {
   tasks_.spawn(follow());
 }
 
 Task<> Cordons::follow() {
   Scheduler& scheduler = disks_.scheduler();
-  for (;;) {
-    co_await read({CordonList::sector_of(own_name_)}, From::kMajority);
+  for (ReadOptions options = ReadOptions::patiently();; options = From::kMajority) {
+    // Nobody may have mended this host's bucket while it was down.
+    if (options.patience) options.patience = may_write_() ? Duration() : kPatienceAtFirst;
+    co_await read({CordonList::sector_of(own_name_)}, options);
+    if (may_write_() && has_a_new_disk() && scheduler.defends("a-returned-disk-gets-the-cordons") &&
+        scheduler.random() % (count_hosts_() + 1) < kMenders)
+      tasks_.spawn(read(Layout::kCordons, From::kEvery));
     // Now and then some host mends every bucket, so a new disk gets those of hosts that are down.
     if (scheduler.random() % disks_.layout().open_ids() == 0)
       tasks_.spawn(read(Layout::kCordons, From::kAll));
@@ -28,10 +37,16 @@ Task<> Cordons::follow() {
   }
 }
 
+bool Cordons::has_a_new_disk() {
+  const auto before = sessions_;
+  for (const size_t place : places_in(disks_.taking_writes()))
+    sessions_[place] = disks_[place].session();
+  return sessions_ != before;
+}
+
 // Takes the newest copy of each bucket, and gives it to the disks whose copies are older or
 // damaged.
-Task<> Cordons::read(Range range, From from) {
-  ReadOptions options(from);
+Task<> Cordons::read(Range range, ReadOptions options) {
   options.takes_any_copy = true;
   const Reading reading = co_await tenure::read(disks_, range, options);
   for (SectorNo sector = range.first; sector < range.end(); ++sector) {
@@ -52,6 +67,20 @@ Task<> Cordons::write(SectorNo sector, size_t place) {
   const bool written = co_await disks_[place].write(std::move(extents), Lane::kBallot);
   if (written && version == last_change_) have_last_change_.set(place);
   wrote_.notify();
+}
+
+Task<> Cordons::copy_to(size_t place) {
+  const auto copy = [&]() -> Task<bool> {
+    co_await disks_.changed().until([&] { return disks_.taking_writes()[place]; });
+    co_await read(Layout::kCordons, From::kAll);
+    for (SectorNo sector = Layout::kCordons.first; sector < Layout::kCordons.end(); ++sector) {
+      if (list_.version(sector) != 0) co_await write(sector, place);
+    }
+    co_return true;
+  };
+  Scheduler& scheduler = disks_.scheduler();
+  if (scheduler.defends("a-repair-copies-the-cordons"))
+    co_await with_deadline(scheduler, scheduler.now() + kPatienceWithWrites, copy());
 }
 
 Task<Chore<>> Cordons::set(std::string host, bool cordoned, Generation generation) {

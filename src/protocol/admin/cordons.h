@@ -18,23 +18,28 @@ class Cordons {
   // `may_write` says whether this host's watchdog covers its writes. `on_news` is told again and
   // again whether the host `own_name` is cordoned.
   Cordons(Disks& disks, std::string own_name, std::function<bool()> may_write,
-          std::function<void(bool)> on_news);
+          std::function<size_t()> count_hosts, std::function<void(bool)> on_news);
 
   // As last read.
   bool has(std::string_view host) const { return list_.has(host); }
   Task<> read_all() { return read(Layout::kCordons, From::kMajority); }
+  // For a disk that has just been repaired. It gives up after a few seconds.
+  Task<> copy_to(size_t place);
   // The caller holds kCordonLease at that generation. It returns once a majority has the change.
   Task<Chore<>> set(std::string host, bool cordoned, Generation generation);
 
  private:
   Task<> follow();
-  Task<> read(Range range, From from);
+  bool has_a_new_disk();
+  Task<> read(Range range, ReadOptions options);
   Task<> write(SectorNo sector, size_t place);
 
   Disks& disks_;
   const std::string own_name_;
   std::function<bool()> may_write_;
+  std::function<size_t()> count_hosts_;
   std::function<void(bool)> on_news_;
+  std::array<uint64_t, kMaxDisks> sessions_{};  // The last in which each disk took writes.
   CordonList list_{disks_.cluster().origin};
   Generation last_change_ = 0;  // Of this host's.
   DiskSet have_last_change_;

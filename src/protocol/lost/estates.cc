@@ -142,6 +142,7 @@ Task<> Estates::read_heads(std::vector<HostId> ids) {
     known.view = is_same ? old : std::make_shared<View>(*found.head);
     const Head& head = known.view->head;
     known.view->has_ended = head.revision < disks_.cluster().revision || head.epoch <= then.ended;
+    known.view->unfilled = found.unfilled;
     known.view->is_on_a_majority =
         disks_.is_majority(found.shown_by) || !scheduler_.defends("will-drops-in-two-steps");
   }

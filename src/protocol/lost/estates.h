@@ -78,6 +78,7 @@ class Estates {
     Head head;
     bool has_ended = false;
     bool is_on_a_majority = false;
+    DiskSet unfilled;  // As in FoundHead.
     std::shared_ptr<const Whole> whole;
 
     Head::Count count() const { return has_ended ? head.listed : head.inherited; }

@@ -92,7 +92,8 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
     if (slots && with_receipt(*slots, space, item).any()) continue;
     checked.open.add(item);
     // So many bad copies could hide a receipt.
-    if (slots && !disks_.is_majority(reader_.sound(*slots, space.first + item.receipt))) {
+    if (slots &&
+        !disks_.is_majority(reader_.sound(*slots, space.first + item.receipt, view->unfilled))) {
       ++checked.unlisted;
       continue;
     }

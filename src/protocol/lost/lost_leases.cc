@@ -16,7 +16,7 @@ auto noted(Rescue& rescue, auto& packed) {
   auto& trial = rescue.trial;
   return std::tie(packed, rescue.found.estate, rescue.stage, rescue.is_redefined, trial.generation,
                   trial.id, trial.revision, trial.epoch, trial.host_name, trial.tries,
-                  trial.hosts_lost, trial.power_cuts);
+                  trial.hosts_lost, trial.power_cuts, rescue.was_taken, rescue.has_ended);
 }
 
 using enum AcquireResult::Outcome;
@@ -34,6 +34,7 @@ LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member, FindTak
       reader_(disks, roster),
       estates_(disks, roster, reader_),
       will_(disks, reader_, estates_, member, pen_),
+      migrations_(roster, member, estates_, scribe_, disks.cluster(), changed_),
       news_(disks, roster, reader_, estates_, pen_),
       sweeper_(disks, roster, reader_, will_, pen_) {}
 
@@ -50,7 +51,11 @@ void LostLeases::start(const Holdings& kept) {
   }
   for (auto& [lease, holding] : holdings_)
     holding.is_deferred = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
-  will_.start(holdings_);
+  migrations_.start(holdings_);
+  Holdings listed = holdings_;
+  for (auto& [lease, holding] : listed)
+    holding.rests = holding.rests && !migrations_.stays_listed(lease);
+  will_.start(listed);
   estates_.keep_fresh();
   for (const auto& [lease, rescue] : std::map(rescues_)) {
     if (rescue.stage == Rescue::Stage::kSettling) {
@@ -257,7 +262,7 @@ Task<> LostLeases::await_taker(std::string lease, Rescue::Stage stage) {
   const Generation generation = held(lease);
   while (is_at(lease, stage) && generation != 0 && held(lease) == generation) {
     const Rescue& rescue = rescues_.at(lease);
-    const bool is_ending = stage == Rescue::Stage::kOpen && holdings_.at(lease).rests;
+    const bool is_ending = stage == Rescue::Stage::kOpen && rescue.has_ended;
     const Time due = rescue.taker == Taker::kRuns && !is_ending ? rescue.heard_by : kNever;
     if (scheduler_.now() >= due || rescue.has_been_up()) break;
     co_await changed_.wait(due);
@@ -279,8 +284,23 @@ void LostLeases::note_run(const std::string& lease, Time began, Time ended) {
   changed_.notify();
 }
 
-void LostLeases::note_start(const std::string& lease, Generation generation, Time up_at) {
-  if (Rescue* const rescue = find_rescue(lease, generation)) rescue->up_at = up_at;
+void LostLeases::note_start(const std::string& lease, Generation generation, Time up_at,
+                            bool was_held) {
+  if (Rescue* const rescue = find_rescue(lease, generation))
+    std::tie(rescue->up_at, rescue->was_held) = std::pair(up_at, was_held);
+}
+
+void LostLeases::note_attendance(const std::string& lease, Generation generation) {
+  if (Rescue* const rescue = find_rescue(lease, generation)) rescue->is_attended = true;
+}
+
+// The taker of the offer can find only an item that has been on a majority.
+void LostLeases::keep_listed(const std::string& lease, bool keeps) {
+  if (held(lease) == 0) return;
+  const Item* const item = will_.item(lease);
+  migrations_.keep_listed(lease, keeps && item != nullptr && item->sure &&
+                                     scheduler_.defends("a-migrating-guest-stays-listed"));
+  if (holdings_.at(lease).rests && !migrations_.stays_listed(lease)) will_.rest(lease);
 }
 
 // An offer or a definition shows that an ordinary grant has been heard of.
@@ -398,6 +418,12 @@ Task<> LostLeases::give_back(std::string lease) {
   end_rescue(lease, rescue.trial.generation);
 }
 
+Task<> LostLeases::await_rescuer(std::string lease) {
+  rescues_.at(lease).stage = Rescue::Stage::kEnded;
+  const auto is_heard = [&] { return !is_at(lease, Rescue::Stage::kEnded); };
+  if (!co_await changed_.until(is_heard, scheduler_.now() + kTimeToHear)) co_await give_back(lease);
+}
+
 // The old item stands for the guest until its definition can be read, or is not needed any more.
 Task<> LostLeases::await_copy(const Rescue& rescue) {
   const std::string& lease = rescue.found.item.lease;
@@ -446,9 +472,11 @@ Task<> LostLeases::settle_unasked(std::string lease) {
   std::ignore = co_await settle(std::move(lease), std::nullopt);
 }
 
-void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding) {
+void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding, HostId giver) {
   if (asked.lease.starts_with(kOwnLeasePrefix)) return;
   Holding& noted = holdings_[asked.lease] = holding;
+  migrations_.keep_listed(asked.lease, false);
+  migrations_.note_giver(asked.lease, asked.starts_guest ? giver : 0);
   const bool signs = is_at(asked.lease, Rescue::Stage::kUngranted);
   if (signs) finish_signing(asked.lease);
   noted.is_deferred = asked.tentative || (is_rescuing(asked.lease) && !signs);
@@ -466,11 +494,12 @@ void LostLeases::note_end_of_bid(const std::string& lease) {
 void LostLeases::note_rest(const std::string& lease, bool offered) {
   if (holdings_.contains(lease)) holdings_.at(lease).rests = true;
   released_.notify();
-  will_.rest(lease);
+  if (!offered || !migrations_.stays_listed(lease)) will_.rest(lease);
   if (offered) note_use(lease);
-  const auto rescue = rescues_.find(lease);
-  if (offered && rescue != rescues_.end() && rescue->second.stage == Rescue::Stage::kOpen)
-    tasks_.spawn(settle_unasked(lease));
+  if (!is_at(lease, Rescue::Stage::kOpen)) return;
+  if (offered) return tasks_.spawn(settle_unasked(lease));
+  rescues_.at(lease).has_ended = true;
+  note(rescues_.at(lease));
 }
 
 void LostLeases::note_release(const std::string& lease) {
@@ -478,6 +507,11 @@ void LostLeases::note_release(const std::string& lease) {
   changed_.notify();
   released_.notify();
   will_.drop(lease);
+  migrations_.keep_listed(lease, false);
+  migrations_.note_giver(lease, 0);
+  if (is_at(lease, Rescue::Stage::kOpen) && was_taken(lease) && rescues_.at(lease).is_attended &&
+      scheduler_.defends("an-ended-rescue-awaits-its-rescuer"))
+    return tasks_.spawn(await_rescuer(lease));
   if (is_at(lease, Rescue::Stage::kOpen) || is_at(lease, Rescue::Stage::kUngranted))
     tasks_.spawn(give_back(lease));
 }
@@ -485,6 +519,7 @@ void LostLeases::note_release(const std::string& lease) {
 bool LostLeases::is_behind(const std::string& lease) const {
   const auto rescue = rescues_.find(lease);
   return (will_.is_unlisting(lease) && scheduler_.defends("release-waits-for-the-will")) ||
+         migrations_.owes_receipt(lease) ||
          (rescue != rescues_.end() && rescue->second.stage != Rescue::Stage::kOpen);
 }
 
@@ -501,7 +536,10 @@ Task<> LostLeases::catch_up(const std::string& lease) {
 void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
   Holding& holding = holdings_.at(lease);
   holding.image_disks = image_disks;
-  if (is_at(lease, Rescue::Stage::kOpen)) will_.add(lease, holding);
+  if (!is_at(lease, Rescue::Stage::kOpen)) return;
+  will_.add(lease, holding);
+  rescues_.at(lease).was_taken = true;
+  note(rescues_.at(lease));
 }
 
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
@@ -509,16 +547,25 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
   const Generation meant = generation != 0 ? generation : held(lease);
   // A guest that dies before it hears of its grant, or has failed, must not pass for one that runs.
   if (!change) co_await await_taker(lease, Rescue::Stage::kOpen);
+  if (change && change->defined == Defined::kReady && is_at(lease, Rescue::Stage::kOpen) &&
+      scheduler_.defends("a-refused-definition-settles-no-rescue") &&
+      !co_await will_.has_room_for(lease, change->definition))
+    co_return refusal(kRefused, kNoRoom);
   note_use(lease);
-  while (is_at(lease, Rescue::Stage::kGranted)) co_await changed_.wait();
+  while (is_at(lease, Rescue::Stage::kGranted) || migrations_.owes_receipt(lease))
+    co_await changed_.wait();
+  if (const Rescue* const rescue = find_rescue(lease, meant);
+      !change && rescue != nullptr && rescue->stage != Rescue::Stage::kGivingBack &&
+      rescue->has_been_up()) {
+    co_await settle_unasked(lease);
+    co_return {};  // Even if it has been released.
+  }
   const auto holding = holdings_.find(lease);
   Result<bool> changed = false;
   if (holding != holdings_.end() && meant == holding->second.generation) {
     changed = true;
     if (rescues_.contains(lease)) {
-      const bool has_been_up = !change && rescues_.at(lease).has_been_up();
       changed = co_await settle(lease, std::move(change));
-      if (has_been_up) co_return {};  // Even if it has been released meanwhile.
     } else if (change) {
       changed = co_await will_.change(lease, holding->second.generation, std::move(*change));
     }
@@ -528,6 +575,14 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
   co_return refusal(kOutdated, generation == 0
                                    ? "this host does not hold that lease alone"
                                    : "this host does not hold that generation of the lease");
+}
+
+Task<Answered<>> LostLeases::note_pages(std::string lease, Generation generation,
+                                        bool are_ordinary) {
+  if (is_rescuing(lease)) co_return refusal(kRefused, "its rescue has not been settled");
+  Will::Change change{.has_ordinary_pages = are_ordinary};
+  if (co_await will_.change(std::move(lease), generation, std::move(change)) == true) co_return {};
+  co_return refusal(kOutdated, "this host does not hold that generation of the lease");
 }
 
 // A change can replace a body while it is being read.
@@ -572,6 +627,7 @@ std::vector<LostLease> LostLeases::guests() const {
     const Holder self = member_.as_holder(holding.generation);
     guests.push_back({lease, self.generation, self.id, self.host_name, self.id,
                       places_in(holding.image_disks), item->defined, item->guest});
+    if (const Entry* const entry = member_.ledger().find(lease)) guests.back().pid = entry->pid;
   }
   return guests;
 }
@@ -579,7 +635,7 @@ std::vector<LostLease> LostLeases::guests() const {
 std::vector<OpenRescue> LostLeases::rescues() const {
   std::vector<OpenRescue> open;
   for (const auto& [lease, rescue] : rescues_) {
-    if (rescue.stage == Rescue::Stage::kOpen && holdings_.contains(lease))
+    if (rescue.stage == (holdings_.contains(lease) ? Rescue::Stage::kOpen : Rescue::Stage::kEnded))
       open.push_back({lease, rescue.trial.generation});
   }
   return open;

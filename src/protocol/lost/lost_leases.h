@@ -2,6 +2,7 @@
 
 #include "protocol/core/membership.h"
 #include "protocol/lost/estate_news.h"
+#include "protocol/lost/migrations.h"
 #include "protocol/lost/sweeper.h"
 #include "protocol/lost/will.h"
 #include "protocol/lost_calls.h"
@@ -17,7 +18,7 @@ namespace tenure::wills {
 // - A rescue sets room aside in this host's will, and writes only a trial, so the item and its
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
 // - A guest's start is a rescue even if nobody asked for one, since it may yet fail.
-// - A lease leaves this host's will before any other host can be granted it.
+// - A lease leaves this host's will before any other host can be granted it, but see Migrations.
 class LostLeases {
  public:
   // Those of the leases that a live host has to itself, or may just have won.
@@ -34,7 +35,7 @@ class LostLeases {
   // Whether that has begun to write a receipt.
   bool is_signing(const std::string& lease) const { return signing_.contains(lease); }
   // Call one of these after that, and the second even if it was cancelled.
-  void note_grant(const AcquireRequest& asked, const Holding& holding);
+  void note_grant(const AcquireRequest& asked, const Holding& holding, HostId giver);
   void note_end_of_bid(const std::string& lease);
   // A reserved grant has passed to a holder that writes to those disks.
   void note_taken(const std::string& lease, DiskSet image_disks);
@@ -68,7 +69,16 @@ class LostLeases {
   void confirm(const std::string& lease);
   bool note_taker(const std::string& lease, Taker taker);
   void note_run(const std::string& lease, Time began, Time ended);
-  void note_start(const std::string& lease, Generation generation, Time up_at);
+  void note_start(const std::string& lease, Generation generation, Time up_at, bool was_held);
+  void note_attendance(const std::string& lease, Generation generation);
+  bool was_taken(const std::string& lease) const {
+    return is_rescuing(lease) && rescues_.at(lease).was_taken;
+  }
+  void keep_listed(const std::string& lease, bool keeps);
+  void note_arrival(const std::string& lease) {
+    if (scheduler_.defends("an-arrival-writes-a-receipt")) migrations_.note_arrival(lease);
+  }
+  Task<Answered<>> note_pages(std::string lease, Generation generation, bool are_ordinary);
   bool is_relisting(const std::string& lease) const { return will_.is_relisting(lease); }
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
@@ -77,13 +87,16 @@ class LostLeases {
 
  private:
   struct Rescue {
-    // The last two are an ordinary grant's, before and after it is made.
-    enum class Stage : uint8_t { kOpen, kSettling, kGivingBack, kUngranted, kGranted };
+    // kUngranted and kGranted are an ordinary grant's. At kEnded the taker has gone, and the
+    // rescuer may yet say that it had started.
+    enum class Stage : uint8_t { kOpen, kSettling, kGivingBack, kUngranted, kGranted, kEnded };
 
     Estates::Found found;
     Trial trial;
     Stage stage = Stage::kOpen;
     bool is_redefined = false;  // Its old definition must not be read any more.
+    bool was_taken = false;
+    bool has_ended = false;  // Its taker has, though something may still keep the lease.
     // A successor does not know these. It hears again from a taker that has anything to say.
     Taker taker = Taker::kRuns;
     Time heard_by = kLongAgo;  // Its taker has had time for that by then.
@@ -92,8 +105,12 @@ class LostLeases {
     Time began = kNever;
     Time ended = kNever;
     Time up_at = kNever;
+    bool was_held = false;  // At that time, by its rescuer's word.
+    bool is_attended = false;
 
-    bool has_been_up() const { return began < up_at && up_at < ended; }
+    bool has_been_up() const {
+      return began == kNever ? stage == Stage::kEnded && was_held : began < up_at && up_at < ended;
+    }
   };
 
   Task<> hurry_through_takeovers();
@@ -113,6 +130,7 @@ class LostLeases {
   Task<> write_trial(Rescue rescue);
   Rescue* find_rescue(const std::string& lease, Generation generation);
   Task<> give_back(std::string lease);
+  Task<> await_rescuer(std::string lease);
   Task<Result<bool>> settle(std::string lease, std::optional<Will::Change> change);
   Task<> settle_unasked(std::string lease);
   void end_rescue(const std::string& lease, Generation generation);
@@ -133,6 +151,7 @@ class LostLeases {
   Estates estates_;
   Scribe scribe_{disks_, pen_, Lane::kUrgent, disks_.timers().fence / 2};
   Will will_;
+  Migrations migrations_;
   EstateNews news_;
   Sweeper sweeper_;
   Time next_settling_ = kLongAgo;

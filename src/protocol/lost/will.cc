@@ -99,7 +99,11 @@ void Will::start_from(const Head& head, std::string packed, Index index, bool is
     if (item.body.bytes != 0) item.part = std::make_shared<Part>(item.body, Extent(), disks_.all());
     if (item.inherited && (!item.sure || item.state != State::kListed))
       item.state = State::kDropped;
-    if (!item.inherited && item.state != State::kDropped) held_[item.lease] = item.receipt;
+    if (item.inherited || item.state == State::kDropped) continue;
+    Slot& newest = held_.try_emplace(item.lease, item.receipt).first->second;
+    if (newest == item.receipt) continue;
+    const bool is_newer = item.generation > items_.at(newest).generation;
+    superseded_[item.lease] = is_newer ? std::exchange(newest, item.receipt) : item.receipt;
   }
 }
 
@@ -185,15 +189,16 @@ Task<> Will::write() {
   }
 
   WillCopies::Parts parts{index_};
+  WillCopies::Slots slots{ready_ ? space_.slots() : Slot{0}};
   for (const auto& [slot, item] : items_) {
     if (item.part) parts.push_back(item.part);
+    if (item.inherited) slots.inherited.insert({item.receipt, item.trial});
   }
   const auto first = [](const auto& part) { return part->blob.first; };
   std::ranges::sort(parts, {}, first);
   parts.erase(std::ranges::unique(parts, {}, first).begin(), parts.end());
   const bool awaited = ready_ ? std::exchange(is_awaited_, false) : is_awaited_;
-  co_await copies_.write(head_, std::move(parts), ready_ ? space_.own_slots() : Range{0, 0},
-                         awaited);
+  co_await copies_.write(head_, std::move(parts), std::move(slots), awaited);
   notebook_.put(Notebook::Kind::kWill, kHeadNote, sector, true);
 }
 
@@ -267,6 +272,9 @@ void Will::note_durable() {
   }
   std::erase_if(spent_, [this](const auto& old) { return old.first <= durable_; });
   std::erase_if(unlisting_, [this](const auto& lease) { return lease.second <= durable_; });
+  for (const auto& [lease, slot] : std::map(superseded_)) {
+    if (!is_relisting(lease)) drop_superseded(lease);
+  }
   written_.notify();
 }
 
@@ -327,13 +335,15 @@ void Will::drop_inherited(Slot slot) {
 
 void Will::add(const std::string& lease, const Holding& holding) {
   if (holding.is_alias) return drop(lease);
-  Own* const item = find(lease);
+  Own* item = find(lease);
   if (item == nullptr || item->generation != holding.took_back || item->defined == Defined::kNone) {
     drop(lease);
     waiting_[lease] = {holding, scheduler_.now()};
     if (!holding.is_deferred) list_soon();
     return;
   }
+  if (item->shown && scheduler_.defends("a-listed-offer-is-taken-back-with-no-gap"))
+    item = supersede(*item);
   item->generation = holding.generation;
   item->image_disks = holding.image_disks;
   item->state = State::kListed;
@@ -341,6 +351,32 @@ void Will::add(const std::string& lease, const Holding& holding) {
   item->place.reset();
   needs_index_ = true;
   item->listed_by = hurry() + 1;  // The version after its first confirms an item.
+}
+
+// Returns a copy of the item, or the item itself if there is no room or no need for one.
+Will::Own* Will::supersede(Own& item) {
+  if (superseded_.contains(item.lease) ||
+      !space_.fits_an_index(item_bytes_ + item.bytes(), Room::kPromised))
+    return &item;
+  Own copy = item;
+  copy.receipt = take_slot(kReceipt, Room::kPromised);
+  copy.trial = take_slot(kTrial, Room::kPromised);
+  if (copy.trial == kNoSlot) {
+    space_.free_slot(copy.receipt, true);
+    return &item;
+  }
+  if (copy.body.bytes != 0) space_.share(copy.body);
+  item_bytes_ += copy.bytes();
+  superseded_[item.lease] = item.receipt;
+  held_[item.lease] = copy.receipt;
+  return &(items_[copy.receipt] = copy);
+}
+
+void Will::drop_superseded(const std::string& lease) {
+  const auto old = superseded_.extract(lease);
+  if (!old) return;
+  unlisting_[lease] = hurry();
+  unlist(items_.at(old.mapped()), State::kDropped);
 }
 
 void Will::list_soon() {
@@ -484,6 +520,7 @@ void Will::unlist(const std::string& lease, State state) {
     if (state == State::kDropped) waiting_.erase(waiting);
     if (head_.unlisted > 0) list_soon();
   }
+  drop_superseded(lease);
   Own* const item = find(lease);
   if (item == nullptr) return;
   if (item->shown) unlisting_[lease] = hurry();
@@ -514,6 +551,27 @@ Task<> Will::await_durable(uint64_t version) {
   }
 }
 
+Task<bool> Will::has_room_for(std::string lease, Definition definition) {
+  if (!ready_) co_await await_ready();
+  WillSpace space = space_;
+  const Item item{
+      .lease = lease, .holder = self_.host_name, .was_defined = true, .guest = definition.guest};
+  size_t bytes = item_bytes_ + item.bytes();
+  Room room = Room::kNew;
+  if (const auto copy = aside_.find(lease); copy != aside_.end()) {
+    room = Room::kPromised;
+    bytes -= copy->second.bytes();
+    if (copy->second.body.bytes != 0) space.free(copy->second.body);
+  } else {
+    size_t lacking = 0;
+    for (const auto use : {kReceipt, kTrial})
+      lacking += space.take_slot(use, room) == kNoSlot ? 1 : 0;
+    if (lacking > lenders_.size()) co_return false;
+  }
+  Blob body{0, static_cast<uint32_t>(compress(definition.body).size())};
+  co_return space.fits_an_index(bytes, room) && space.place(body, room);
+}
+
 Task<Result<bool>> Will::change(std::string lease, Generation generation, Change change) {
   co_await await_ready();
   Own* item = find(lease);
@@ -542,6 +600,7 @@ Result<> Will::redefine(Own& item, const Change& change) {
   needs_index_ = true;
   item.hosts_lost = change.hosts_lost.value_or(item.hosts_lost);
   item.power_cuts = change.power_cuts.value_or(item.power_cuts);
+  item.guest.has_ordinary_pages = change.has_ordinary_pages.value_or(item.guest.has_ordinary_pages);
   if (!change.defined) return {};
   if (std::exchange(item.part, nullptr)) spent_.emplace_back(hurry(), std::exchange(item.body, {}));
   item.defined = std::min(*change.defined, Defined::kChanging);

@@ -39,6 +39,7 @@ class Will {
     Definition definition;
     std::optional<uint8_t> hosts_lost;
     std::optional<uint8_t> power_cuts;
+    std::optional<bool> has_ordinary_pages;
   };
 
   Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen);
@@ -70,6 +71,8 @@ class Will {
   // If this will has inherited that item, its room comes free.
   void note_receipt(const Estates::Found& found);
 
+  // For the first change of a rescue.
+  Task<bool> has_room_for(std::string lease, Definition definition);
   // Returns once it is durable, or false if that grant has ended. Changes keep their order.
   Task<Result<bool>> change(std::string lease, Generation generation, Change change);
 
@@ -117,6 +120,8 @@ class Will {
   void free(const Own& item);
   Own* admit(const std::string& lease, Room room = Room::kNew);
   void admit_all();
+  Own* supersede(Own& item);
+  void drop_superseded(const std::string& lease);
   void unlist(const std::string& lease, Item::State state);
   void unlist(Own& item, Item::State state);
   Result<> redefine(Own& item, const Change& change);
@@ -137,6 +142,7 @@ class Will {
   size_t item_bytes_ = 0;
   std::set<Slot> lenders_;  // Those items that have a trial's slot, and may give it up.
   std::unordered_map<std::string, Slot> held_;    // Those of grants that have not ended.
+  std::map<std::string, Slot> superseded_;        // Listed until their successors are.
   std::map<std::string, Waiting> waiting_;        // Grants that have no item yet.
   std::map<std::string, Own> aside_;              // Their room counts as used.
   std::map<std::string, uint64_t> unlisting_;     // Until that version is durable.

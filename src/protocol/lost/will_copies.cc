@@ -5,9 +5,9 @@
 
 namespace tenure::wills {
 
-Task<> WillCopies::write(Head head, Parts parts, Range own_slots, bool awaited) {
+Task<> WillCopies::write(Head head, Parts parts, Slots slots, bool awaited) {
   const auto version = std::make_shared<Version>(Acks(disks_), std::move(head), std::move(parts),
-                                                 own_slots, awaited);
+                                                 std::move(slots), awaited);
   if (!std::exchange(newest_, version)) {
     first_ = version->head.order();
     for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
@@ -68,43 +68,47 @@ Task<bool> WillCopies::check(size_t place) {
   const std::optional<Head> head = is_intact(copy, disks_.cluster().origin, sector)
                                        ? decode_head(copy, disks_.layout())
                                        : std::nullopt;
+  were_filled_[place] = head && head->is_filled;
   const Order had = *acknowledged_[place];
   if (head && (head->order() == had || head->order() >= std::max(had, first_))) co_return true;
   if (!scheduler_.defends("will-is-rewritten-after-a-loss")) co_return true;
   scheduler_.reached("will: rewrote it for a disk that lacked it");
   for (const auto& part : newest_->parts) part->on.reset(place);
-  cleared_[place] = 0;
+  filled_[place] = 0;
   co_return true;
 }
 
 // A disk may have missed the filling of a spare ID's will. What its LUN held before would then pass
-// for a damaged receipt.
-Task<bool> WillCopies::clear_old_data(size_t place, Range slots) {
-  if (!disks_.layout().has_gate(id_) || slots.count == 0 || slots.end() <= cleared_[place] ||
+// for a damaged receipt, and a receipt that turns to zeros for none.
+Task<bool> WillCopies::fill(size_t place, const Slots& slots) {
+  if (!disks_.layout().has_gate(id_) || slots.count <= filled_[place] ||
       !scheduler_.defends("a-spare-wills-slots-are-cleared"))
     co_return true;
   const SectorNo will = disks_.layout().will(id_).first;
-  const Range range =
-      Range::between(will + std::max(slots.first, cleared_[place]), will + slots.end());
+  const Range range = Range::between(will + filled_[place], will + slots.count);
   const Buffer found = co_await disks_[place].read(range, Lane::kBallot);
   if (!found) co_return false;
   std::vector<Extent> filler;
   for (SectorNo sector = range.first; sector < range.end(); ++sector) {
     const SectorView copy = sector_at(*found, sector - range.first);
-    if (!is_unused(copy) && !is_intact(copy, disks_.cluster().origin, sector))
+    if (is_filler(copy) || is_intact(copy, disks_.cluster().origin, sector)) continue;
+    if (slots.inherited.contains(sector - will)) {
+      with_gaps_.set(place);
+    } else {
       filler.push_back(encode_filler({sector, 1}).front());
+    }
   }
   if (!filler.empty() &&
       !co_await pen_.write(place, std::move(filler), Lane::kBallot, Link::Contents::kSame))
     co_return false;
-  cleared_[place] = slots.end();
+  filled_[place] = slots.count;
   co_return true;
 }
 
 Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
   Link& link = disks_[place];
   const uint64_t session = link.session();
-  if (!co_await clear_old_data(place, version->own_slots)) co_return false;
+  if (!co_await fill(place, version->slots)) co_return false;
   std::vector<Extent> lacking;
   std::vector<Blob> elsewhere;
   for (const auto& part : version->parts) {
@@ -117,7 +121,9 @@ Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
   }
   const Range pair = disks_.layout().will_heads(id_);
   ExtentBuilder heads = build_at(disks_.cluster(), pair.first);
-  for (uint32_t copy = 0; copy < pair.count; ++copy) encode_head(version->head, heads);
+  Head head = version->head;
+  head.is_filled = were_filled_[place] || (filled_[place] > 0 && !with_gaps_[place]);
+  for (uint32_t copy = 0; copy < pair.count; ++copy) encode_head(head, heads);
 
   std::array<std::vector<Extent>, 2> steps{std::move(lacking), {heads.finish()}};
   for (std::vector<Extent>& step : steps) {

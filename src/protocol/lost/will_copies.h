@@ -15,6 +15,10 @@ class WillCopies {
     DiskSet on;
   };
   using Parts = std::vector<std::shared_ptr<Part>>;
+  struct Slots {
+    Slot count = 0;
+    std::set<Slot> inherited;  // Other hosts may be writing to these.
+  };
 
   WillCopies(Disks& disks, WillReader& reader, HostId id, Pen& pen)
       : disks_(disks), reader_(reader), id_(id), pen_(pen) {}
@@ -22,7 +26,7 @@ class WillCopies {
   // A disk that shows this head has all that it names.
   void start_from(const Head& head) { acknowledged_.fill(head.order()); }
   // Returns once it is durable. It gives way to other work, unless it is `awaited` or pushed.
-  Task<> write(Head head, Parts parts, Range own_slots, bool awaited);
+  Task<> write(Head head, Parts parts, Slots slots, bool awaited);
   void push();
 
  private:
@@ -31,7 +35,7 @@ class WillCopies {
     Acks acks;
     Head head;
     Parts parts;
-    Range own_slots;
+    Slots slots;
     bool awaited = false;
     DiskSet begun;  // Any write that has not ended there is of this version.
   };
@@ -40,7 +44,7 @@ class WillCopies {
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);
-  Task<bool> clear_old_data(size_t place, Range slots);
+  Task<bool> fill(size_t place, const Slots& slots);
   Task<bool> deliver(size_t place, std::shared_ptr<Version> version);
 
   Disks& disks_;
@@ -51,7 +55,9 @@ class WillCopies {
   std::shared_ptr<Version> newest_;
   Order first_;  // Of this daemon's versions.
   std::array<std::optional<Order>, kMaxDisks> acknowledged_;
-  std::array<SectorNo, kMaxDisks> cleared_{};  // The slots below these have no old data.
+  std::array<Slot, kMaxDisks> filled_{};  // The slots below these have been seen to.
+  DiskSet with_gaps_;                     // Some of those were inherited, and never filled.
+  DiskSet were_filled_;                   // As in the last head that each disk had.
   Signal pushed_{scheduler_};
   Tasks tasks_;
 };

@@ -61,6 +61,8 @@ Task<SweepNote> WillReader::read_sweep_note() {
     const SweepNote note{stamp_of(copy).version, fields.get<Generation>(),
                          fields.get<uint8_t>() != 0, fields.get_disks()};
     for (uint32_t& count : losses_) count = std::max(count, fields.get<uint32_t>());
+    if (note.done && note.began > roster_.clock().at(joined_ - disks_.timers().fence))
+      lately_swept_ |= note.disks;
     if (note.heard > newest.heard) newest = note;
   }
   co_return newest;
@@ -70,19 +72,38 @@ Task<SweepNote> WillReader::read_sweep_note() {
 // fence time by when the disk is settled. If the loss was caught, the sweep must also have ended.
 bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
   if (disks_.is_everything(reading.answered())) return true;
+  // The only copy that is left may be on a disk that was passed over.
+  const DiskSet unseen = disks_.all() & ~reading.answered() & ~lately_swept_;
+  if (unseen.any() && !has_had_a_sweeper() &&
+      (unseen & (disks_.usable() | roster_.use_of_disks().by_some)).any())
+    return false;
   good &= disks_.trusted();
   if (disks_.scheduler().defends("lost-list-waits-for-a-sweep"))
     good &= (reading.settled() | settled_for_peers(reading.started())) & swept();
   return disks_.is_majority(good);
 }
 
-// A disk may have missed the filling of a spare ID's will. It then has blanks there.
-DiskSet WillReader::sound(const Reading& reading, SectorNo sector) const {
+// A disk may have missed the filling of a spare ID's will. It then has blanks there. But they
+// are no proof against a damaged copy on a disk that was filled.
+DiskSet WillReader::sound(const Reading& reading, SectorNo sector, DiskSet unfilled) const {
   const Layout& layout = disks_.layout();
   if (sector < layout.will(layout.ungated_ids()).end() ||
       !disks_.scheduler().defends("a-spare-will-may-be-unfilled"))
     return reading.intact(sector);
-  return reading.intact(sector) | unused_on(reading, sector);
+  const bool is_damaged = (reading.answered() & ~reading.intact(sector) & ~unfilled).any() &&
+                          disks_.scheduler().defends("zeros-in-a-filled-will-are-damage");
+  return reading.intact(sector) | (is_damaged ? DiskSet() : unused_on(reading, sector));
+}
+
+// Only members sweep. After a power loss, the first fence time passes before there is any.
+bool WillReader::has_had_a_sweeper() const {
+  const Duration fence = disks_.timers().fence;
+  const Time now = disks_.scheduler().now();
+  const auto is_old = [&](HostId id) {
+    return roster_.pulse(id).age >= fence && roster_.silence(id, now) < fence;
+  };
+  return now >= joined_ + fence || std::ranges::any_of(roster_.live_ids(), is_old) ||
+         !disks_.scheduler().defends("a-new-fleet-awaits-its-first-sweep");
 }
 
 DiskSet WillReader::settled_for_peers(Time by) const {
@@ -175,6 +196,10 @@ FoundHead find_head(const Reading& reading, const Layout& layout, HostId id) {
     found.head->is_bare = false;
     found.shown_by.set(place);
     if (sector == pair.first) found.written_to.set(place);
+  }
+  found.unfilled = reading.intact(pair.first);
+  for (const auto& [place, sector, head] : copies) {
+    if (sector == pair.first && head.is_filled) found.unfilled.reset(place);
   }
   return found;
 }

@@ -26,6 +26,7 @@ struct FoundHead {
   DiskSet shown_by;
   DiskSet written_to;  // By the ID's holder, which writes all that a head names first.
   DiskSet bare;        // Those that have a bare head, of any version.
+  DiskSet unfilled;    // Those on which no holder says that it has filled the slots.
 };
 FoundHead find_head(const Reading& reading, const Layout& layout, HostId id);
 // Its sectors, each from any disk that has it. Null if one is missing.
@@ -54,8 +55,9 @@ class WillReader {
   // Reads until that holds of each sector. With `pairs`, either of two neighbours will do.
   // Without, it waits for no disk to make up for a damaged copy, so the caller must ask `sound`.
   Task<Reading> read_surely(Ranges ranges, Lane lane, bool pairs = false);
-  // The disks whose copies count, in telling whether that sector has been written.
-  DiskSet sound(const Reading& reading, SectorNo sector) const;
+  // The disks whose copies count, in telling whether that sector has been written. `unfilled` is as
+  // in FoundHead.
+  DiskSet sound(const Reading& reading, SectorNo sector, DiskSet unfilled = ~DiskSet()) const;
   // Whether some read cannot be sure here, and a peer has a disk that might make it so.
   bool lacks_a_peers_disk() const;
 
@@ -74,6 +76,7 @@ class WillReader {
     std::optional<Batcher<std::shared_ptr<const Blobs>>> batcher;
   };
 
+  bool has_had_a_sweeper() const;
   DiskSet settled_for_peers(Time by) const;
   void ask_peers();
   Task<> hear_a_peer(size_t place, uint64_t session);
@@ -81,6 +84,8 @@ class WillReader {
   Disks& disks_;
   Roster& roster_;
   std::array<uint32_t, kMaxDisks> losses_{};
+  const Time joined_ = disks_.scheduler().now();
+  DiskSet lately_swept_;                        // Since a fence time before that.
   std::array<uint64_t, kMaxDisks> asked_in_{};  // Sessions.
   size_t reads_in_vain_ = 0;                    // Those that have asked every disk, and go on.
   std::map<HostId, BlobReads> blob_reads_;

@@ -19,8 +19,9 @@ enum class Kind : uint8_t { kReceipt = 1, kTrial = 2 };
 
 // An index is MessagePack. These are the order of its fields. An item's last is its trial's slot if
 // no definition has that, and release 0.4 leaves it out.
-using PackedDefinition = std::tuple<Slot, std::string, std::string, int32_t, uint64_t,
-                                    std::vector<uint32_t>, uint32_t, uint32_t, uint64_t, uint8_t>;
+using PackedDefinition =
+    std::tuple<Slot, std::string, std::string, int32_t, uint64_t, std::vector<uint32_t>, uint32_t,
+               uint32_t, uint64_t, uint8_t, bool>;
 using PackedItem =
     std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool, uint8_t, uint8_t,
                Slot, std::optional<PackedDefinition>, std::optional<Slot>>;
@@ -34,7 +35,7 @@ PackedItem pack(const Item& item) {
   if (item.was_defined) {
     definition.emplace(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
                        guest.image_disks, item.body.first, item.body.bytes, item.body.tag,
-                       item.power_cuts);
+                       item.power_cuts, guest.has_ordinary_pages);
   }
   return {item.lease,
           item.generation,
@@ -66,8 +67,8 @@ Item unpack(PackedItem packed) {
   item.was_defined = definition.has_value();
   if (definition) {
     std::tie(item.trial, guest.name, guest.kind, guest.priority, guest.memory_bytes,
-             guest.image_disks, item.body.first, item.body.bytes, item.body.tag, item.power_cuts) =
-        std::move(*definition);
+             guest.image_disks, item.body.first, item.body.bytes, item.body.tag, item.power_cuts,
+             guest.has_ordinary_pages) = std::move(*definition);
   }
   return item;
 }
@@ -195,7 +196,7 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
 void encode_head(const Head& head, ExtentBuilder& out) {
   out.begin_sector(head.stamp).put(head.revision).put(head.epoch).put(head.salt);
   out.put(head.index.first).put(head.index.bytes).put(head.index.tag);
-  out.put<uint8_t>((head.confirmed ? 1 : 0) | (head.is_bare ? 2 : 0));
+  out.put<uint8_t>((head.confirmed ? 1 : 0) | (head.is_bare ? 2 : 0) | (head.is_filled ? 4 : 0));
   for (const Head::Count& count : {head.listed, head.inherited})
     out.put(count.leases).put(count.defined);
   out.put(head.unlisted).put_bytes(head.names.bytes).put<uint8_t>(head.dropped.size());
@@ -212,6 +213,7 @@ std::optional<Head> decode_head(SectorView sector, const Layout& layout) {
   const auto flags = fields.get<uint8_t>();
   head.confirmed = (flags & 1) != 0;
   head.is_bare = (flags & 2) != 0;
+  head.is_filled = (flags & 4) != 0;
   for (Head::Count* count : {&head.listed, &head.inherited})
     *count = {fields.get<uint16_t>(), fields.get<uint16_t>()};
   head.unlisted = fields.get<uint16_t>();

@@ -91,6 +91,7 @@ struct Head {
   Blob index;
   bool confirmed = false;         // Every item is sure.
   bool is_bare = false;           // A sweep has copied it without what it names.
+  bool is_filled = false;         // Of a spare ID: no slot in use was blank on this disk.
   std::vector<uint16_t> dropped;  // The places of items that have left the list since the index.
   Count listed;                   // If there are none, `dropped` need not say so.
   Count inherited;                // Among those.

@@ -25,8 +25,7 @@ class WillSpace {
   // Call it first. `is_own` is whether the index is this host's, from before a restart.
   void start_from(const Index& index, bool is_own);
   Slot inherited_slots() const { return inherited_slots_; }
-  // No other host writes to these while this one lives.
-  Range own_slots() const { return Range::between(std::min(inherited_slots_, slots_), slots_); }
+  Slot slots() const { return slots_; }
 
   // kNoSlot if there is no room. Receipts and trials come from the two ends of a run of slots, so
   // that those of guests that are rescued together make one write.

@@ -135,7 +135,8 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
   if (takeover && lost_) lost_->read_ahead(bid.lease);
   Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
-  if (outcome.kind == Kind::kWon && is_pending(id) && requests_.at(id).asked.on_winning) {
+  if (outcome.kind == Kind::kWon && is_pending(id) && requests_.at(id).asked.on_winning &&
+      !bid.offer_is_clean) {
     takeover.reset();  // The caller's other ballots would wait for it.
     co_await pause(bid, id);
   }
@@ -156,6 +157,7 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   co_return outcome;
 }
 
+// A presenter's offer stays open meanwhile. One that is clean is taken with no pause.
 Task<> Leases::pause(Bid& bid, RequestId id) {
   bid.has_paused = true;
   const auto on_winning = requests_.at(id).asked.on_winning;

@@ -19,11 +19,13 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.is_reserved = requests_.at(id).asked.reserves;
   if (lease.is_reserved) note(bid.lease, lease);
   if (lost_)
-    lost_->note_grant(requests_.at(id).asked, {.generation = bid.generation,
-                                               .image_disks = bid.image_disks,
-                                               .took_back = lease.took_back,
-                                               .user = lease.user,
-                                               .is_alias = lease.is_alias});
+    lost_->note_grant(requests_.at(id).asked,
+                      {.generation = bid.generation,
+                       .image_disks = bid.image_disks,
+                       .took_back = lease.took_back,
+                       .user = lease.user,
+                       .is_alias = lease.is_alias},
+                      bid.giver);
   watches_.announce(bid);
   const bool covers_its_disks =
       bid.drains().none() || !scheduler_.defends("clean-only-on-the-givers-disks");

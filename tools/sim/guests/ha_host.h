@@ -65,7 +65,7 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
   Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override {
     return call<Definition>(&LostCalls::definition, std::move(lease), generation);
   }
-  Task<Expected<>> settle(std::string lease, uint64_t generation, Time /*up_at*/) override {
+  Task<Expected<>> settle(std::string lease, uint64_t generation, ha::Success /*start*/) override {
     return call<void>(&LostCalls::settle, std::move(lease), generation);
   }
   Task<Expected<>> give_back(std::string lease, uint64_t generation) override {

@@ -5,14 +5,13 @@
 namespace tenure::sim {
 namespace {
 
-// journal/bugs/R429.md
-TEST_F(SpareWill, ListsNoStoppedGuestWhoseReceiptsAreZeroed) {
-  for (const SectorNo sector : stop_a_lost_guest_without_c()) {
-    for (const DiskNumber disk : {kA, kB})
-      cluster.contents(disk).write(sector, Bytes(kSectorBytes));
-  }
-  cluster.wait(1s);
-  EXPECT_EQ(cluster.names(kWitness), Names{"other"});
+// journal/bugs/R440.md
+TEST_F(SpareWill, ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk) {
+  keep_the_holder_from_b();
+  for (const SectorNo sector : stop_a_lost_guest_without_c())
+    cluster.contents(kB).write(sector, Bytes(kSectorBytes));
+  cluster.lose_sight(kWitness, kA);
+  EXPECT_THAT(cluster.names(kWitness), testing::Not(testing::Contains(image_on(kB))));
 }
 
 // journal/bugs/R430.md

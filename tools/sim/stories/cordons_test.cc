@@ -34,6 +34,42 @@ TEST(Cordons, RefuseAWriterOfWhatTheHostSharesButNoFurtherReader) {
   EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "base", .shared = true})), granted());
 }
 
+// R441.
+TEST(Cordons, OfAHostThatIsDownOutlastTheReplacementOfEachDisk) {
+  Cordoned cluster;
+  cluster.cordon();
+  cluster.kill_host(kRival);
+  cluster.reboot(kWitness, {.follows_cordons = true});
+  ASSERT_TRUE(cluster.joins(kWitness));
+  cluster.wait(2min);
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    const Bytes before =
+        *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
+    cluster.swap_disk(disk, cluster.world.blank_disk());
+    cluster.wait(5s);
+    ASSERT_TRUE(cluster.repair(kWitness, disk, true));
+    ASSERT_TRUE(*cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count) ==
+                before);
+    cluster.wait(1min);
+  }
+}
+
+// T862.
+TEST(Cordons, ReachADiskThatIsRestoredWhileTheirHostIsDown) {
+  Cordoned cluster;
+  cluster.reboot(kWitness, {.follows_cordons = true});
+  ASSERT_TRUE(cluster.joins(kWitness));
+  const Storage backup = cluster.contents(kB);
+  cluster.cordon();
+  cluster.kill_host(kRival);
+  cluster.swap_disk(kB, backup);
+  cluster.wait(10s);
+  const auto on = [&](DiskNumber disk) {
+    return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
+  };
+  EXPECT_TRUE(on(kB) == on(kA));
+}
+
 // T789.
 TEST(Cordons, ShowInAStatusThoughTheyAreReadLast) {
   Cordoned cluster;

@@ -99,7 +99,7 @@ TEST_F(Growth, TheFirstHolderOfASpareIdWritesAllItsSectors) {
 TEST_F(Growth, AWillThatADiskDidNotFillIsListedWhileAnotherIsDown) {
   cluster.reboot(kWitness, {.host_id = kSpare + 1});
   ASSERT_TRUE(cluster.joins(kWitness));
-  cluster.hide(kHolder, {kB}, 1min);
+  cluster.hide(kHolder, {kB});
   move_holder_behind_a_gate();
   cluster.wait(3min);
   ASSERT_TRUE(is_blank(*cluster.contents(kB).read(first_slot(), 1)));

@@ -8,6 +8,13 @@ class SpareWill : public testing::Test {
  protected:
   static constexpr HostId kSpare = 12;
 
+  // Another host opens the gate on every disk.
+  void keep_the_holder_from_b() {
+    cluster.reboot(kWitness, {.host_id = kSpare + 1});
+    ASSERT_TRUE(cluster.joins(kWitness));
+    cluster.hide(kHolder, {kB});
+  }
+
   // Returns the sectors of its trial and its receipt. The guest "other" stays lost.
   std::vector<SectorNo> stop_a_lost_guest_without_c() {
     const std::string lease = image_on(kB);

@@ -1,5 +1,7 @@
 // From a lost lease's next grant until its guest runs.
 
+#include <random>
+
 #include "sim/stories/lost_stage.h"
 
 namespace tenure::sim {
@@ -50,6 +52,22 @@ TEST(Starts, OneByHandThatFailsLeavesTheGuestLost) {
   ASSERT_TRUE(cluster.define(kRival, cluster.lease, "new"));
   cluster.release(kRival, cluster.lease);
   EXPECT_EQ(cluster.names(kWitness), Names{});
+}
+
+// T893.
+TEST(Starts, OneWithNoRoomForItsDefinitionLeavesTheGuestLost) {
+  Start cluster;
+  cluster.bury(kHolder);
+  std::string noise(kMaxDefinitionBytes, '\0');
+  std::ranges::generate(noise, std::mt19937(noise.size()));
+  for (std::string name = "g"; cluster.acquire(kRival, name).generation != 0; name += "g") {
+    if (!cluster.define(kRival, name, noise)) break;
+  }
+  const Ask start{.lease = cluster.lease, .wait = 10s, .starts_guest = true};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, start)), granted());
+  ASSERT_FALSE(cluster.define(kRival, cluster.lease, noise));
+  cluster.release(kRival, cluster.lease);
+  EXPECT_EQ(cluster.body(kWitness, cluster.lease), "xml");
 }
 
 // R420.
@@ -118,6 +136,27 @@ TEST(Starts, ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained) {
   cluster.wait(3min);
   ASSERT_TRUE(patient.granted());
   EXPECT_EQ(patient.result->generation, rescue);
+}
+
+// R422.
+TEST(Starts, ARescueWhoseTakerHasEndedIsSettledOnlyIfThatHeldItWhenItWasUp) {
+  for (const bool was_held : {false, true}) {
+    Start cluster;
+    cluster.bury(kHolder);
+    const Generation rescue = cluster.reserve();
+    cluster.clients(kWitness).cancel_all();
+    const Ask taker{.lease = cluster.lease, .wait = 10s, .names_disk = false};
+    ASSERT_THAT(cluster.await(cluster.ask(kRival, taker)), granted());
+    cluster.in_daemon([&] { cluster.node(kRival).lost().note_attendance(cluster.lease, rescue); });
+    cluster.clients(kRival).release(cluster.lease);
+    cluster.wait(1s);
+    const auto word = cluster.start<void>(kRival, [&](LostCalls& calls, auto done) {
+      calls.settle_as_of(cluster.lease, rescue, Time(1s), was_held, done);
+    });
+    EXPECT_EQ(cluster.finish<void>(word).has_value(), was_held);
+    cluster.wait(5s);
+    EXPECT_EQ(cluster.names(kWitness).empty(), was_held);
+  }
 }
 
 // K356.
