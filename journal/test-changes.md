@@ -606,3 +606,4 @@ None of these could fail a run. See [K126](bugs/K126.md).
 - `test_or_another_host_unless_the_base_gets_a_new_overlay` makes its revert with no reader last. Since [R423](bugs/R423.md), that revert takes the base, so no reader could follow.
 - The guest of `test_but_not_for_a_guest_that_used_none` now maps its memory, beside a `tenure-ha`. Before, it had the same set-up as `test_free_huge_pages_are_room`, and wanted the opposite.
 - The destination in `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` now has libvirtd's status of a migration, as a real one does. [V34](bugs/V34.md)'s fix goes by that.
+- The set-up of `LateWrites.AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk` waits 10 s more, for the sweep that [T861](bugs/T861.md)'s fix requires before its holder loses a disk.

@@ -130,9 +130,12 @@ void LostCalls::settle_as_of(std::string lease, Generation generation, Time up_a
                              Done<> done) {
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
     if (up_at != Time()) lost.note_start(lease, generation, up_at, was_held);
-    if (was_held && leases_.is_reserved(lease, generation) == true) {
-      if (!lost.was_taken(lease)) co_return refuse("nothing has taken that lease");
+    const auto is_untaken = [&] { return leases_.is_reserved(lease, generation) == true; };
+    if (was_held && is_untaken() && lost.was_taken(lease))
       std::ignore = leases_.release(lease, ImageWrites::kEnded, [] {});
+    for (const Time end = scheduler_.now() + kPatience; is_untaken();) {
+      if (scheduler_.now() >= end) co_return refuse("nothing has taken that lease");
+      co_await scheduler_.sleep(kLookEvery);
     }
     co_return co_await lost.change(lease, generation, std::nullopt);
   };

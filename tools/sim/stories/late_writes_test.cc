@@ -56,6 +56,7 @@ TEST(LateWrites, AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk) {
     cluster.reboot(kHolder, {.host_id = 1});
     ASSERT_TRUE(cluster.joins(kHolder));
     ASSERT_TRUE(cluster.start_all());
+    cluster.wait(10s);  // For the first sweep.
     cluster.hide(kHolder, {kC});
     ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
 

@@ -138,6 +138,15 @@ TEST(Starts, ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained) {
   EXPECT_EQ(patient.result->generation, rescue);
 }
 
+// T899.
+TEST(Starts, ARescueThatNothingHasTakenIsNotSettled) {
+  Start cluster;
+  cluster.bury(kHolder);
+  ASSERT_NE(cluster.reserve(), 0);
+  EXPECT_FALSE(cluster.finish<void>(cluster.start_settle(kRival, cluster.lease)));
+  EXPECT_EQ(cluster.node(kRival).lost().rescues().size(), 1);
+}
+
 // R422.
 TEST(Starts, ARescueWhoseTakerHasEndedIsSettledOnlyIfThatHeldItWhenItWasUp) {
   for (const bool was_held : {false, true}) {
