@@ -150,7 +150,7 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
         disks_.scheduler().defends("a-damaged-slot-holds-up-no-lease"))
       co_return reading;
     if (!disks_.is_everything(disks_.answering()) || from == From::kEvery) ask_peers();
-    if (swept() != disks_.all()) co_await read_sweep_note();
+    if (swept() != disks_.all() || !has_had_a_sweeper()) co_await read_sweep_note();
     if (from != From::kEvery) continue;
     if (!std::exchange(is_in_vain, true)) ++reads_in_vain_;
     co_await disks_.scheduler().sleep(backoff.next());

@@ -154,10 +154,14 @@ TEST(Starts, ARescueWhoseTakerHasEndedIsSettledOnlyIfThatHeldItWhenItWasUp) {
     cluster.bury(kHolder);
     const Generation rescue = cluster.reserve();
     cluster.clients(kWitness).cancel_all();
-    const Ask taker{.lease = cluster.lease, .wait = 10s, .names_disk = false};
-    ASSERT_THAT(cluster.await(cluster.ask(kRival, taker)), granted());
-    cluster.in_daemon([&] { cluster.node(kRival).lost().note_attendance(cluster.lease, rescue); });
-    cluster.clients(kRival).release(cluster.lease);
+    Node& node = cluster.node(kRival);
+    cluster.in_daemon([&] {
+      node.lost().note_attendance(cluster.lease, rescue);
+      node.acquire({.lease = cluster.lease, .wait = 10s}, [](const auto&) {});
+    });
+    cluster.wait(10s);
+    cluster.in_daemon(
+        [&] { EXPECT_TRUE(node.release(cluster.lease, ImageWrites::kEnded, [] {})); });
     cluster.wait(1s);
     const auto word = cluster.start<void>(kRival, [&](LostCalls& calls, auto done) {
       calls.settle_as_of(cluster.lease, rescue, Time(1s), was_held, done);
