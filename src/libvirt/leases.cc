@@ -66,8 +66,10 @@ Expected<> offer_at_pause(pid_t pid) {
   if (guest && guest->is_being_dumped()) return {};
   const bool is_brief =
       guest && (guest->is_leaving() || guest->job == "snapshot") && !guest->stays_paused();
-  return patient_if_leaving(
-      pid, [=] { return is_brief ? Proxy(pid).offer_all_listed() : Proxy(pid).offer_all(); });
+  return patient_if_leaving(pid, [=] {
+    if (is_brief) return Proxy(pid).offer_all_listed();
+    return Proxy(pid).offer_all();
+  });
 }
 
 // A guest can run on an open offer: QEMU resumes by itself when a migration breaks, and a resume
