@@ -37,6 +37,7 @@ struct GrantOnlyOnA : testing::Test {
   void expect_no_second_holder() {
     cluster.world.start(kRival);
     EXPECT_THAT(cluster.acquire(kRival, image, 5min), Not(granted()));
+    EXPECT_NE(cluster.state_of(kB, kRival), DiskState::kOk);
     cluster.wait(kLong);
     EXPECT_THAT(cluster.acquire(kRival, image), busy());
     EXPECT_EQ(cluster.resets(), 0);
