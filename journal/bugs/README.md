@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-773 fixed, 97 open, 15 no fix possible.
+819 fixed, 87 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -56,9 +56,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
 | [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
-| [R101](R101.md) | 1 | open | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R101](R101.md) | 1 | fixed | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_fork_record.py` |
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
-| [R123](R123.md) | 1 | open | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
+| [R123](R123.md) | 1 | fixed | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
+| [R140](R140.md) | 1 | open | With no record of forks, a descendant that sheds every link outlasts its lease | `test_a_daemon_without_bpf_follows_such_a_descendant_too` in `tests/test_fork_record.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [R821](R821.md) | 1 | open | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
@@ -111,6 +112,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T820](T820.md) | 1 | fixed | `tenure run --offer` hands an image over under a service's worker | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
 | [T821](T821.md) | 1 | fixed | The search for an image's writers misses a renamed file, and a process whose first thread has ended | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
 | [T840](T840.md) | 1 | fixed | The reload that upgrades from 0.4.0 takes an edit of `[image_names]` | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
+| [T889](T889.md) | 1 | fixed | A worker that has only a mapping of an image does not keep it | `test_so_does_one_that_has_only_a_mapping` in `tests/test_image_writers.py` |
+| [T895](T895.md) | 1 | fixed | A reload just after a command frees its image under a worker | `test_a_restart_forgets_no_command` in `tests/test_image_writers.py` |
+| [T896](T896.md) | 1 | fixed | A container that has an image under another name does not keep it | `test_so_does_a_container_that_has_it_under_another_name` in `tests/test_image_writers.py` |
+| [T897](T897.md) | 1 | fixed | A worker that has opened a device and dropped root does not keep it | `test_so_does_one_that_has_opened_a_device_and_dropped_root` in `tests/test_image_writers.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -192,7 +197,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K112](K112.md) | 2 | fixed | A file with no identity is guarded only by a key | `test_no_key_stands_in_for_a_files_identity` in `tests/test_image_spellings.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py` |
 | [K113](K113.md) | 2 | fixed | A guest gets the second device of a mounted F2FS | `test_nor_that_of_an_f2fs_which_only_its_superblock_lists` in `tests/test_libvirt_mounted_devices.py` |
 | [K114](K114.md) | 2 | fixed | Writes that are sent twice are not watched on a host whose lock disks are all NBD | `NbdDiskTest.TellsOfABreakInAConnectionThatOnlyImagesUse` in `src/platform/disks/nbd_disk_test.cc` |
-| [K123](K123.md) | 2 | open | With one array down and another restored, a dead holder's last write is not waited for | `BlindFleet.GrantsNothingThatNamesTheMissingArrayUntilItIsBack` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem` in `tools/sim/stories/missing_arrays_test.cc` |
+| [K123](K123.md) | 2 | open | With one array down and another restored, a dead holder's last write is not waited for | `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc` |
 | [K204](K204.md) | 2 | fixed | `tenure::Guard` skips the drain on a cancelled thread or an early return | `test_a_guard_drains_unless_it_is_told_that_the_writes_have_ended` in `tests/test_scopes.py` |
 | [K209](K209.md) | 2 | fixed | `lvmlockctl --drop` frees a running command's lock | `test_a_command_keeps_the_locks_of_a_group_that_is_dropped`, `test_and_one_that_lvmlockd_releases_under_it` in `tests/test_lvm_changes.py` |
 | [K210](K210.md) | 2 | fixed | A cordoned host accepts a migration, and then refuses its leases | `test_a_migration_is_refused_as_it_begins`, `test_a_migration_that_has_begun_arrives` in `tests/test_libvirt_cordons.py` |
@@ -238,13 +243,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R120](R120.md) | 2 | open | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder` in `tests/test_aliases.py` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
-| [R500](R500.md) | 2 | open | Generations can fall after a restore to before a maintenance that stepped ahead of the date | `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
+| [R500](R500.md) | 2 | open | Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died | `SteppedFloors.AreOutdoneAfterARestoreThoughTheHostsHadDied`, `SteppedFloors.OutdoAWrongClockThatRanOnlyAfterAnOrderlyStop` in `tools/sim/open_bugs/stepped_floors_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
 | [R502](R502.md) | 2 | fixed | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py` |
-| [R520](R520.md) | 2 | open | Machines that have not run since a backup take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py` |
-| [R521](R521.md) | 2 | open | With no WWIDs, a maintenance takes a list in which most disks are retired LUNs | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
-| [R522](R522.md) | 2 | open | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do` in `tests/test_lvm_changes.py` |
+| [R520](R520.md) | 2 | open | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredGuests.AreNotKeptIfTheirHostLackedTheLastDiskOnlyAtTheEnd` in `tools/sim/open_bugs/restored_guests_test.cc`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
+| [R521](R521.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc`; `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
+| [R522](R522.md) | 2 | fixed | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do`, `test_or_dies_before_the_others_have_a_path_to_it` in `tests/test_lvm_changes.py` |
 | [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
-| [R820](R820.md) | 2 | open | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
+| [R540](R540.md) | 2 | open | A new LUN loses its guard if no host with an active volume learns of it | `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py` |
+| [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -295,9 +301,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T783](T783.md) | 2 | fixed | After most disks are restored, a stopped guest is started if its host lacked the other disk | `RestoredWills.AreNotKeptIfAHostLackedTheDiskThatWasNotRestored`, `RestoredWills.ButAreIfThatDiskSawTheHostToItsEnd` in `tools/sim/stories/restored_wills_test.cc` |
 | [T784](T784.md) | 2 | fixed | Forgotten guests come back from a disk that was left sealed | `RestoredWills.DoNotComeFromADiskThatWasLeftSealed` in `tools/sim/stories/restored_wills_test.cc` |
 | [T788](T788.md) | 2 | fixed | A change of size erases a lost guest that a disk of another history hides | `RestoredWills.OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize` in `tools/sim/stories/restored_wills_test.cc` |
-| [T800](T800.md) | 2 | open | A newcomer waits too little on disks that were restored to before the timers grew | `OlderCopies.OfShorterTimersGiveNoSecondHolder` in `tools/sim/open_bugs/first_hosts_test.cc` |
-| [T801](T801.md) | 2 | open | A host of release 0.4 joins during the head start | `OlderCopies.HideNoHostThatIgnoredTheHeadStart` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [T800](T800.md) | 2 | open | A machine that has not heard of longer timers waits too little on disks from before them | `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc` |
+| [T801](T801.md) | 2 | fixed | A host of release 0.4 joins during the head start | `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` in `tools/sim/stories/levels_test.cc` |
 | [T843](T843.md) | 2 | fixed | After most disks are restored, a stopped guest is started if the other disk never saw its host | `RestoredWills.NorIfThatDiskNeverSawTheHost` in `tools/sim/stories/restored_wills_test.cc` |
+| [T861](T861.md) | 2 | fixed | After a power loss and one restored disk, an old will replaces the true one | `FirstSweeps.AreAwaitedWhereOnlyAFarDiskHasTheWill` in `tools/sim/stories/first_sweeps_test.cc` |
+| [T884](T884.md) | 2 | fixed | A rescued guest that fails with a volume mounted counts as started | `test_and_a_start_that_ends_so_has_failed` in `tests/test_ended_guests.py` |
+| [T890](T890.md) | 2 | fixed | A lost guest that gets a snapshot while it is shut off comes back on the snapshot's base | `test_a_lost_guests_snapshots_stay_as_they_are` in `tests/test_rescues.py` |
+| [T893](T893.md) | 2 | fixed | A `tenure run --definition` that is refused erases a lost guest | `Starts.OneWithNoRoomForItsDefinitionLeavesTheGuestLost` in `tools/sim/stories/starts_test.cc`; `test_a_user_who_may_not_define_a_guest_leaves_it_lost` in `tests/test_rescues.py` |
+| [T903](T903.md) | 2 | fixed | An upgrade leaves `lvmlockd` on the old library | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -358,7 +369,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z11](Z11.md) | 2 | fixed | A restore is undone under a host whose wall clock was behind | `WrongWallClocks.LetNoUndoneRestoreBringBackAnHeir` in `tools/sim/stories/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
-| [C1](C1.md) | 3 | open | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire` in `tools/sim/open_bugs/bad_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
+| [C1](C1.md) | 3 | fixed | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire`, `BadRecordsOfTheDead.DelayNoFailoverAndHoldUpNoUnmappedLease`, `BadRecordsOfTheDead.HideNoLastGrant` in `tools/sim/stories/dead_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
 | [D13](D13.md) | 3 | fixed | A status that repeats a shared name stalls the loop | `test_a_status_may_not_repeat_a_name_and_the_clients_merge_repeats` in `tests/test_floods.py` |
@@ -385,7 +396,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [E3](E3.md) | 3 | fixed | A request outlasts its wait while its claim is stuck in the kernel | `Writes.OfAClaimThatAreStuckInTheKernelHoldUpNoRefusal` in `tools/sim/stories/writes_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
-| [G6j](G6j.md) | 3 | open | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py` |
+| [G6j](G6j.md) | 3 | fixed | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py`; `test_a_copied_mark_counts_for_nothing_after_a_restart_either` in `tests/test_fork_record.py` |
 | [G8](G8.md) | 3 | fixed | Status calls a disk unreachable for a request that the host itself aborted | `Health.ADiskIsNotUnreachableForWhatThisHostAborted` in `tools/sim/stories/health_test.cc` |
 | [H7](H7.md) | 3 | fixed | A host with no watchdog can put back the header from before a maintenance | `LateHeader.DoesNotUndoAMaintenance`, `LateHeader.LeavesDisksThatMaintenanceCanMend` in `tools/sim/stories/late_header_test.cc` |
 | [H31](H31.md) | 3 | fixed | After a dispute, a claim that awaits a drain spins for ever | `RepeatedEpochs.LeaveADrainThatIsAwaitedWithoutSpinning` in `tools/sim/stories/repeated_epochs_test.cc` |
@@ -489,17 +500,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py` |
 | [R121](R121.md) | 3 | fixed | A path on a hung file server blocks every thread of its client | `test_a_lookup_holds_up_no_other_thread` in `tests/test_slow_paths.py` |
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
+| [R141](R141.md) | 3 | open | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
+| [R240](R240.md) | 3 | fixed | A host on probation calls a held lease free | `StatusOnProbation.OfARunningHostCallsNoHeldLeaseFree`, `StatusOnProbation.OfANewcomerCallsNoHeldLeaseFree` in `tools/sim/stories/status_on_probation_test.cc` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R401](R401.md) | 3 | open | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R402](R402.md) | 3 | fixed | A guest whose TPM is set up at each start is never rescued | `test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu` in `tests/test_rescues.py`; `test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back` in `tests/libvirt/write_stories.py` |
 | [R420](R420.md) | 3 | fixed | A lost guest that is started by hand loses its definition if that start is cut short | `test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own` in `tests/test_rescues.py`; `Starts.OneWhoseHostDiesAtAnyStepLeavesTheDefinition` in `tools/sim/stories/starts_test.cc` |
 | [R421](R421.md) | 3 | fixed | A rescue that is given back late can write over another lease's receipt | `FullWill.ThatLendsTheSlotOfAnOpenRescueLosesNoReceipt` in `tools/sim/stories/full_wills_test.cc` |
-| [R422](R422.md) | 3 | open | A rescued guest whose holder vanishes while the daemon is away is started again | `test_so_does_one_whose_holder_is_killed` in `tests/test_rescues.py` |
-| [R423](R423.md) | 3 | open | A revert lets its guest's leases go between the old QEMU and the new | `test_a_revert_keeps_the_leases_between_its_two_qemus` in `tests/test_libvirt_writes.py` |
-| [R426](R426.md) | 3 | open | Free huge pages count as room for a guest without libvirt that uses none | `test_but_not_for_a_guest_that_used_none` in `tests/test_ha_room.py` |
-| [R428](R428.md) | 3 | open | A guest whose host dies at the switch of a migration, or during a snapshot, is not listed | `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py` |
-| [R429](R429.md) | 3 | open | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
+| [R422](R422.md) | 3 | fixed | A rescued guest whose holder vanishes while the daemon is away is started again | `test_so_does_one_whose_holder_is_killed`, `test_the_same_goes_for_a_librarys_holder` in `tests/test_rescues.py`; `Starts.ARescueWhoseTakerHasEndedIsSettledOnlyIfThatHeldItWhenItWasUp` in `tools/sim/stories/starts_test.cc` |
+| [R423](R423.md) | 3 | fixed | A revert lets its guest's leases go between the old QEMU and the new | `test_a_revert_keeps_the_leases_between_its_two_qemus`, `test_and_frees_them_if_no_second_comes`, `test_it_is_refused_while_a_program_here_shares_what_it_would_write` in `tests/test_libvirt_writes.py` |
+| [R426](R426.md) | 3 | fixed | Free huge pages count as room for a guest without libvirt that uses none | `test_but_not_for_a_guest_that_used_none` in `tests/test_ha_room.py` |
+| [R428](R428.md) | 3 | fixed | A guest whose host dies at the switch of a migration, or during a snapshot, is not listed | `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py`; `Migrations.ButNotIfItHasArrivedAndBeenStopped`, `Migrations.OneThatIsTakenBackIsListedAtEveryStep` in `tools/sim/stories/migrations_test.cc` |
+| [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
+| [R440](R440.md) | 3 | open | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
+| [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
 | [R824](R824.md) | 3 | open | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py` |
@@ -594,6 +609,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T822](T822.md) | 3 | fixed | A waiter's shell that has the image open keeps the last holder's lease | `test_no_older_process_reader_or_waiter_does` in `tests/test_image_writers.py` |
 | [T841](T841.md) | 3 | fixed | After a refused edit of `[image_names]`, status from the disks calls a held image free | `test_a_folder_keeps_its_name_until_its_host_leaves` in `tests/test_renamed_images.py` |
 | [T844](T844.md) | 3 | fixed | While a snapshot of a group's LUN is held, no volume can be activated | `test_nor_hide_another_that_lvm_uses` in `tests/test_lvm_luns.py` |
+| [T862](T862.md) | 3 | fixed | A restored disk catches up without the cordons | `Cordons.ReachADiskThatIsRestoredWhileTheirHostIsDown` in `tools/sim/stories/cordons_test.cc` |
+| [T864](T864.md) | 3 | fixed | After one disk is restored, an ID's heir overwrites the only copy of its events | `test_an_heir_keeps_events_that_the_other_disks_forgot` in `tests/test_forgotten_events.py` |
+| [T880](T880.md) | 3 | fixed | A guest that has shut down is restarted if its host dies during a slow sync | `test_it_is_not_lost_while_its_hosts_writes_are_awaited` in `tests/test_ended_guests.py` |
+| [T881](T881.md) | 3 | fixed | A revert to a shut-off snapshot kills its guest and is then refused | `test_qemu_img_gets_no_snapshot_of_an_image_that_is_read`, `test_a_cordoned_host_ends_no_guest_for_a_revert` in `tests/test_libvirt_writes.py` |
+| [T882](T882.md) | 3 | fixed | A guest that has shut down is restarted if a mount keeps its lease when its host dies | `test_nor_while_a_mount_keeps_its_lease` in `tests/test_ended_guests.py` |
+| [T883](T883.md) | 3 | fixed | After a relay, an unprivileged or cordoned giver cannot take its image back | `test_so_it_can_by_a_giver_with_fewer_rights_than_the_presenter` in `tests/test_relays.py` |
+| [T886](T886.md) | 3 | fixed | libvirt forgets a snapshot that stays in an image which somebody reads | `test_qemu_img_gets_no_snapshot_of_an_image_that_is_read` in `tests/test_libvirt_writes.py` |
+| [T887](T887.md) | 3 | fixed | A revert kills a guest that cannot start again while its image disk is away | `test_nor_does_one_that_cannot_drain_its_image_disk` in `tests/test_libvirt_writes.py` |
+| [T891](T891.md) | 3 | fixed | A late take-back of an image that was taken is busy, and not outdated | `test_a_late_take_back_of_an_image_is_outdated` in `tests/test_aliases.py` |
+| [T892](T892.md) | 3 | fixed | A snapshot that is made just after a rescue cannot be reverted to | `test_a_revert_is_no_late_rescue` in `tests/test_libvirt_writes.py` |
+| [T894](T894.md) | 3 | fixed | A guest that is suspended while its image disk is away is restarted elsewhere | `test_one_that_is_suspended_has_no_definition_though_it_cannot_drain` in `tests/test_libvirt_pauses.py` |
+| [T899](T899.md) | 3 | fixed | `settle` succeeds for a rescue that nobody has taken | `Starts.ARescueThatNothingHasTakenIsNotSettled` in `tools/sim/stories/starts_test.cc` |
+| [T900](T900.md) | 3 | fixed | After a rename, status on a host that has left calls a held image free | `test_a_host_that_has_left_goes_by_the_new_name` in `tests/test_renamed_images.py` |
+| [T904](T904.md) | 3 | fixed | A user who may not enter an image's folder is told that the held image is free | `test_a_user_learns_nothing_of_a_path_that_it_may_not_follow` in `tests/test_images.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -700,7 +729,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [O7](O7.md) | 4 | open | After arrays or daemons restart, the fleet fills the arrays with its checks | `test_the_fleet_leaves_room_on_arrays_that_have_just_restarted` in `tests/slow/test_crowded_arrays.py`; `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [O8](O8.md) | 4 | fixed | A takeover gives way to itself | `test_a_takeover_does_not_give_way_to_itself` in `tests/slow/test_crowded_arrays.py` |
 | [O9](O9.md) | 4 | open | Hot leases collapse on full arrays | `test_hot_leases_keep_moving_on_full_arrays` in `tests/slow/test_crowded_arrays.py`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
-| [O10](O10.md) | 4 | open | A guest's backlog on an array that serves hosts by turns resets its host | `test_a_guests_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py` |
+| [O10](O10.md) | 4 | open | A guest's backlog on an array that serves hosts by turns resets its host | `GuestBacklogs.ResetNoHost` in `tools/sim/open_bugs/guest_backlog_test.cc`; `test_a_short_backlog_does_not_reset_its_host` in `tests/slow/test_guest_backlog.py` |
 | [O11](O11.md) | 4 | no fix possible | When hosts lose an array, the waiters for a hot lease each wait for it in turn | `test_a_row_meets_its_targets[hot-split-fifo]`, `test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed` in `tests/test_overload.py`; `EveryDisk.TheWaitsOfALeasesRivalsForASilentDiskOverlap` in `tools/sim/stories/every_disk_test.cc` |
 | [O12](O12.md) | 4 | fixed | On overloaded arrays with fair queues, a failover can take 90 s | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
 | [O13](O13.md) | 4 | fixed | On slow arrays with bouts of errors, a failover is later than in 0.2.0 | `test_a_row_meets_its_targets` in `tests/test_overload.py` |
@@ -719,15 +748,18 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
+| [R142](R142.md) | 4 | open | A writer of another file system's file can keep an image if neither file shows a time of birth of its own | `test_nor_does_it_if_the_image_shows_no_time_of_birth` in `tests/test_image_writers.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
-| [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc` |
+| [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
 | [R203](R203.md) | 4 | fixed | A verdict that needs a very slow disk comes only by luck | `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows` in `tools/sim/stories/slow_joins_test.cc` |
 | [R204](R204.md) | 4 | open | With an array down, a restart of every survivor's daemon at once starts a failover's wait again | `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc` |
 | [R220](R220.md) | 4 | open | Some stories miss their limits on other seeds | `OtherDraws.LeaveAFailoverBesideASlowDiskWithinItsPromise` in `tools/sim/open_bugs/other_draws_test.cc` |
 | [R221](R221.md) | 4 | open | When 500 hosts boot on slow arrays, the last few take over two minutes to join | `test_a_fleet_boots_on_slow_arrays_within_two_minutes` in `tests/slow/test_slow_boots.py` |
-| [R222](R222.md) | 4 | open | With a cache, hundreds of hosts that reboot are slow to find the few that did not | `LoneSurvivors.AreSoonHeardByALargeFleetWithACache` in `tools/sim/open_bugs/first_hosts_test.cc` |
-| [R223](R223.md) | 4 | open | A disk that is lost in a host's first two seconds cannot be repaired by it in time | `EarlyRepairs.WaitForNoProbation` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [R222](R222.md) | 4 | fixed | With a cache, hundreds of hosts that reboot are slow to find the few that did not | `LoneSurvivors.AreSoonHeardByALargeFleetWithACache`, `LoneSurvivors.LetAFewHostsWithACacheJoinInFiveSeconds` in `tools/sim/stories/first_hosts_test.cc` |
+| [R223](R223.md) | 4 | fixed | A disk that is lost in a host's first two seconds cannot be repaired by it in time | `EarlyRepairs.WaitForNoProbation`, `EarlyRepairs.NeedAWordOnMostDisks` in `tools/sim/stories/early_repairs_test.cc` |
+| [R241](R241.md) | 4 | open | While a disk is down, a bad record of a dead host holds up acquires until its verdict | `BadRecords.HoldUpNoAcquireBeforeTheVerdict` in `tools/sim/open_bugs/bad_records_test.cc` |
+| [R242](R242.md) | 4 | open | A host that has just started cannot repair a disk in time unless peers vouch for the others | `EarlyRepairs.WaitForNoProbationThoughEveryPeerLacksTheSameDisk` in `tools/sim/open_bugs/first_hosts_test.cc` |
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
 | [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
@@ -741,6 +773,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
 | [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
+| [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R601](R601.md) | 4 | open | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
@@ -752,14 +785,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
 | [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
-| [R822](R822.md) | 4 | open | A LUN that leaves its group while `lvmlockd` is down stays shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
-| [R823](R823.md) | 4 | open | A cordoned host cannot change an inactive volume beside another command, or in LVM's shell | `test_also_beside_another_command_or_in_the_shell` in `tests/test_lvm_changes.py` |
+| [R822](R822.md) | 4 | fixed | A LUN that leaves its group while `lvmlockd` is down stays shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down`, `test_or_whose_group_has_no_metadata_under_its_lock_volume` in `tests/test_lvm_luns.py` |
+| [R823](R823.md) | 4 | open | A cordoned host cannot change an inactive volume in LVM's shell | `test_also_beside_another_command_or_in_the_shell` in `tests/test_lvm_changes.py` |
 | [R910](R910.md) | 4 | fixed | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc` |
 | [R911](R911.md) | 4 | open | On overloaded arrays, a dead host's last guest sometimes restarts late | `test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw` in `tests/test_past_seeds.py` |
-| [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `test_every_promise_holds_under_load_and_faults` in `tests/test_blackbox.py` |
+| [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc` |
 | [R930](R930.md) | 4 | fixed | A disk that has caught up is marked stale again for the same loss | `Healing.IsNotUndoneByASpareSlotThatShowsTheOldLoss` in `tools/sim/stories/healing_test.cc` |
 | [R931](R931.md) | 4 | fixed | In a large fleet a stale disk takes minutes to vote again | `Healing.IsNotTriedByAWholeFleetAtOnce`, `Healing.IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile`, `Healing.OfAnEmptyDiskWaitsForNoListOfEveryLease` in `tools/sim/stories/healing_test.cc` |
-| [R940](R940.md) | 4 | open | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
+| [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -797,7 +830,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
-| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc`; `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
+| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc` |
 | [T600](T600.md) | 4 | fixed | In a cluster with the cache, a lone host's join waits half a fence time for an array that is down | `ForcedWaits.DoNotIncludeALoneJoinersForAnArrayThatIsDown` in `tools/sim/stories/forced_waits_test.cc` |
 | [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
 | [T606](T606.md) | 4 | fixed | Readers starve a writer whose host holds 1,024 leases and stands in 64 lines | `FullHosts.StandInLineWhileTheyHaveRoom` in `tools/sim/stories/full_hosts_test.cc` |
@@ -827,8 +860,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T804](T804.md) | 4 | fixed | `tenure fence` is not heard if the quickest array holds the writes of the operator's host | `ResetOrders.AreHeardIfThatArrayIsOnlyALittleQuickerOrHoldsTheirWrites` in `tools/sim/stories/reset_orders_test.cc` |
 | [T805](T805.md) | 4 | fixed | With a cache, a few hosts that reboot beside a running one take up to 38 s to join | `ForcedWaits.EndSoonBesideItWithACacheToo` in `tools/sim/stories/forced_waits_test.cc` |
 | [T823](T823.md) | 4 | fixed | A reload that names a drive which is not attached yet is refused | `test_a_drive_that_is_not_attached_yet_can_have_any_name` in `tests/test_renamed_images.py` |
-| [T824](T824.md) | 4 | open | A writer of another file system's file can keep an image's lease | `test_a_writer_of_another_file_systems_file_keeps_nothing` in `tests/test_image_writers.py` |
+| [T824](T824.md) | 4 | fixed | A writer of another file system's file can keep an image's lease | `test_a_writer_of_another_file_systems_file_keeps_nothing` in `tests/test_image_writers.py` |
 | [T842](T842.md) | 4 | fixed | Reloads are refused for `[image_names]` with no way out but to leave | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
+| [T885](T885.md) | 4 | fixed | At its limit of places, a user cannot take its own offer back | `test_a_user_at_its_limit_can_take_its_offer_back` in `tests/test_user_limits.py` |
+| [T888](T888.md) | 4 | fixed | A guest that is reverted to a paused state stays marked as changing | `test_the_mark_of_a_revert_goes_though_the_guest_stays_paused` in `tests/test_libvirt_definitions.py` |
+| [T902](T902.md) | 4 | fixed | The replacement of a working array resets a host that can only read another | `NeededDisks.NorUnderOneThatCanOnlyReadAnother` in `tools/sim/stories/needed_disks_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -838,7 +874,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [V23](V23.md) | 4 | fixed | A start is refused after 6 s for a reader that has ended | `test_a_writer_waits_for_a_reader_whose_host_is_still_writing` in `tests/alone/test_ended_readers.py` |
 | [V27](V27.md) | 4 | fixed | A guest's migration is refused while a writer tries to start on an image that it reads | `test_an_arriving_reader_outwaits_a_writer_that_tries_to_start` in `tests/test_libvirt_changes.py`; `test_a_lun_and_a_base_stay_guarded_under_load_while_the_disks_fail` in `tests/libvirt/image_stories.py` |
 | [V33](V33.md) | 4 | fixed | A backup's deleted scratch file keeps its lease | `test_a_backups_scratch_file_is_free_once_the_backup_ends` in `tests/test_libvirt_lifetimes.py`; `test_an_image_that_is_open_stays_leased_though_its_link_is_deleted` in `tests/test_libvirt_lifetimes.py` |
-| [V34](V34.md) | 4 | open | A slow check at the destination strands a migrating guest | `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py` |
+| [V34](V34.md) | 4 | fixed | A slow check at the destination strands a migrating guest | `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` in `tests/slow/test_libvirt_long_drains.py` |
 | [V41](V41.md) | 4 | fixed | A guest does not autostart on a host that is slow to join | `test_an_autostart_waits_for_a_host_that_is_slow_to_join` in `tests/libvirt/start_stories.py` |
 | [V47](V47.md) | 4 | fixed | A start waits only 6 s for a reader that has ended on another host | `test_so_does_a_writer_on_another_host` in `tests/alone/test_ended_readers.py` |
 | [V49](V49.md) | 4 | fixed | A libvirtd that dies as a block job ends loses its guest | `test_a_guest_is_still_known_if_libvirtd_dies_in_a_pivot` in `tests/libvirt/restart_stories.py`; `test_the_end_of_a_block_job_waits_for_no_drain` in `tests/test_libvirt_overwrites.py` |
