@@ -21,7 +21,7 @@
 #include "platform/disks/local_devices.h"
 #include "platform/small_files.h"
 #include "tenure/client.h"
-#include "wire/image_leases.h"
+#include "protocol/kept_by_mount.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -136,7 +136,7 @@ bool keeps_its_lease(const std::string& path, const Settings& settings, const st
   const std::optional<std::string> lease = identity_lease(path, settings);
   const std::optional<Status> seen = lease ? look_up(*lease, socket) : std::nullopt;
   return seen && seen->leases.size() == 1 &&
-         seen->leases[0].waits_for.ends_with(wire::kKeptByMount);
+         seen->leases[0].waits_for.ends_with(kKeptByMount);
 }
 
 std::vector<std::string> paths_not_held(const Pool& pool, const Settings& settings,

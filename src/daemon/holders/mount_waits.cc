@@ -8,7 +8,7 @@
 #include "daemon/holders/device_calls.h"
 #include "images/stacks.h"
 #include "images/storage.h"
-#include "wire/image_leases.h"
+#include "protocol/kept_by_mount.h"
 
 namespace tenure {
 namespace {
@@ -81,7 +81,7 @@ void MountWaits::look(std::vector<Wait>& waits, own_mounts::History& history,
     }
     std::erase_if(*wait.keepers, has_ended);
     if (wait.keepers->empty()) continue;
-    wait.cause = device_path_of(wait.keepers->begin()->first) + std::string(wire::kKeptByMount);
+    wait.cause = device_path_of(wait.keepers->begin()->first) + std::string(kKeptByMount);
   }
 } catch (const std::system_error& error) {
   for (Wait& wait : waits) wait.cause = std::string("proof that it left no mount: ") + error.what();

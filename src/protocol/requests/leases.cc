@@ -80,7 +80,7 @@ void Leases::move(const std::string& name, Lease& lease, State next) {
     scheduler_.log(LogLevel::kError, "bug: lease {} went from {} to {}", in_quotes(name),
                    name_of(lease.state), name_of(next));
   }
-  if (lease.state == State::kHeld || lease.state == State::kShared)
+  if (lease.state == State::kHeld || lease.state == State::kShared || lease.is_kept_by_mount())
     lease.holder_ended = scheduler_.now();
   if (next == State::kHeld || next == State::kShared) lease.holder_began = scheduler_.now();
   const bool was_held = lease.is_held();

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/kept_by_mount.h"
 #include "protocol/core/shares.h"
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
@@ -103,6 +104,8 @@ class Leases {
     Lease(Scheduler& scheduler) : changed(scheduler) {}
     void add_presenter(RequestId id);
     bool is_held() const { return state == LeaseState::kHeld || state == LeaseState::kEnding; }
+    // The mount then counts as its holder.
+    bool is_kept_by_mount() const { return kept_until.ends_with(kKeptByMount); }
 
     std::set<RequestId> queue;
     std::set<RequestId> presenters;  // Those in the queue who present or overtake. They go first.

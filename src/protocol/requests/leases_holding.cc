@@ -80,6 +80,7 @@ void Leases::keep_until(const std::string& name, Generation generation, std::str
     entry.phase = Phase::kEnding;
     member_->write(entry);
   }
+  if (lease.is_kept_by_mount()) lease.holder_ended = scheduler_.now();
   lease.kept_until = std::move(what);
 }
 
