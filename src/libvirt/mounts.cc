@@ -20,8 +20,8 @@
 #include "libvirt/superblocks.h"
 #include "platform/disks/local_devices.h"
 #include "platform/small_files.h"
-#include "tenure/client.h"
 #include "protocol/kept_by_mount.h"
+#include "tenure/client.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -135,8 +135,7 @@ std::vector<std::string> paths_to_hold(const Pool& pool, const Settings& setting
 bool keeps_its_lease(const std::string& path, const Settings& settings, const std::string& socket) {
   const std::optional<std::string> lease = identity_lease(path, settings);
   const std::optional<Status> seen = lease ? look_up(*lease, socket) : std::nullopt;
-  return seen && seen->leases.size() == 1 &&
-         seen->leases[0].waits_for.ends_with(kKeptByMount);
+  return seen && seen->leases.size() == 1 && seen->leases[0].waits_for.ends_with(kKeptByMount);
 }
 
 std::vector<std::string> paths_not_held(const Pool& pool, const Settings& settings,

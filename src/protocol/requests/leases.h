@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
-#include "protocol/kept_by_mount.h"
 #include "protocol/core/shares.h"
+#include "protocol/kept_by_mount.h"
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
 #include "protocol/requests/newest_terms.h"

@@ -35,7 +35,8 @@ LeaseCensus Leases::census() const {
   LeaseCensus census;
   for (const auto& [name, lease] : leases_) {
     ++census.in_state[static_cast<size_t>(lease.state)];
-    if ((lease.state == State::kEnding || lease.state == State::kDraining) && !lease.is_kept_by_mount())
+    if ((lease.state == State::kEnding || lease.state == State::kDraining) &&
+        !lease.is_kept_by_mount())
       census.longest_kept = std::max(census.longest_kept, now - lease.holder_ended);
   }
   return census;
