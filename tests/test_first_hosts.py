@@ -3,7 +3,8 @@
 import re
 import signal
 
-from small_cluster import Host
+from small_cluster import Host, eventually
+from test_status import stop
 
 
 def test_disks_that_go_back_to_their_format_give_no_second_holder(cluster):
@@ -22,3 +23,35 @@ def test_disks_that_go_back_to_their_format_give_no_second_holder(cluster):
     assert refused.returncode == 69
     assert re.search(r"has just started.*about \d+ s are left", refused.stderr)
     assert not rival.event("joined")
+    for question in ("who", "elect"):
+        assert rival.tenure(question, "vm").returncode == 69
+
+
+def test_a_machine_remembers_longer_timers_that_the_disks_forget(cluster):
+    """T800."""
+    state = cluster.folder / "state"
+    state.mkdir()
+
+    def boot():
+        host = Host(cluster, "alpha")
+        host.start_daemon("--state-dir", state)
+        host.await_event("listening")
+        return host
+
+    def note():
+        return [file.read_bytes() for file in state.glob("*.pulse")]
+
+    cluster.format()
+    copies = [cluster.start_of(f"disk{number}") for number in range(3)]
+    last_boot = boot()
+    last_boot.await_event()
+    assert last_boot.tenure("timers", "set", "--ride-out", "600").returncode == 0
+    for _ in range(2):
+        eventually(lambda before=note(): note() != before)
+    stop([last_boot])
+    for number, copy in enumerate(copies):
+        cluster.swap_disk(number, start=copy)
+
+    host = boot()
+    left = eventually(lambda: re.search(r"about (\d+) s are left", host.tenure("who", "vm").stderr))
+    assert int(left[1]) > 500

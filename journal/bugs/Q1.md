@@ -31,7 +31,15 @@ Treated as a long outage is, each break would put off the verdict on a dead host
 | 3 to 10 s | 38 s | 45 to 47 s |
 | 17 to 35 s | 38 s | 43 s |
 
-[S1](S1.md)'s wait before a claim closes the fourth. What is left needs a brief break. If the lost pulse ended a long cut, the verdict is early by more than 5 s. And a host that waits to join begins its wait again only if it had seen that another had joined. Only a new fence time after each break would cover those, as in [Q3](Q3.md), and a failover would then miss the brief's minute.
+[S1](S1.md)'s wait before a claim closes the fourth. What is left needs a brief break. If the lost pulse ended a long cut, the verdict is early by more than 5 s. And a host that waits to join begins its wait again only if it had seen that another had joined.
+
+Three more attempts were built, and undone:
+
+| Attempt | Outcome |
+| --- | --- |
+| The first break begins the wait for a silent host again, and no later one does | The story passed. With a break each 30 or 35 s, a failover took 66 or 73 s, which misses the brief's minute. A second break could still hide a renewal. |
+| A holder's deadline runs at most 5 s past that of a pulse which has stood for 5 s | Two stalls of 20 s, 2 s apart, reset every host. The story still failed. |
+| Each break begins a newcomer's wait again | With a break each 30 s after a power loss, no host had joined in 10 minutes. |
 
 ## Cost
 

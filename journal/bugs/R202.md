@@ -16,7 +16,7 @@ A blind host claims no ID while a peer reaches a disk that has yet to be compare
 
 ## Fix
 
-None was tried. A shorter time would pass over a slow array, which may be the only one to show that an ID is taken.
+A shorter time was tried for [R301](R301.md). It passed over a slow array that alone showed an ID as taken.
 
 ## Cost
 

@@ -16,7 +16,9 @@ A blind host drains an array until no host has heard from it for a fence time an
 
 ## Fix
 
-None yet. A shorter wait would take an array that some host still uses for one that is down for everyone, and skip a drain.
+Counting a silent array as down after one fence time passed this story and [R202](R202.md)'s. But three `LatePosts` stories then failed: a blind host passed over an array that took 20 to 31 s for a request, and won a dead host's epoch again. So that was undone.
+
+Left to try: keep asking a silent disk, so that a slow one answers within a fence time though one request is lost.
 
 ## Cost
 

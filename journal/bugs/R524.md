@@ -16,8 +16,21 @@ The rival asks before the holder has found its claim lost, which takes a second.
 
 ## Fix
 
-G6b's attempt waited only for peers that were known to lack a disk, and so missed those that had just lost one. Left to try: a host that lacks any disk waits, before each grant, for two more pulses or a verdict of every peer.
+G6b's attempt waited only for peers that were known to lack a disk, and so missed those that had just lost one.
+
+In a second attempt, a host that lacked any disk waited after each claim for two more pulses or a verdict of every peer, and for the records that they named. The story passed. But with one of three arrays down:
+
+| Six hosts | Without it | With it |
+| --- | --- | --- |
+| A free lease | 2 ms | 2.5 s |
+| The same, just after any host has died | 2 ms | 36.3 s |
+| A failover | 37.4 s | 37.9 s |
+| The same, if a second host dies 34 s after the first | 37.4 s | 70.4 s |
+
+The last row misses the brief's minute, on disks that are honest. It cannot be helped, as the rival reads the same if that second host has won the lease, lost its claim in a rollback, and is riding out a cut. So the attempt was undone.
+
+Left to try: a host could skip a disk only once every peer has confirmed that it knows. Only hosts that share one disk would then wait at each grant. But a death just as an array fails would still stop every grant for a fence time.
 
 ## Cost
 
-With one array down, every grant would take seconds, and a fence time after any death.
+None.

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc`
+- **Test:** `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc`; `test_a_machine_remembers_longer_timers_that_the_disks_forget` in `tests/test_first_hosts.py`
 - **Found by:** a tester of the fix of [S1](S1.md), who wrote none of the code
 - **Known issue:** If most disks are restored under a running holder to before its timers grew, a machine that has not run since they did can be granted its lease. Stop every host first, and run `tenure maintain` before they start again.
 
