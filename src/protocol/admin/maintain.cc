@@ -380,8 +380,11 @@ class Maintenance {
                         std::max<size_t>(depth_of(remains_), result_.cluster.queue_bound));
   }
 
+  // Restored disks may have forgotten a later revision, whose hosts still run.
+  Cluster newest_seen() const { return options_.newest_seen(bench_.last_cluster()); }
+
   Duration longest(auto timer) const {
-    Duration longest{};
+    Duration longest = std::invoke(timer, newest_seen().timers);
     for (size_t index = 0; index < bench_.size(); ++index)
       longest = std::max(longest, std::invoke(timer, bench_.label(index).cluster.timers));
     return longest;
@@ -394,6 +397,12 @@ class Maintenance {
       if (scheduler_.defends("maintenance-outlasts-the-longest-span"))
         fence = std::max<Duration>(fence, disk.marks.setting.awaited);
     }
+    const Cluster seen = newest_seen();
+    const TimerSetting noted = options_.last_setting(seen);
+    const bool is_forgotten =
+        seen.id != bench_.last_cluster().id || noted > newest_marks(remains_).setting;
+    if (is_forgotten && scheduler_.defends("maintenance-recalls-the-longest-span"))
+      fence = std::max<Duration>(fence, noted.awaited);
     return fence;
   }
 
