@@ -34,10 +34,10 @@ TEST(LyingDisks, AHostThatSeesTwoUnsharedAndLosesTheThirdIsResetBeforeATakeover)
   }
 }
 
-TEST(DesertedDisks, OutlastARestartOfTheDaemon) {
+void expect_desertion_to_outlast_a_restart(const Timers& timers) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
-    Stage cluster({.seed = seed});
+    Stage cluster({.seed = seed, .timers = timers});
     cluster.wait(2min);
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
     show_snapshots(cluster, kHolder);
@@ -48,6 +48,11 @@ TEST(DesertedDisks, OutlastARestartOfTheDaemon) {
     EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 5min), granted());
     EXPECT_TRUE(cluster.reset_at(kHolder));
   }
+}
+
+TEST(DesertedDisks, OutlastARestartOfTheDaemon) {
+  expect_desertion_to_outlast_a_restart(kDefaultTimers);
+  expect_desertion_to_outlast_a_restart(kRareRenewals);
 }
 
 // Neither of two hosts has most with it, so both suspect their disks for as long as the split
