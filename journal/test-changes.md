@@ -607,3 +607,11 @@ None of these could fail a run. See [K126](bugs/K126.md).
 - The guest of `test_but_not_for_a_guest_that_used_none` now maps its memory, beside a `tenure-ha`. Before, it had the same set-up as `test_free_huge_pages_are_room`, and wanted the opposite.
 - The destination in `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` now has libvirtd's status of a migration, as a real one does. [V34](bugs/V34.md)'s fix goes by that.
 - The set-up of `LateWrites.AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk` waits 10 s more, for the sweep that [T861](bugs/T861.md)'s fix requires before its holder loses a disk.
+
+## Stories that no longer needed their defences
+
+These are for [K125](bugs/K125.md). Each keeps all of its steps and checks.
+
+- `PulseDates.AnAnswerThatIsSeenAfterTheExpiryRevivesNothing` freezes at every reading of the clock until the renewal has counted. It had stopped at the 60th, and the case was at the 75th.
+- In `Defences.AGenerationThatOnlyALostDiskHadIsStillExceeded`, the rival's wall clock is an hour behind.
+- `FrozenClaimants.HideNoLeaseOfTheWinner` also runs with no wait to join, and `DesertedDisks.OutlastARestartOfTheDaemon` with rare renewals.

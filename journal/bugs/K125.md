@@ -8,43 +8,42 @@
 
 ## How it showed
 
-`replacement-voids-a-claim`, `a-word-on-a-running-host-is-open` and `no-survey-behind-a-queue` survived their stories. All three are now caught, but a wider run found more.
+`replacement-voids-a-claim` and two others survived their stories. A run of every mutation that needs no real process then found 67 more that survived, crashed or did not compile. These counts are of the set at `7169a8af`.
 
 | Mutations | In all | Have run |
 | --- | --- | --- |
 | Switches with a story | 238 | 238 |
-| Edits with a story or a unit test | 460 | 187 |
+| Edits with a story or a unit test | 461 | 461 |
 | With a test on real processes | 262 | 0 |
 | With only seeds | 85 | 0 |
 
-These 12 edits still survive. The run tried only one seed before each test, so more seeds may catch those that have `breaks`.
+These 11 still survive:
 
-| Mutation | Has `breaks` | What is known |
+| Mutation | Its loss would cost | What is known |
 | --- | --- | --- |
-| `a-host-that-renews-seldom-needs-its-disks` | No | Not traced. |
-| `claim-in-session-of-its-look` | Yes | Not traced. |
-| `claims-stand-aside-for-a-silent-disk` | No | Not traced. |
-| `drain-for-hidden-record` | Yes | Not traced. |
-| `drain-outlasts-its-slowest-round` | No | Probably the rule on stalled rounds covers its test. |
-| `gone-waiver-is-not-inherited` | No | Its story passes on 16 shifts of the seed. |
-| `join-reads-predecessor` | Yes | Not traced. |
-| `offer-is-read-last` | Yes | Its story passes on 16 shifts of the seed. |
-| `renewal-late-revives-nothing` | Yes | Not traced. |
-| `upgrade-believes-the-old-header` | Yes | Wall clocks that are 20 years behind do not show it. |
-| `upgrade-reads-the-old-records` | Yes | Wall clocks that are 20 years behind do not show it. |
-| `verdict-hears-a-disk-with-the-renewal` | No | Not traced. |
+| `first-auditors-await-a-large-table` | Safety | Not traced. |
+| `joiner-compares-every-pulse` | Safety | No other switch hides it. |
+| `large-read-gets-time-to-cross` | Time | Not traced. |
+| `large-read-is-not-hedged-in-vain` | Time | Not traced. |
+| `last-slot-is-freed-urgently` | A reset | Not traced. |
+| `resends-close-in-near-the-expiry` | A reset | Not traced. |
+| `restart-awaits-the-first-write` | A refusal | No other switch hides it. |
+| `share-deaths-cost-one-turn` | Time | Not traced. |
+| `share-looks-for-verdicts` | Safety | Its readers wait all the same, also with rare renewals. |
+| `storm-verdicts-are-staggered` | Time | Not traced. |
+| `voucher-restarts-a-read` | Safety | No other switch hides it. Probably its ballot no longer begins before the voucher. |
 
 ## Cause
 
-Where it is traced, the wait before a claim ([S1](S1.md)), the shorter timers or a newer defence keeps the story from needing the defence. The whole set takes a build for each of hundreds of mutations.
+A story stops needing its defence when another covers the same case, or when its steps no longer meet. The commonest were the wait before a claim ([S1](S1.md)), the wall clock's floor under generations, witnesses, and a pulse in every second.
+Nothing noticed, as the whole set takes hours of builds.
 
 ## Fix
 
-Five switches and 12 edits that survived, crashed or did not compile are caught again. Each was checked by hand, with and without its defence, and not by `scripts/mutate`.
+The other 56 are caught again. Some have a new story, or a further check in the old one. Some name another story, and some now remove their backups too.
+To find a backup, build the mutant once, and run its story with each switch off in turn.
 
-- Seven have [a new set-up](../test-changes.md) for their story, five name another test, and two have a corrected edit.
-- `audit-starts-after-reconnect` and `offer-dies-with-its-giver` are caught only once `given` removes a newer defence.
-- `a-stray-is-posted-once-drained` has a new story. The old one still crashes with that switch off: the post is then made within the loop over the strays, and probably erases the one in hand.
+`offer-is-read-last` now removes both of the reads that do that job, so neither is shown to be needed by itself. The stories of the two upgrades, of `claim-in-session-of-its-look` and of five defences of trust check the step that the defence guards, since others then prevent the harm.
 
 What is left is a test for each survivor, and a run of the rest, which will probably find more.
 

@@ -9,18 +9,17 @@ from simulated import open_bug
 
 MUTATE = Path(__file__).resolve().parents[2] / "scripts/mutate"
 SURVIVORS = [
-    "a-host-that-renews-seldom-needs-its-disks",
-    "claim-in-session-of-its-look",
-    "claims-stand-aside-for-a-silent-disk",
-    "drain-for-hidden-record",
-    "drain-outlasts-its-slowest-round",
-    "gone-waiver-is-not-inherited",
-    "join-reads-predecessor",
-    "offer-is-read-last",
-    "renewal-late-revives-nothing",
-    "upgrade-believes-the-old-header",
-    "upgrade-reads-the-old-records",
-    "verdict-hears-a-disk-with-the-renewal",
+    "first-auditors-await-a-large-table",
+    "joiner-compares-every-pulse",
+    "large-read-gets-time-to-cross",
+    "large-read-is-not-hedged-in-vain",
+    "last-slot-is-freed-urgently",
+    "resends-close-in-near-the-expiry",
+    "restart-awaits-the-first-write",
+    "share-deaths-cost-one-turn",
+    "share-looks-for-verdicts",
+    "storm-verdicts-are-staggered",
+    "voucher-restarts-a-read",
 ]
 
 
