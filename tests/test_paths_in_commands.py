@@ -5,6 +5,7 @@ import json
 from small_cluster import eventually
 from test_image_paths import hosts, pool  # noqa: F401
 from test_lost import lost
+from test_serve import listed, serve
 
 
 def test_status_from_the_disks_shows_a_paths_holder(cluster, hosts, pool):  # noqa: F811
@@ -27,6 +28,8 @@ def test_a_lost_image_is_listed_and_forgotten_by_its_path(cluster, hosts, pool):
     eventually(lambda: lost(beta))
     assert lost(beta, *config, pool / "current") == lost(beta)
     assert not lost(beta, *config, pool / "new")
+    port = serve(beta)
+    assert listed(port, "lost", pool / "current") == listed(port, "lost") != []
     assert beta.tenure("lost", *config, "--forget", pool / "new").returncode == 76
     assert beta.tenure("lost", *config, "--forget", pool / "current").returncode == 0
     assert not lost(beta)

@@ -60,7 +60,7 @@ struct LostLease {
 // being watched on this host, a list of some goes by the verdicts that the watch has heard.
 struct LostQuery {
   std::vector<uint32_t> estates;   // By host ID. Empty means all.
-  std::vector<std::string> names;  // The same.
+  std::vector<std::string> names;  // The same. An image's path stands for its leases.
   bool only_defined = false;       // Those that are changing count.
   // Reads none of those sectors, and lists the leases as their hosts left them. So it also has
   // those that have been granted since, and knows of no failed rescue.

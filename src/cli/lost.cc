@@ -105,13 +105,12 @@ int forget(Client& client, const std::vector<std::string>& names, const Config& 
 }
 
 int lost(const Config& config, const CLI::App& command, const Invocation& invocation) {
-  std::vector<std::string> names = lease_names(command, invocation.after_dashes);
+  const std::vector<std::string> names = lease_names(command, invocation.after_dashes);
   const bool forgets = is_on(command, "--forget");
   if (forgets && names.empty()) throw CLI::ValidationError("--forget takes LEASE...");
   Expected<Client> client = Client::connect(config.socket);
   if (!client) return report(client.error());
   if (forgets) return forget(*client, names, config);
-  names = with_their_images(std::move(names), config);
   if (is_on(command, "--watch")) return watch(*client, names);
   const Expected<LostList> list = client->lost({.names = names});
   if (!list) return report(list.error());

@@ -67,8 +67,10 @@ const char* name_of(Defined defined) {
 }
 
 Expected<> AsyncClient::lost(LostQuery query, std::function<void(Expected<LostList>)> done) {
-  return without_id(ask(impl_->conversation, {.action = Action::kList, .query = std::move(query)},
-                        &LostReply::list, std::move(done)));
+  wire::AboutLost request{.action = Action::kList, .query = std::move(query)};
+  request.images = impl_->lookups.run([&] { return locate_names(request.query.names); });
+  return without_id(
+      ask(impl_->conversation, std::move(request), &LostReply::list, std::move(done)));
 }
 
 Expected<AsyncClient::RequestId> AsyncClient::watch_estates(

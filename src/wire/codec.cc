@@ -125,7 +125,7 @@ auto fields(OneOf<OpenRescue> auto& v) {
 }
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
-                  v.wait_us, v.power_cuts, v.up_at_us, v.was_held, v.own_rescue);
+                  v.wait_us, v.power_cuts, v.up_at_us, v.was_held, v.own_rescue, v.images);
 }
 auto fields(OneOf<LostReply> auto& v) {
   return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
@@ -181,7 +181,7 @@ constexpr size_t kOptionalFields<LostLease> = 2;
 template <>
 constexpr size_t kOptionalFields<GuestFacts> = 1;
 template <>
-constexpr size_t kOptionalFields<AboutLost> = 4;
+constexpr size_t kOptionalFields<AboutLost> = 5;
 template <>
 constexpr size_t kOptionalFields<Decisions> = 1;
 

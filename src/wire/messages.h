@@ -248,6 +248,7 @@ struct AboutLost {
   uint64_t up_at_us = 0;  // These two are for kSettle: see AsyncClient::settle_as_of.
   bool was_held = false;
   std::optional<uint64_t> own_rescue;  // For a change of a definition: see LostCalls::define.
+  std::vector<Located> images;         // For kList: those whose paths are among the names.
 };
 
 struct Decision {

@@ -39,7 +39,7 @@ LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field,
 
 Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
   const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts,
-               up_at_us, was_held, own_rescue] = request;
+               up_at_us, was_held, own_rescue, images] = request;
   LostCalls& calls = host_.lost();
   std::erase_if(watches_, [](const auto& watch) { return watch.second.done(); });
   if (watches_.contains(id) || rescues_.contains(id)) return failure("that request ID is in use");

@@ -59,7 +59,9 @@ Result<> check(const wire::Release& request) { return check_names(request.offers
 Result<> check(const wire::Watch& request) {
   return check_lease_name(request.lease).and_then([&] { return check_locations(request.images); });
 }
-Result<> check(const wire::AboutLost& request) { return check_names(request.query.names); }
+Result<> check(const wire::AboutLost& request) {
+  return check_names(request.query.names).and_then([&] { return check_locations(request.images); });
+}
 // The rest name only what the client holds, or are for privileged users.
 Result<> check(const auto& /*request*/) { return {}; }
 

@@ -137,7 +137,7 @@ class Session {
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);
   void handle(wire::Watch& request);
-  void handle(wire::AboutLost& request) { lost_.serve(request, *peer_, token_); }
+  void handle(wire::AboutLost& request);
   void handle(wire::ForProcess& request);
   void handle(wire::Restart& request);
   void handle(wire::Flush& request);

@@ -4,6 +4,7 @@
 
 #include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
+#include "images/leases.h"
 #include "wire/setback_error.h"
 
 namespace tenure {
@@ -37,6 +38,32 @@ void Session::handle(wire::AskStatus& request) {
   refuse_if_failed(request.id,
                    host_.status(std::move(request.leases), done,
                                 {request.most_listed, request.only_holders}, user.privileged()));
+}
+
+// An image is listed by its identity, whichever path its holder gave.
+void Session::handle(wire::AboutLost& request) {
+  if (request.images.empty()) return lost_.serve(request, *peer_, token_);
+  const User& user = peer_->user();
+  size_t kept = bytes_to_keep(request.query.names);
+  std::vector<Location> locations;
+  for (wire::Located& image : request.images)
+    kept += bytes_to_keep(locations.emplace_back(std::move(image.location)));
+  const Result<> room = user.check_room(Users::kReports, 1).and_then([&] {
+    return user.check_room(Users::kBytes, kept);
+  });
+  if (!room) return refuse_if_failed(request.id, room);
+  const auto list = [this, id = request.id, query = std::move(request.query),
+                     bytes = std::make_shared<Charge>(user, Users::kBytes, kept),
+                     report = std::make_shared<Charge>(user, Users::kReports)](
+                        const std::vector<ImageFinder::Found>& found) {
+    bytes->set(0);
+    report->set(0);
+    wire::AboutLost named{.id = id, .query = query};
+    for (const ImageFinder::Found& image : found)
+      std::ranges::copy(identity_leases(image.storage), std::back_inserter(named.query.names));
+    lost_.serve(named, *peer_, token_);
+  };
+  host_.image_finder().find(std::move(locations), peer_->privileged(), lifetime_.guard(list));
 }
 
 void Session::handle(wire::AskEvents& request) {
