@@ -101,13 +101,11 @@ def test_and_across_the_upgrade_from_a_daemon_that_noted_no_names(cluster):
     eventually(lambda: host.tenure("restart").returncode == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R821")
 def test_and_from_one_that_kept_no_copy_of_its_settings_either(cluster, join_lun_hosts):
     alpha, beta, file = hosts_with_a_pool(cluster, join_lun_hosts, "fuse")
     alpha.hold("--image", file)
     assert beta.attempt("--image", file) == BUSY
     beta.socket.with_suffix(".names").unlink()
     edit(beta, file.parents[1], '"{pool}" = "pool-a"')
-    reloaded = beta.tenure("restart").returncode == 0
-    if reloaded and beta.attempt("--image", file, "--wait", "30") == 0:
-        pytest.fail("both hosts hold the image")
+    assert "kept no note of its [image_names]" in beta.tenure("restart").stderr
+    assert beta.attempt("--image", file) == BUSY

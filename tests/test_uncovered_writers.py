@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from small_cluster import PATIENCE
-from test_users import paused
+from test_users import needs_root, paused
 
 TESTS = Path(__file__).parent
 
@@ -91,6 +91,19 @@ def test_a_service_that_writes_for_the_holder_keeps_the_lease(cluster, hosts, py
         expect_kept(hosts[1])
     finally:
         ended.set()
+
+
+@needs_root
+@pytest.mark.parametrize("server", ["127.0.0.1", "::1"])
+def test_a_command_that_has_connected_to_a_storage_port_is_drained(cluster, hosts, server):
+    program = (f"import socket; address = '{server}', 10809\n"
+               "listener = socket.create_server(address, family=socket.getaddrinfo(*address)[0][0])"
+               "\nsocket.create_connection(address); print('connected'); input(); print('sent')")
+    holder = hosts[0].start_tenure("run", "vm", "--", "unshare", "--net", "sh", "-c",
+                                   'ip link set lo up; exec "$@"', "-", sys.executable, "-uc",
+                                   program)
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+    assert hosts[1].gets("vm", wait=PATIENCE)
 
 
 @open_bug("R102: success is taken for the word that every write has ended")

@@ -76,6 +76,8 @@ struct LeaseRequest {
   bool guards_only_named_images = false;
   // Only for a Proxy's lease: it is never listed as lost, since another stands for the same image.
   bool is_alias = false;
+  // Only for Tenure's own library for libvirt: a summary of [image_names], if that names its image.
+  std::string image_names;
 };
 
 // The name by which its client releases it.

@@ -19,7 +19,9 @@ Linux shows no running task's requests, so a release is taken at its word.
 ## Fix
 
 [K204](K204.md) closed it for `tenure::Guard`. The same was built for Python's blocks, and the test passed. But it failed as [R102](R102.md)'s attempt did: while one array was down, no block could free
-an unmapped lease. So it was dropped, and the same is left to try.
+an unmapped lease. So it was dropped.
+
+R102's narrower rule does not carry over. A program keeps its connections from one grant to the next, so every release of every such program would drain, and stop while an array is away.
 
 ## Cost
 

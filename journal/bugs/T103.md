@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc`
 - **Found by:** tests of D34's fix
-- **Known issue:** A mount of a SAS, RAID or virtual disk that only this host has keeps its older leases that name no device, and so holds up their failover until it is unmounted. So does a mount of any disk if the lock disks are on this machine. Name leases for their devices, or give them no image disks. A lease that names a block device with `--image` waits only for that device's mounts.
+- **Known issue:** A mount of a SAS, RAID or virtual disk that only this host has keeps its older leases that name no device, and so holds up their failover until it is unmounted. So does a mount of any disk if the lock disks are on this machine. Call the disk `local` under `[image_names]`, name leases for their devices, or give them no image disks. A lease that names a block device with `--image` waits only for that device's mounts.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ In a shutdown, the unit's `stop-daemon` unmounts the idle file systems that keep
 
 The first reproducer still fails, and so would a disk behind a SAS or RAID adapter, or a virtual one. The host sees the same whether or
 not a second host is cabled to it. Passing over such a mount is what `test_a_services_mount_keeps_the_lease` forbids, with the same steps.
-Left to try is a setting in which the operator lists the host's own disks.
+Only the operator knows, so a drive that `[image_names]` calls `local` now counts as that: `DeviceArrays.TakeADriveForLocalIfItsHostCallsItSo`.
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 

@@ -21,4 +21,4 @@ Keeping the old names after a reload that succeeds was considered. That is unsaf
 
 ## Cost
 
-A name changes only when its host leaves and joins again. Hosts must still agree on their names, which is now in the contract: nothing compares them.
+A name changes only when its host leaves and joins again. Hosts must still agree on their names: see [R143](R143.md).

@@ -51,10 +51,7 @@ class Host {
   Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
        const EventFile& events, Handlers handlers);
 
-  void set_image_map(ImageMap map) {
-    image_finder_.set_names(map.names);
-    image_map_ = std::move(map);
-  }
+  void set_image_map(ImageMap map);
   // What the node is to be asked for process `pid`. The map fills in image disks that are not
   // named.
   Result<AcquireRequest> request_for(const LeaseRequest& lease, Duration wait, int pid) const;
@@ -66,6 +63,10 @@ class Host {
   // As in Node. Cancel a request only while it is undecided.
   Node::RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(Node::RequestId request);
+  void agree_on_names(NameSet names, Duration wait,
+                      std::function<void(std::optional<AcquireResult>)> done) {
+    node_.agree_on_names(names, wait, std::move(done));
+  }
   Together& together() { return together_; }
   ImageFinder& image_finder() { return image_finder_; }
   Relays& relays() { return relays_; }

@@ -28,6 +28,7 @@ namespace {
 
 struct Options : Config {
   std::string file;    // If it is set before parsing, it overrides --config.
+  std::string loaded;  // The file that was parsed, unless it is the default.
   std::string source;  // The text of the settings, as they were parsed.
   std::string events;
   std::optional<std::string> state_dir;
@@ -35,7 +36,11 @@ struct Options : Config {
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
   Candidate as_candidate() const {
-    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names};
+    return {{socket, watchdog_socket},
+            host_name(),
+            disks,
+            image_disks.names,
+            loaded.empty() ? TENURE_CONFIG_FILE : loaded};
   }
 };
 
@@ -50,7 +55,7 @@ void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
   app.set_version_flag("--version", TENURE_VERSION);
   add_config_option(app, options, bad_keys, &options.source);
   app.get_option("--config")->transform([&options](const std::string& named) {
-    return options.file.empty() ? named : options.file;
+    return options.loaded = options.file.empty() ? named : options.file;
   });
   app.add_option("disk", options.disks, "Paths or NBD URIs, in the order given to tenure format");
   add_socket_option(app, options, "Where clients connect");

@@ -5,6 +5,7 @@
 
 #include "base/in_quotes.h"
 #include "config/image_map.h"
+#include "images/leases.h"
 
 namespace tenure {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 namespace fs = std::filesystem;
 
 std::string file_beside(const std::string& socket) { return socket + ".names"; }
+
+std::optional<fs::path> path_inside(const fs::path& path, const fs::path& folder) {
+  const fs::path inside = path.lexically_relative(folder);
+  return inside.empty() || *inside.begin() == ".." ? std::nullopt : std::optional(inside);
+}
 
 // Whether that further line gives other identities to what the first has named.
 bool overrides(const ImageNames::value_type& added, const ImageNames::value_type& old,
@@ -21,8 +27,7 @@ bool overrides(const ImageNames::value_type& added, const ImageNames::value_type
     return storage_of_device(device, drive).identity !=
            storage_of_device(device, named_drives({old, added}, root)).identity;
   }
-  const fs::path inside = fs::path(added.first).lexically_relative(old.first);
-  return !inside.empty() && *inside.begin() != "..";
+  return path_inside(added.first, old.first).has_value();
 }
 
 // The first name of a mount's folders stands for them all. In /dev, an absent path is a drive's.
@@ -33,7 +38,37 @@ bool comes_first(const ImageNames::value_type& added, const ImageNames::value_ty
          named_drives({added, old}, root).empty() && mount == mount_of(old.first, root).folder;
 }
 
+// A line means something else beside one that overrides it.
+std::string meaning_of(const ImageNames::value_type& line, const ImageNames& names,
+                       const NamedDrives& drives, const fs::path& root) {
+  if (const NamedDrives own = named_drives({line}, root); !own.empty()) {
+    const std::string identity = storage_of_device(own.begin()->first, drives).identity;
+    return identity == storage_of_device(own.begin()->first, own).identity
+               ? line.second
+               : line.second + '\0' + identity;
+  }
+  std::string meaning = line.second;
+  for (const auto& [path, name] : names) {
+    if (const auto inside = path_inside(path, line.first);
+        inside && path != line.first && name != ImageMap::kLocal)
+      meaning += '\0' + (*inside / "").native() + '\0' + name;
+  }
+  return meaning;
+}
+
 }  // namespace
+
+NameSet summary_of(const ImageNames& names, const fs::path& root) {
+  const NamedDrives drives = named_drives(names, root);
+  std::set<std::string> meanings;
+  for (const auto& line : names) {
+    if (line.second != ImageMap::kLocal) meanings.insert(meaning_of(line, names, drives, root));
+  }
+  NameSet summary;
+  for (const std::string& meaning : meanings)
+    summary.add(std::stoull(md5_of(meaning).substr(0, 16), nullptr, 16));
+  return summary;
+}
 
 Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
                           const fs::path& root) {
@@ -60,13 +95,18 @@ Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
 }
 
 Result<> note_names_in_use(const std::string& socket, const ImageNames& names) {
-  if (names == names_in_use(socket)) return {};
+  if (has_noted_names(socket) && names == names_in_use(socket)) return {};
   const std::string path = file_beside(socket);
   const std::string draft = path + ".new";
   std::ofstream file(draft);
   for (const auto& [named, name] : names) file << named << '\0' << name << '\0';
   if (file.flush() && rename(draft.c_str(), path.c_str()) == 0) return {};
   return failure("cannot write {}: {}", path, std::strerror(errno));
+}
+
+bool has_noted_names(const std::string& socket) {
+  std::error_code missing;
+  return fs::exists(file_beside(socket), missing);
 }
 
 ImageNames names_in_use(const std::string& socket) {

@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "base/name_set.h"
 #include "base/result.h"
 #include "images/storage.h"
 
@@ -14,9 +15,13 @@ namespace tenure {
 Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
                           const std::filesystem::path& root);
 
+// What hosts compare: see NameAgreement. Paths are each host's own, so it has only how they nest.
+NameSet summary_of(const ImageNames& names, const std::filesystem::path& root);
+
 // The daemon keeps its names in a file beside its socket, for its successors and for the programs
 // that read the settings themselves.
 Result<> note_names_in_use(const std::string& socket, const ImageNames& names);
+bool has_noted_names(const std::string& socket);
 ImageNames names_in_use(const std::string& socket);
 
 // If `names` would rename an image, it puts those in use in their place, and says why.

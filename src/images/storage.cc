@@ -266,6 +266,7 @@ void apply_names(const Location& location, const ImageNames& names, const fs::pa
   if (own == names.rend()) return;
   storage.local = own->second == ImageMap::kLocal;
   if (storage.local) return;
+  storage.is_named = true;
   storage.identity = identity_by_name(own->second + "/" + *path_within(location.file, own->first));
   if (location.inode == 0 || location.file == location.mount.folder) return;
 
@@ -330,6 +331,9 @@ Storage storage_of_device(const fs::path& device, const NamedDrives& named) {
   Storage storage{.identity = identity_of_device(device, named), .arrays = arrays_under(device)};
   if (storage.arrays.empty() && is_called_local(device, named)) return {.local = true};
   add_wholes(device, named, storage.wholes);
+  storage.is_named = std::ranges::any_of(storage.wholes, [](const std::string& each) {
+    return each.starts_with(identity_by_name(""));
+  });
   storage.wholes.erase(storage.identity);
   storage.wholes.erase("");
   return storage;

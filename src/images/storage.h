@@ -24,6 +24,8 @@ struct Storage {
   bool dated = false;
   // The same on every host and by every path, such as a WWID. Empty if it has nothing of the kind.
   std::string identity;
+  // Whether that, or a whole's, comes from [image_names].
+  bool is_named = false;
   // Its other names, which a host may know it by though it finds another identity. Its user takes
   // their leases as it takes the identity's.
   std::set<std::string> aliases;

@@ -139,7 +139,7 @@ Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_served, has_settled,
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
-               votes, owes_drains, open_ids, release, leases, slow, wall] = pulse;
+               votes, owes_drains, open_ids, release, leases, slow, wall, image_names] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -160,6 +160,7 @@ Json pulse(const Pulse& pulse) {
           {"release", release_as_text(release)},
           {"leases", leases},
           {"wall", wall.time_since_epoch() / 1s},
+          {"image_names", image_names.count()},
           {"lags", lags},
           {"had_the_last", places_in(had_the_last)},
           {"vouches", vouches},

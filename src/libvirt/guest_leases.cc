@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "images/renames.h"
 #include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/devices.h"
@@ -91,6 +92,14 @@ Expected<> hold_offers_first(std::vector<LeaseRequest> leases, const Proxy& prox
   return hold_through_gates({leases.begin(), rest}, proxy, wait).and_then(hold_rest);
 }
 
+// The daemon may not have read them, as libvirt's need no reload.
+std::string names_behind(const std::string& image, const Settings& settings) {
+  if (!settings.tenure || settings.tenure->image_disks.names.empty() ||
+      !settings.storage_of(image).is_named)
+    return "";
+  return summary_of(settings.tenure->image_disks.names, settings.root).as_text();
+}
+
 }  // namespace
 
 std::string path_of_automatic(const std::string& lease, const Settings& settings) {
@@ -134,6 +143,7 @@ Result<std::vector<LeaseRequest>> leases_of(const GuestStatus& guest, const Sett
 
 void add_twins(LeaseRequest lease, const Settings& settings, std::vector<LeaseRequest>& leases) {
   if (lease.image.empty()) return;
+  lease.image_names = names_behind(lease.image, settings);
   for (const std::string& identity : identity_leases(lease.image, settings)) {
     lease.name = identity;
     if (!lists(leases, identity)) leases.push_back(lease);
@@ -174,10 +184,12 @@ void describe(const GuestStatus& guest, const Settings& settings,
 }
 
 LeaseRequest to_read(std::string name, std::string image, const Settings& settings) {
+  std::string names = image.empty() ? "" : names_behind(image, settings);
   return {.name = std::move(name),
           .image_disks = disks_to_read(image, settings),
           .shared = true,
-          .image = std::move(image)};
+          .image = std::move(image),
+          .image_names = std::move(names)};
 }
 
 bool only_reads(const GuestStatus& guest, const LeaseRequest& lease) {

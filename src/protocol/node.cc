@@ -671,6 +671,11 @@ void Node::declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chor
   impl_->declare_disk_gone(disk, std::move(wanted), std::move(done));
 }
 
+void Node::agree_on_names(NameSet names, Duration wait,
+                          std::function<void(std::optional<AcquireResult>)> done) {
+  impl_->leases().agree_on_names(names, wait, std::move(done));
+}
+
 void Node::set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
   impl_->set_cordon(std::move(host), cordoned, std::move(done));
 }

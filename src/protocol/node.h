@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/name_set.h"
 #include "base/result.h"
 #include "base/scheduler.h"
 #include "protocol/admin/chore.h"
@@ -136,6 +137,11 @@ class Node {
   Result<WatchId> watch(const std::string& lease, std::function<void(const LeaseStatus&)> changed,
                         FirstNews first = FirstNews::kAtHand);
   void unwatch(WatchId watch);
+
+  // Call it before taking a lease that stands for one of those names: see NameAgreement. `done`
+  // hears why they must not be used, if so. `wait` is as in AcquireRequest.
+  void agree_on_names(NameSet names, Duration wait,
+                      std::function<void(std::optional<AcquireResult>)> done);
 
   LostCalls& lost();
 

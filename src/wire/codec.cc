@@ -15,7 +15,7 @@ concept OneOf = (std::same_as<std::remove_const_t<T>, Types> || ...);
 // The order of each type's fields on the wire.
 auto fields(OneOf<LeaseRequest> auto& v) {
   return std::tie(v.name, v.image_disks, v.presents, v.shared, v.value, v.image,
-                  v.guards_only_named_images, v.is_alias);
+                  v.guards_only_named_images, v.is_alias, v.image_names);
 }
 auto fields(OneOf<LeaseHolder> auto& v) {
   return std::tie(v.host_name, v.host_id, v.epoch, v.generation, v.shared, v.value, v.pid,
@@ -169,7 +169,7 @@ constexpr size_t kOptionalFields<Hello> = 5;
 template <>
 constexpr size_t kOptionalFields<Acquire> = 4;
 template <>
-constexpr size_t kOptionalFields<LeaseRequest> = 6;
+constexpr size_t kOptionalFields<LeaseRequest> = 7;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>

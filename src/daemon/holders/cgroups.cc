@@ -131,6 +131,12 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
   return true;
 }
 
+bool Cgroups::Enclosure::has_connected_to_storage() const try {
+  return ledger::read(ledger_).has_connected;
+} catch (const std::system_error&) {
+  return true;
+}
+
 bool Cgroups::Enclosure::is_shared() const {
   return std::ranges::any_of(paths_,
                              [this](const Path& path) { return owner_.taken_.count(path) > 1; });

@@ -36,6 +36,8 @@ class Cgroups {
     cgroupfs::Path only_path() const { return paths_.size() == 1 ? paths_[0] : cgroupfs::Path(); }
     // Whether it may have opened a block device for writing.
     bool has_opened_devices() const;
+    // The same for a connection to a storage server.
+    bool has_connected_to_storage() const;
     // Whether another connection of the process has asked for a lease.
     bool is_shared() const;
     // Ask only once the holder has exited.

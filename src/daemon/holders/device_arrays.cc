@@ -48,7 +48,8 @@ std::optional<DiskSet> disks_beside(const fs::path& device,
   return disks.any() ? std::optional(disks) : std::nullopt;
 }
 
-DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const ImageMap& map) {
+DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const ImageMap& map)
+    : named_(named_drives(map.names, "/")) {
   for (const std::string& address : lock_disks) {
     const std::optional<dev_t> number = block_devices::number_at(address);
     lock_disks_.push_back(number ? block_devices::folder_of(*number) : "");
@@ -76,8 +77,10 @@ bool DeviceArrays::is_on_none_of(DiskSet disks, dev_t device) const {
 }
 
 bool DeviceArrays::is_local(dev_t device) const {
-  return !looks_deceive_ && !mapped_.contains(device) &&
-         is_local_device(block_devices::folder_of(device));
+  const fs::path folder = block_devices::folder_of(device);
+  return !mapped_.contains(device) &&
+         ((!looks_deceive_ && is_local_device(folder)) ||
+          (!named_.empty() && storage_of_device(folder, named_).local));
 }
 
 }  // namespace tenure

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/image_map.h"
+#include "images/storage.h"
 
 namespace tenure {
 
@@ -21,12 +22,14 @@ class DeviceArrays {
 
   // False if nothing shows the device's array.
   bool is_on_none_of(DiskSet disks, dev_t device) const;
-  // Whether no other host can reach it. Never if a lock disk looks local, since hosts share that.
+  // Whether no other host can reach it. If a lock disk looks local, the hosts share such things,
+  // and only [image_names] can say so.
   bool is_local(dev_t device) const;
 
  private:
   bool looks_deceive_ = false;
   std::map<dev_t, DiskSet> mapped_;
+  NamedDrives named_;
   std::vector<std::filesystem::path> lock_disks_;  // In sysfs, or empty for any other kind.
 };
 

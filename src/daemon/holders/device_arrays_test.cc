@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "daemon/holders/block_devices.h"
 #include "platform/disks/test_sysfs.h"
 #include "platform/test_support.h"
 
@@ -52,6 +53,16 @@ TEST_F(DisksBeside, AreKnownOnlyIfEveryPathSharesASessionWithOne) {
   sys_.link("block/mirror/slaves/nbd0", "block/nbd0");
   EXPECT_EQ(beside("mirror"), std::nullopt);
   EXPECT_EQ(beside("missing"), std::nullopt);
+}
+
+TEST(DeviceArrays, TakeADriveForLocalIfItsHostCallsItSo) {
+  const std::optional<dev_t> drive = block_devices::number_at("/dev/loop0");
+  if (!drive) GTEST_SKIP() << "it needs a block device";
+  const std::vector<std::string> lock_disks{"nbd+unix:///?socket=/run/disk"};
+  ImageMap map;
+  EXPECT_FALSE(DeviceArrays(lock_disks, map).is_local(*drive));
+  map.names["/dev/loop0"] = ImageMap::kLocal;
+  EXPECT_TRUE(DeviceArrays(lock_disks, map).is_local(*drive));
 }
 
 }  // namespace

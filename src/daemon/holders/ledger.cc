@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "daemon/holders/bpf.h"
+#include "daemon/holders/storage_ports.h"
 
 namespace tenure::ledger {
 namespace {
@@ -22,7 +23,7 @@ constexpr uint32_t kMostEntries = 16000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
 // Daemons of later releases read these.
-enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem, kMount };
+enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem, kMount, kConnected };
 struct Key {
   uint32_t high = 0;
   uint32_t low = 0;
@@ -75,13 +76,13 @@ struct Programs {
   uint32_t flags = 0;
 };
 
-Programs programs_of(const fs::path& cgroup) {
+Programs programs_of(const fs::path& cgroup, bpf_attach_type hook = BPF_CGROUP_DEVICE) {
   const FileDescriptor folder = open_cgroup(cgroup);
   std::vector<uint32_t> ids(kMostPrograms);
   bpf_attr answer;
   const auto fill = [&](bpf_attr& request) {
     request.query.target_fd = folder.get();
-    request.query.attach_type = BPF_CGROUP_DEVICE;
+    request.query.attach_type = hook;
     request.query.prog_ids = address_of(ids.data());
     request.query.prog_cnt = ids.size();
   };
@@ -90,10 +91,10 @@ Programs programs_of(const fs::path& cgroup) {
   return {std::move(ids), answer.query.attach_flags};
 }
 
-// Ours would take the place of such a program, and so lift its limits on devices.
-bool has_one_to_override(fs::path cgroup) {
+// Ours would take the place of such a program, and so lift its limits.
+bool has_one_to_override(bpf_attach_type hook, fs::path cgroup) {
   for (; cgroup.has_relative_path(); cgroup = cgroup.parent_path()) {
-    const Programs programs = programs_of(cgroup);
+    const Programs programs = programs_of(cgroup, hook);
     if (!programs.ids.empty() && (programs.flags & BPF_F_ALLOW_MULTI) == 0) return true;
   }
   return false;
@@ -140,6 +141,53 @@ FileDescriptor load_program(const FileDescriptor& map) {
   }));
 }
 
+// if (the port is one of kStoragePorts) map[{0, 0, kConnected}] = 0;
+// return allowed;
+FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_type hook) {
+  constexpr int16_t kKeyAt = -16;  // Its first two words serve as the value too.
+  std::vector<bpf_insn> program{
+      {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_sock_addr, user_port), 0},
+      {BPF_ALU | BPF_END | BPF_TO_BE, BPF_REG_2, 0, 0, 16},
+      {kSet, BPF_REG_3, 0, 0, 0}};
+  for (const StoragePorts ports : kStoragePorts) {
+    program.push_back({BPF_JMP | BPF_JLT, BPF_REG_2, 0, 2, ports.first});
+    program.push_back({BPF_JMP | BPF_JGT, BPF_REG_2, 0, 1, ports.last});
+    program.push_back({kSet, BPF_REG_3, 0, 0, 1});
+  }
+  const std::vector<bpf_insn> note{{BPF_ST | BPF_MEM | BPF_DW, BPF_REG_10, 0, kKeyAt, 0},
+                                   {kPut, BPF_REG_10, 0, kKeyAt + 8, kConnected},
+                                   {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+                                   {},
+                                   {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
+                                   {kAdd, BPF_REG_2, 0, 0, kKeyAt},
+                                   {kCopy, BPF_REG_3, BPF_REG_2, 0, 0},
+                                   {kSet, BPF_REG_4, 0, 0, BPF_ANY},
+                                   {kCall, 0, 0, 0, BPF_FUNC_map_update_elem}};
+  program.push_back({kSkipUnless, BPF_REG_3, 0, static_cast<int16_t>(note.size()), 1});
+  program.insert(program.end(), note.begin(), note.end());
+  program.push_back({kSet, BPF_REG_0, 0, 0, 1});
+  program.push_back({kExit, 0, 0, 0, 0});
+  return FileDescriptor(call(BPF_PROG_LOAD, [&](bpf_attr& request) {
+    request.prog_type = BPF_PROG_TYPE_CGROUP_SOCK_ADDR;
+    request.expected_attach_type = hook;
+    request.insns = address_of(program.data());
+    request.insn_cnt = program.size();
+    request.license = address_of("");
+  }));
+}
+
+// A cgroup that has been removed meanwhile needs none.
+bool attach(const FileDescriptor& program, const fs::path& cgroup, bpf_attach_type hook) {
+  const FileDescriptor folder = open_cgroup(cgroup);
+  const auto fill = [&](bpf_attr& request) {
+    request.target_fd = folder.get();
+    request.attach_bpf_fd = program.get();
+    request.attach_type = hook;
+    request.attach_flags = BPF_F_ALLOW_MULTI;
+  };
+  return !folder || call(BPF_PROG_ATTACH, fill) == 0 || errno == ENOENT;
+}
+
 }  // namespace
 
 Duration Entries::last_without(dev_t device, const FileSystem& file_system) const {
@@ -150,7 +198,7 @@ Duration Entries::last_without(dev_t device, const FileSystem& file_system) cons
 
 Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounted, Duration when) {
   const auto refusal = [] { return failure("cannot use BPF: {}", std::strerror(errno)); };
-  if (std::ranges::any_of(cgroups, has_one_to_override))
+  if (std::ranges::any_of(cgroups, std::bind_front(has_one_to_override, BPF_CGROUP_DEVICE)))
     return failure("a cgroup above it has a device program that allows no others");
   const FileDescriptor map(call(BPF_MAP_CREATE, [&](bpf_attr& request) {
     request.map_type = BPF_MAP_TYPE_HASH;
@@ -166,16 +214,13 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
   if (!put(map, kLooked, 0, when)) return refusal();
   const FileDescriptor program = load_program(map);
   if (!program) return refusal();
+  for (const bpf_attach_type hook : {BPF_CGROUP_INET4_CONNECT, BPF_CGROUP_INET6_CONNECT}) {
+    const bool is_watched = !has_one_to_override(hook, cgroups.front()) &&
+                            attach(load_connection_program(map, hook), cgroups.front(), hook);
+    if (!is_watched && !put(map, kConnected, 0, when)) return refusal();
+  }
   for (const fs::path& cgroup : cgroups) {
-    const FileDescriptor folder = open_cgroup(cgroup);
-    const auto fill = [&](bpf_attr& request) {
-      request.target_fd = folder.get();
-      request.attach_bpf_fd = program.get();
-      request.attach_type = BPF_CGROUP_DEVICE;
-      request.attach_flags = BPF_F_ALLOW_MULTI;
-    };
-    // One that has been removed meanwhile needs none.
-    if (folder && call(BPF_PROG_ATTACH, fill) != 0 && errno != ENOENT) return refusal();
+    if (!attach(program, cgroup, BPF_CGROUP_DEVICE)) return refusal();
   }
   return describe<bpf_map_info>(map).id;
 }
@@ -202,6 +247,7 @@ Entries read(Id ledger) {
     const Duration time(*value / 1000);
     if (key.kind == kOpened) entries.opened[device] = time;
     if (key.kind == kRead) entries.read[device] = time;
+    if (key.kind == kConnected) entries.has_connected = true;
     if (key.kind == kLooked) entries.looked = time;
     if (key.kind != kFileSystem) continue;
     const FileSystem state{.serial = *value / 2,

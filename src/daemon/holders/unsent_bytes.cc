@@ -15,27 +15,25 @@
 
 #include "daemon/holders/networks.h"
 #include "daemon/holders/socket_diag.h"
+#include "daemon/holders/storage_ports.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 
 namespace tenure::unsent_bytes {
 namespace {
 
-constexpr uint16_t kNfs = 2049;
 // The kernel's numbers for the states in which a socket can have data to send.
 constexpr uint32_t kOpen = 1 << 1 | 1 << 8;              // ESTABLISHED, CLOSE_WAIT
 constexpr uint32_t kClosed = 1 << 4 | 1 << 9 | 1 << 11;  // FIN_WAIT1, LAST_ACK, CLOSING
 
-bool is_ceph(uint16_t port) { return port >= 6800 && port <= 7568; }
-
-// iSCSI, NVMe, NBD and Ceph.
 bool is_block_storage(uint16_t port) {
-  return port == 3260 || port == 4420 || port == 10809 || is_ceph(port);
+  return std::ranges::any_of(kStoragePorts, [&](StoragePorts ports) {
+    return ports.serve_blocks && is_among(port, ports);
+  });
 }
 
-// Those, NFS, and SMB twice.
 bool is_storage(uint16_t port) {
-  return is_block_storage(port) || port == kNfs || port == 139 || port == 445;
+  return std::ranges::any_of(kStoragePorts, std::bind_front(is_among, port));
 }
 
 struct Socket {
@@ -74,7 +72,8 @@ bool counts(const inet_diag_msg& socket, bool closed, const Scope& scope) {
   // give up on it. The kernel's own are root's.
   const bool left_behind = socket.idiag_inode == 0 || socket.idiag_uid == 0;
   if (closed && left_behind && is_storage(port)) return true;
-  if ((scope.also.nfs && port == kNfs) || (scope.also.ceph && is_ceph(port))) return true;
+  if ((scope.also.nfs && port == kNfsPort) || (scope.also.ceph && is_among(port, kCephPorts)))
+    return true;
   const auto leads_to = [&](const Server& server) {
     return (port == server.port || is_storage(port)) && address_of(socket) == server.address;
   };

@@ -155,6 +155,8 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     if (!plan) co_return done(std::move(plan));
     call->plan = std::move(*plan);
     call->ties.clear();
+    refusal = co_await agree_on_names(call, images);
+    if (refusal || call->cancelled) break;
     co_await find_presented_alias(call, images.front().storage.aliases.size());
     if (!call->cancelled) refusal = co_await take_all(call);
     if (refusal || call->cancelled || scheduler_.now() < found + kImagesAreFreshFor) break;
@@ -173,6 +175,20 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
                                Together::releases_due(scheduler_.now(), call->deadline));
   refusal->index = call->plan.parts[refusal->index].wanted_by;
   if (!call->cancelled) done(tl::make_unexpected(std::move(*refusal)));
+}
+
+// The node's call cannot be cancelled, so a long wait is made of short ones.
+Task<BundleTaker::Refused> BundleTaker::agree_on_names(Shared call,
+                                                       std::vector<ImageFinder::Found> images) {
+  const auto named = std::ranges::find_if_not(images, &NameSet::empty, &ImageFinder::Found::names);
+  while (named != images.end() && !call->cancelled) {
+    auto refusal = co_await await_callback<std::optional<AcquireResult>>(
+        scheduler_, [&](auto done) { node_.agree_on_names(named->names, 0s, done); });
+    if (!refusal) break;
+    if (refusal->outcome == Ending::kRefused || scheduler_.now() >= call->deadline)
+      co_return Together::Refusal{static_cast<size_t>(named - images.begin()), std::move(*refusal)};
+  }
+  co_return std::nullopt;
 }
 
 // Winning an offer cannot be undone, so offers come last. Of those the identity lease comes first,

@@ -37,6 +37,7 @@ class BundleTaker {
 
   Task<std::vector<ImageFinder::Found>> find_images(Shared call);
   Task<> serve(Shared call, std::function<void(Outcome)> done);
+  Task<Refused> agree_on_names(Shared call, std::vector<ImageFinder::Found> images);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
   Task<Refused> await_part(Shared call, size_t place);

@@ -2,6 +2,7 @@
 
 #include "images/leases.h"
 #include "images/lock_arrays.h"
+#include "images/renames.h"
 #include "platform/disks/mounted_devices.h"
 
 namespace tenure {
@@ -12,11 +13,14 @@ std::vector<ImageFinder::Found> find_each(const std::vector<Location>& locations
                                           const ImageNames& names) {
   const std::filesystem::path root = system_root();
   std::optional<LockArrays> arrays;
+  NameSet summary;
   std::vector<ImageFinder::Found> all;
   for (const Location& location : locations) {
     ImageFinder::Found& found = all.emplace_back();
     if (location.kind == Location::Kind::kOther) continue;
     found.storage = storage_at(location, root, names);
+    if (found.storage.is_named && summary.empty()) summary = summary_of(names, root);
+    if (found.storage.is_named) found.names = summary;
     found.is_mounted = location.kind == Location::Kind::kDevice &&
                        !mounts_on(device_path_of(location.device.number), root).empty();
     if (found.storage.arrays.empty()) continue;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/name_set.h"
 #include "images/storage.h"
 #include "platform/io_threads.h"
 #include "protocol/types.h"
@@ -19,6 +20,7 @@ class ImageFinder {
     Storage storage;
     std::optional<DiskSet> disks;  // Unset unless each of its arrays is seen to have one.
     bool is_mounted = false;  // On this host: the device, a part of it, or what it is a part of.
+    NameSet names;            // Empty unless it goes by one of them.
   };
 
   ImageFinder(asio::io_context& io, std::vector<std::string> lock_disks)

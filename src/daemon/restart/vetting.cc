@@ -134,6 +134,19 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const H
   return list.and_then(check).map([&] { return routes.as_text(); });
 }
 
+// A daemon of 0.4.0 may have left no trace of its names. It made its socket as it read them.
+Result<> check_no_unseen_edit(const Candidate& own) {
+  std::error_code missing;
+  if (own.image_names.empty() || has_noted_names(own.heritage.socket) ||
+      std::filesystem::last_write_time(own.settings_file, missing) <=
+          std::filesystem::last_write_time(own.heritage.socket, missing))
+    return {};
+  return failure(
+      "{} has changed since the running daemon began, and that kept no note of its [image_names], "
+      "so an image could get other leases than its users have. Have this host leave and join again",
+      own.settings_file);
+}
+
 }  // namespace
 
 void Heritage::take_from(const Vitals& vitals) {
@@ -195,6 +208,7 @@ bool Candidate::was_vetted_as(const std::string& words) const {
 bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
   const Result<std::string> fit =
       check_host_name(own.host_name)
+          .and_then([&] { return check_no_unseen_edit(own); })
           .and_then([&] {
             return check_no_renames(names_in_use(own.heritage.socket), own.image_names,
                                     system_root());

@@ -207,6 +207,8 @@ class Session {
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
   void survey_images(const std::vector<uint64_t>& grants, std::function<void()> done);
+  void drain_after_command(DiskSet image_disks, std::function<void()> done);
+  Task<> await_drain(DiskSet disks, std::function<void()> done);
   void after_other_writers(const std::string& lease, const Grant& grant,
                            const std::function<void()>& found, const std::function<void()>& ended);
   void end_after_writers(const std::string& lease, Grant& grant,
@@ -277,6 +279,7 @@ class Session {
   std::vector<uint64_t> old_sockets_;  // Those that led to earlier daemons.
 
   Connection connection_;
+  Tasks tasks_;
   Lifetime lifetime_;
 };
 

@@ -159,8 +159,11 @@ void Session::handle(wire::Flush& request) {
     flushing_ = false;
     connection_.send(wire::Done{id, std::move(error)});
   };
-  const auto ended = [answer](bool failed) {
-    answer(failed ? std::optional(lost_write_error()) : std::nullopt);
+  const auto ended = [this, answer, succeeded = request.succeeded](bool failed) {
+    if (failed) return answer(lost_write_error());
+    // After a failure, the release drains.
+    if (!succeeded) return answer(std::nullopt);
+    drain_after_command(scope_of_all({}).image_disks, std::bind_front(answer, std::nullopt));
   };
   has_run_a_command_ = true;
   if (noted_) note_client();

@@ -1,9 +1,25 @@
-// Grants that end only once no other process has their image open: see ImageWriters.
+// Grants that end only once nobody else writes for their holder: a process that has their image
+// open (see ImageWriters), or a server.
 
 #include "base/countdown.h"
 #include "daemon/sessions/session.h"
 
 namespace tenure {
+
+// A command that is its own client of a server may have left without its answers.
+void Session::drain_after_command(DiskSet image_disks, std::function<void()> done) {
+  if (!peer_->has_connected_to_storage()) return done();
+  for (const auto& [lease, grant] : held_)
+    bundles_.keep_until(lease, grant.generation,
+                        "its image disks to drain, as its command connected to a storage server");
+  tasks_.spawn(await_drain(image_disks, std::move(done)));
+}
+
+Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
+  for (const Time since = loop_.now(); !host_.expired() && host_.drain_since(since, disks).any();)
+    co_await loop_.scheduler().sleep(50ms);
+  done();
+}
 
 void Session::survey_images(const std::vector<uint64_t>& grants, std::function<void()> done) {
   const auto step_done = after(grants.size() + 1, std::move(done));

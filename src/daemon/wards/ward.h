@@ -126,6 +126,7 @@ class Ward {
 
   bool has_other_use(const std::string& name, const Use& use) const;
   Expected<> plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) const;
+  void begin_hold(Duration wait);
   void take_fresh(Duration wait);
   void take_presented();
   void note_winner(const std::string& name, std::function<void()> go_on);

@@ -79,6 +79,21 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
 
   hold.answer = std::move(answer);
   hold_ = std::move(hold);
+  const auto named = std::ranges::find_if(leases, [&](const LeaseRequest& lease) {
+    return !lease.image_names.empty() && is_new(lease.name);
+  });
+  if (named == leases.end()) return begin_hold(wait);
+  host_.agree_on_names(NameSet::from_text(named->image_names), wait,
+                       [this, wait, runs = use.is_admitted && named->presents == 0,
+                        lease = named->name](std::optional<AcquireResult> refusal) {
+                         // A guest that runs already is safer with its leases than without.
+                         if (!refusal || runs) return begin_hold(wait);
+                         fail_hold(lease, std::move(*refusal));
+                         end_hold();
+                       });
+}
+
+void Ward::begin_hold(Duration wait) {
   for (const std::string& name : hold_->widened) {
     host_.lost().keep_listed(name, true);
     offer(name);

@@ -207,7 +207,8 @@ void Membership::send_pulse() {
        .slow = disks_.where([this](size_t d) {
          return disks_[d].latency() > latency_limit(disks_.timers().expiry);
        }),
-       .wall = scheduler_.wall_time()},
+       .wall = scheduler_.wall_time(),
+       .image_names = names_.stated},
       span_.newest.fence);
 }
 
@@ -252,11 +253,25 @@ bool Membership::must_renew_at_once() const {
 }
 
 Task<bool> Membership::live_until(Time time) {
-  co_await roster_.changed().until([this] { return has_verdict() || must_renew_at_once(); }, time);
+  co_await roster_.changed().until(
+      [this] { return has_verdict() || must_renew_at_once() || names_.wanted != names_.stated; },
+      time);
   co_return !has_verdict();
 }
 
+Task<> Membership::state_names(NameSet names) {
+  names_.wanted = names;
+  roster_.changed().notify();
+  co_await renewal_saved_.until([&] { return names_.stated == names && !renewing_; });
+}
+
+void Membership::agree_on_stated_names() {
+  names_.agreed = names_.stated;
+  commit_progress();
+}
+
 void Membership::begin_renewal() {
+  names_.stated = names_.wanted;
   ++record_.renewal;
   // The first counts from the win and not from the arming, so that an epoch outlasts every host
   // that saw its door open.
@@ -336,6 +351,7 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     if (!live()) break;
     date_ = sent;
     renewing_ = false;
+    renewal_saved_.notify();
     span_.counted = span_.newest;
     if (!hastened_) watchdog_.extend(date_ + span_.counted.fence, this->timers());
     if (sent + timers.renew > peers_noted_ + timers.refresh()) note_peers();

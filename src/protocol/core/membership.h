@@ -66,6 +66,11 @@ class Membership {
   // Those that it does not write at all, until they have drained for the ID's earlier holders.
   DiskSet unvacated() const { return disks_.all() & ~(drained_ | roster_.drained(id_)); }
 
+  // See NameAgreement. The first renews at once, and returns when a majority has that pulse.
+  Task<> state_names(NameSet names);
+  void agree_on_stated_names();
+  const NameSet& agreed_names() const { return names_.agreed; }
+
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish();
   // Returns at the expiry, or on reading its own verdict.
@@ -172,6 +177,12 @@ class Membership {
   Notebook* notebook_ = nullptr;
   Time resumed_ = kNever;
   Generation saved_before_ = 0;  // What saved() was in the last daemon.
+  struct {
+    NameSet wanted;
+    NameSet stated;  // In the newest pulse.
+    NameSet agreed;
+  } names_;
+  Signal renewal_saved_{scheduler_};
   Mirror mirror_;
   Pulses pulses_;
   Cells cells_{disks_, roster_.clock(), [this](size_t place) { return may_write(place); }};

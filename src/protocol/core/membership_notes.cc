@@ -78,7 +78,8 @@ void Membership::note_progress() {
                  testimony_.note());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
-                 note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_);
+                 note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_,
+                 names_.stated, names_.agreed);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -101,7 +102,9 @@ void Membership::resume(Notebook& notebook) {
   HostId open_ids = id_;
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
                                            enrolled, on_probation, open_ids, filling_, won_, obeys_,
-                                           last_ordered_, span_choice_.slow_spell(), was_reloaded);
+                                           last_ordered_, span_choice_.slow_spell(), was_reloaded,
+                                           names_.stated, names_.agreed);
+  names_.wanted = names_.agreed;
   // The time with no daemon shows nothing of the disks' pace.
   if (span_choice_.slow_spell().since != kNever) span_choice_.slow_spell().last += now - noted;
   if (disks_.layout().has_gate(open_ids)) disks_.note_open_gate(disks_.layout().gate_of(open_ids));

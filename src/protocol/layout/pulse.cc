@@ -50,6 +50,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint16_t>(pulse.open_ids);
   out.put_bytes(pulse.release).put(pulse.leases).put_disks(pulse.slow);
   out.put<uint32_t>(pulse.wall.time_since_epoch() / 1min);
+  out.put_bytes(pulse.image_names.bytes);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -89,7 +90,8 @@ Pulse decode_pulse(SectorView sector) {
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>(),
           .slow = fields.get_disks(),
-          .wall = WallTime(fields.get<uint32_t>() * 1min)};
+          .wall = WallTime(fields.get<uint32_t>() * 1min),
+          .image_names = {decode_bytes<NameSet::Bytes>(fields)}};
 }
 
 }  // namespace tenure

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/name_set.h"
 #include "base/release.h"
 #include "base/time.h"
 #include "protocol/layout/sector.h"
@@ -77,6 +78,7 @@ struct Pulse {
   uint16_t leases = 0;      // How many its host holds, claims or is giving up.
   DiskSet slow;             // The disks that take its host longer than its latency_limit.
   WallTime wall{};          // By its host's wall clock, to the minute. Only maintenance uses it.
+  NameSet image_names;      // See NameAgreement.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

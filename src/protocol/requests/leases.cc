@@ -26,6 +26,7 @@ void Leases::open(Roster& roster, Areas& areas, Membership& member) {
   pacer_.emplace(disks_, roster, areas, member);
   ballots_.emplace(disks_, roster, areas, *handovers_, member, *pacer_);
   contention_.emplace(disks_, roster, areas, *ballots_, *pacer_, member);
+  name_agreement_.emplace(disks_, roster, member);
   silences_.emplace(disks_, roster);
   watches_.open(roster, areas, member, contention_->poller());
   newest_terms_.keep_in(member.notebook());

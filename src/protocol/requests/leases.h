@@ -9,6 +9,7 @@
 #include "protocol/kept_by_mount.h"
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
+#include "protocol/requests/name_agreement.h"
 #include "protocol/requests/newest_terms.h"
 #include "protocol/requests/request.h"
 #include "protocol/requests/silences.h"
@@ -39,6 +40,8 @@ class Leases {
   void shut(std::string reason);
   // While it is, requests for new work are refused. While that is not known, all requests wait.
   void set_cordoned(std::optional<bool> cordoned);
+  using OnAgreement = std::function<void(NameAgreement::Refusal)>;
+  void agree_on_names(NameSet names, Duration wait, OnAgreement done);
 
   RequestId acquire(AcquireRequest request, std::function<void(AcquireResult)> done);
   void cancel(RequestId id);
@@ -170,6 +173,7 @@ class Leases {
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
   void conclude(Bid& bid, Lease& lease, RequestId id, const Outcome& end);
   Result<> check_queues_for(const AcquireRequest& request) const;
+  Task<> await_agreement(NameSet names, Time deadline, OnAgreement done);
   Result<> check_cordon_for(const AcquireRequest& request) const;
   Generation offered(const std::string& name) const {
     return handovers_ ? handovers_->offer(name).generation : 0;
@@ -219,6 +223,7 @@ class Leases {
   std::optional<Ballots> ballots_;
   std::optional<ContentionPolicy> contention_;
   std::optional<Silences> silences_;
+  std::optional<NameAgreement> name_agreement_;
   std::unique_ptr<wills::LostLeases> lost_;
   Watches watches_{disks_};
   NewestTerms newest_terms_{Notebook::Kind::kReported};

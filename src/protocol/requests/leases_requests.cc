@@ -99,6 +99,34 @@ void Leases::set_cordoned(std::optional<bool> cordoned) {
   for (auto& [id, request] : requests_) request.changed.notify();
 }
 
+void Leases::agree_on_names(NameSet names, Duration wait, OnAgreement done) {
+  const Time deadline = scheduler_.now() + std::clamp<Duration>(wait, 0s, kLongestWait);
+  tasks_.spawn(await_agreement(names, deadline, std::move(done)));
+}
+
+Task<> Leases::await_agreement(NameSet names, Time deadline, OnAgreement done) {
+  co_await scheduler_.yield();
+  std::optional<NameAgreement::Refusal> answer;
+  Signal answered(scheduler_);
+  const auto ask = [&]() -> Task<> {
+    while (!name_agreement_) co_await scheduler_.sleep(kCheckObstaclesEvery);
+    answer = co_await name_agreement_->reach(names);
+    answered.notify();
+  };
+  Tasks asker;
+  asker.spawn(ask());
+  while (!co_await answered.until([&] { return answer.has_value(); },
+                                  scheduler_.now() + kCheckObstaclesEvery)) {
+    if (shut_) co_return done(unavailable(*shut_));
+    if (scheduler_.now() < deadline) continue;
+    if (auto obstacle = obstacle_()) co_return done(unavailable(std::move(*obstacle)));
+    if (scheduler_.now() >= deadline + kPatienceWithAudits)
+      co_return done(unavailable("the hosts' [image_names] could not be compared in time" +
+                                 describe_wait_for_trust(disks_)));
+  }
+  done(std::move(*answer));
+}
+
 void Leases::cancel(RequestId id) {
   if (requests_.contains(id)) withdraw(id);
 }

@@ -113,6 +113,14 @@ class Clients {
             [=, this](const Answered<T>& result) { answer(call, [=] { done(result); }); });
     });
   }
+  void agree_on_names(NameSet names, const std::function<void(bool may_use_them)>& done) {
+    ask([=, this](Call call) {
+      daemon_->node().agree_on_names(names, 1min,
+                                     [=, this](const std::optional<AcquireResult>& refusal) {
+                                       answer(call, [=] { done(!refusal); });
+                                     });
+    });
+  }
   void repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated = false);
   // Gives the operator's word that no image is elsewhere, if the repair asks for it.
   void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);
