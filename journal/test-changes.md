@@ -615,3 +615,4 @@ These are for [K125](bugs/K125.md). Each keeps all of its steps and checks.
 - `PulseDates.AnAnswerThatIsSeenAfterTheExpiryRevivesNothing` freezes at every reading of the clock until the renewal has counted. It had stopped at the 60th, and the case was at the 75th.
 - In `Defences.AGenerationThatOnlyALostDiskHadIsStillExceeded`, the rival's wall clock is an hour behind.
 - `FrozenClaimants.HideNoLeaseOfTheWinner` also runs with no wait to join, and `DesertedDisks.OutlastARestartOfTheDaemon` with rare renewals.
+- [R821](bugs/R821.md)'s test accepted either a refused reload or a busy image. It now demands both.

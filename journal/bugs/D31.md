@@ -27,6 +27,10 @@ device that has taken no write since before the grant, and one on a bus that no 
 
 A lease that [names its image](../one-lease-for-an-image.md) waits only for that block device's pages, and so does a guest's: `test_another_devices_stall_does_not_hold_it_up` in `tests/alone/test_named_images.py`. Another device's closed ring holds it up unless the device mapper shows the image closed: `test_nor_does_another_processes_closed_ring`.
 
+## Why the rest may be forced
+
+The brief forbids an old write to land after a new grant. In the two tests the host sees the same: a dead holder with a lease that names no image, and a dirty page on a device that another process opened. One of them must wait, so both do. The two narrower rules were not built, and would leave that pair as it is.
+
 ## Cost
 
 None.

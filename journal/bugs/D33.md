@@ -28,6 +28,8 @@ safe for the lease, but would lose the data of a program that has nothing to do 
 
 Left to try is to pass over sockets that were closed before the grant. That would not stop a user who closes one later.
 
+The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
+
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for root's closed sockets to block storage: `test_nor_does_a_strangers_closed_socket` in `tests/alone/test_named_images.py`. Linux 6.1 shows every closed socket as root's. Readers of memory are not searched for if the device mapper shows the image closed.
 
 ## Cost

@@ -21,7 +21,7 @@ The second is fixed: a thread that has children as it enters a scope hides none.
 For the first, a library was built whose every release waits for the children, if the program has no other lease. The test passed. But `test_a_helper_may_outlive_a_plain_release` then failed:
 the released manual gives those very steps as the way to start a helper that outlives its lease, which then stayed for good. So it was dropped.
 
-An open image does not tell the two apart either. A worker may keep it open from one grant to the next, and a paused QEMU does across an offer. Left to try is a new flag for such helpers, in a release that may break programs.
+An open image does not tell the two apart either. A worker may keep it open from one grant to the next, and a paused QEMU does across an offer. Left to try is a new flag for such helpers, in a release that may break programs. So the brief does not force this one: the released manual does.
 
 ## Cost
 

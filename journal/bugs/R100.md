@@ -24,6 +24,11 @@ An older process is also missed if it keeps only a mapping, or if the search at 
 
 For a lease that is only a name, and for a service that opens the image later, no rule can work. A holder that has asked a service to write looks just like one that has asked it the time.
 
+## Why the rest may be forced
+
+The brief's leases guard resources that Tenure need not know, such as a leader's work, and a dead holder's lease must move. Two holders can each send a service one message and die, and only one has asked for a write. A daemon that frees the other's lease frees this one too.
+That does not cover a lease that names its image. There the misses come from rules that spare waiters and idle processes, and from the cost of the search.
+
 ## Cost
 
 One walk of `/proc` before the grant of an image, and one at its end unless the program has released it plainly. Neither is needed while the device mapper shows the image closed.

@@ -21,6 +21,10 @@ and the documented `--image nbd://SERVER/EXPORT` stopped working. Naming a disk 
 
 No wait can do better. The host cannot ask a server on which it has no disk, and a stall has no bound.
 
+## Why the rest may be forced
+
+The brief has hosts talk only through the arrays, and has a dead host's leases move in about a minute. A survivor cannot tell a dead holder that wrote to a stalled fourth server from one that wrote nothing, so it must take both leases. The brief's own images are all on the three arrays.
+
 ## Cost
 
 None.

@@ -30,6 +30,10 @@ Only the operator knows, so a drive that `[image_names]` calls `local` now count
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
+## Why the rest may be forced
+
+The brief forbids an old write to land after a new grant. A service may have mounted the disk for the holder, and a host sees the same whether or not a second host is cabled to it. One case must wait, so both do, unless the operator says which it is.
+
 ## Cost
 
 A shutdown with a mount of a disk that may be shared

@@ -21,6 +21,8 @@ An image's identity had the same fault beside its aliases, so that comes last to
 
 Taking the name again after the image would lose it to the next in line each time. Raising the generation of a grant would have changed what the will, the notes and watchers had been told.
 
+The first test once timed out while it polled for the name to show as held. A grant does not wait for that write, and a quick release saves it, so on slow disks it need never show. That is by reading: the failure was not repeated.
+
 ## Cost
 
 One more write after a wait for a name. An image with an alias takes one more ballot.
