@@ -43,7 +43,8 @@ def promtool():
 
 
 def test_the_alerts_pass_their_unit_tests(promtool):
-    for command in (["check", "rules", "alerts.yml"], ["test", "rules", "alerts_test.yml"]):
+    for command in (["check", "rules", "alerts.yml"],
+                    ["test", "rules", "alerts_test.yml", "early_alerts_test.yml"]):
         done = promtool(*command, cwd=ALERTS)
         assert done.returncode == 0, done.stdout + done.stderr
     assert set(re.findall(r"alert: (\w+)", (ALERTS / "alerts.yml").read_text())) == set(

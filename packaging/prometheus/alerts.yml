@@ -1,10 +1,10 @@
 # Example alerts for Tenure. Scrape `tenure metrics --listen` on every host, as the job "tenure",
-# every 5 s: a host that cannot renew is reset in under a minute.
+# every 5 s, or every second if the fence time is under 20 s.
 #
 # With several clusters, give each one's targets a label of their own, and add it to every `by`.
 groups:
-  - name: tenure-hosts
-    interval: 5s
+  - name: tenure-resets
+    interval: 1s
     rules:
       - alert: TenureHostAboutToExpire
         expr: >
@@ -15,20 +15,30 @@ groups:
           summary: "{{ $labels.instance }} cannot renew, and is about to kill its holders and be reset."
           action: "Run `journalctl -u tenured -p warning` there. It says which disks it waits for."
 
+      # A hung daemon makes the scrape time out. It is spared for 14 s, or for half a short expiry.
       - alert: TenureDaemonDown
-        expr: tenure_up == 0
-        for: 10s
+        expr: >
+          (tenure_up == 0 or up{job="tenure"} == 0 and last_over_time(tenure_renewal_age_seconds[2m]))
+          unless (
+            max_over_time(tenure_up[14s]) == 1
+            unless time() - max_over_time(timestamp(tenure_renewal_age_seconds)[15s:1s])
+            > last_over_time(tenure_expiry_time_seconds[15s]) / 2)
         labels: {severity: critical}
         annotations:
           summary: "tenured on {{ $labels.instance }} does not answer."
           action: "Unless it left the cluster, start it before the fence time, or the host is reset."
 
+  - name: tenure-hosts
+    interval: 5s
+    rules:
       - alert: TenureNotScraped
-        expr: up{job="tenure"} == 0
+        expr: >
+          up{job="tenure"} == 0
+          or 60 / count_over_time(up{job="tenure"}[1m]) > 0.3 * tenure_expiry_time_seconds
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down, or does not serve Tenure's metrics."
+          summary: "{{ $labels.instance }} is down, serves no metrics, or is scraped too seldom to warn of a reset."
 
       - alert: TenureHostNotJoined
         expr: tenure_host_state{state="joining"} == 1

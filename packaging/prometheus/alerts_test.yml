@@ -46,7 +46,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, job: tenure}
             exp_annotations:
-              summary: "a is down, or does not serve Tenure's metrics."
+              summary: "a is down, serves no metrics, or is scraped too seldom to warn of a reset."
 
   - interval: 1m
     input_series:
