@@ -1,10 +1,9 @@
 # R323. `tenure fence` can go unheard just after the operator's host has lost an array
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `UnheardOrders.AreObeyedJustAfterTheirGiverLosesTheQuickestArray` in `tools/sim/open_bugs/unheard_orders_test.cc`
+- **Test:** `UnheardOrders.AreObeyedJustAfterTheirGiverLosesTheQuickestArray` in `tools/sim/stories/unheard_orders_test.cc`
 - **Found by:** the fix of [T803](T803.md)
-- **Known issue:** `tenure fence` can exit with 75 for a healthy host if the operator's host lacks an array, above all just after losing it. Run it again, or on another host.
 
 ## How it showed
 
@@ -16,8 +15,10 @@ Hosts listen on one disk, until they know that a peer lacks the quickest. Among 
 
 ## Fix
 
-None yet. Every host could always listen on a majority. That made the failover of `one-away` a second late, and failed two of the stories that were run, which were not traced.
+If a running host ignores an order that did not reach one of its disks, the order is given once more. By then the giver's watchers know what it lacks, and pass the order on. They now do so among equal disks too.
+
+Having every host always listen on a majority made the failover of `one-away` a second late.
 
 ## Cost
 
-None.
+Such a command takes 14 s longer: see [R803](R803.md).

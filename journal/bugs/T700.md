@@ -16,7 +16,8 @@ A disk may have lost pulses before a new connection. So without every disk, a ve
 
 ## Fix
 
-None yet. A pulse that states a span which was cut short is followed by no longer one, so a judge could go by it on any connection. That needs the model of renewals first, and a check that no lost record is missed.
+None yet. No later pulse can put off the reset of a host that obeys an order, so a judge could go by that pulse on any trusted disks. That was built, and the verdict came after 7 s.
+But the lease still moved only after 35 s, when the connections were a fence time old, so it was taken out. By the code, the winner waits that long to be sure of the dead host's will. An audit compares no wills, so its trust cannot stand in.
 
 ## Cost
 

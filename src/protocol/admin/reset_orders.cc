@@ -41,6 +41,8 @@ Chore<HostId> find_host(const Roster& roster, const std::string& host) {
 
   const std::vector<HostId>& live = roster.live_ids();
   const auto id = std::ranges::find(live, host, [](HostId one) { return std::to_string(one); });
+  if (const std::vector strays = roster.strays().running(); id == live.end() && !strays.empty())
+    return setback(Setback::kUnavailable, "no order was given: " + describe_stray(strays.front()));
   if (id == live.end())
     return setback(Setback::kRefused, "no live host has the name or ID " + in_quotes(host));
   // The number may be the name of a host that is down. So beside such names, it is an ID only for a
@@ -57,13 +59,17 @@ Chore<HostId> find_host(const Roster& roster, const std::string& host) {
                              in_quotes(host), in_quotes(name)));
 }
 
-// The marks have room for one order, so this waits until the last has had its effect or lapsed.
+bool has_taken(const Roster& roster, ResetOrder order) {
+  return roster.incarnation(order.id) == order.host && roster.record(order.id).ordered;
+}
+
+// The marks have room for one order, so this waits until the last has been taken or has lapsed.
 Task<ResetOrder> post_order(Disks& disks, Roster& roster, HostId id, Incarnation host) {
   for (;;) {
     const ResetOrder last = roster.board().marks().order;
     const Generation now = roster.clock().at(disks.scheduler().now());
-    const bool is_done =
-        last.id < 1 || last.id > roster.size() || roster.retired(last.id, last.host.epoch);
+    const bool is_done = last.id < 1 || last.id > roster.size() ||
+                         roster.retired(last.id, last.host.epoch) || has_taken(roster, last);
     if (now >= last.lapses || is_done) {
       const Generation lapses = now + life_of_an_order(disks).count();
       const ResetOrder order{std::max(lapses, last.lapses + 1), id, host};
@@ -71,7 +77,8 @@ Task<ResetOrder> post_order(Disks& disks, Roster& roster, HostId id, Incarnation
       co_return order;
     }
     co_await disks.scheduler().sleep(disks.scheduler().random_up_to(10 * kLookEvery));
-    co_await roster.read(disks.layout().board(), From::kMajority);
+    const Layout& layout = disks.layout();
+    co_await roster.read(Ranges(layout.board()).add({layout.record(last.id)}), From::kMajority);
   }
 }
 
@@ -107,9 +114,14 @@ class OrderWatch {
     }
   }
 
-  bool has_heard() const {
-    return has_obeyed_ || (has_the_record() && roster_.record(order_.id).ordered);
+  // Whether the host may have listened on a disk that the order did not reach in time.
+  bool may_have_missed_it() const {
+    const Pulse& pulse = roster_.pulse(order_.id);
+    const bool runs = pulse.clock + kListenOnSlowDisksEvery.count() >= order_.lapses;
+    return runs && pulse.reach && (pulse.reach->in_use & ~reached_).any();
   }
+
+  bool has_heard() const { return has_obeyed_ || has_taken(roster_, order_); }
 
  private:
   bool has_the_record() const { return roster_.incarnation(order_.id) == order_.host; }
@@ -128,7 +140,11 @@ class OrderWatch {
     const std::vector ids{order_.id};
     Ranges ranges(layout.marks());
     add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
-    co_await roster_.read(ranges, From::kAll);
+    const Reading reading = co_await roster_.read(ranges, From::kAll);
+    if (roster_.clock().at(scheduler_.now() + kListenOnSlowDisksEvery) < order_.lapses) {
+      for (const size_t place : places_in(reading.intact(layout.marks())))
+        reached_[place] = decode_marks(reading.copy(place, layout.marks())).order == order_;
+    }
     roster_.board().mend();
     was_displaced_ |= roster_.board().marks().order.id != order_.id &&
                       roster_.clock().at(scheduler_.now()) < order_.lapses;
@@ -141,6 +157,7 @@ class OrderWatch {
   Roster& roster_;
   Scheduler& scheduler_;
   const ResetOrder order_;
+  DiskSet reached_;
   bool has_obeyed_ = false;
   bool was_displaced_ = false;
 };
@@ -179,7 +196,7 @@ bool favours_a_disk_that_a_peer_lacks(const Disks& disks, const Roster& roster) 
   const Duration as_quick = least + std::min<Duration>(least / 8 + 200us, 1ms);
   const DiskSet favoured =
       disks.answering() & disks.where([&](size_t d) { return disks[d].latency() <= as_quick; });
-  return favoured != disks.answering() && (favoured & ~unwritten_by_some(disks, roster)).none();
+  return (favoured & unwritten_by_some(disks, roster)).any();
 }
 
 // In a large fleet only a few hosts know what the operator's host lacks, so they pass its order on.
@@ -206,9 +223,7 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chron
   const auto within = [&](Duration time, auto task) {
     return with_deadline(scheduler, scheduler.now() + time, std::move(task));
   };
-  const auto not_given =
-      setback(Setback::kUnavailable,
-              "no order was given: too few disks answer, or other orders are in the way");
+  const auto not_given = setback(Setback::kUnavailable, "no order was given: too few disks answer");
   const Duration patience = 3 * life_of_an_order(disks);
   if (!co_await within(patience, roster.read(disks.layout().table(), From::kMajority)))
     co_return not_given;
@@ -216,9 +231,11 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chron
   if (!id) co_return tl::unexpected(id.error());
   if (*id == own_id) co_return setback(Setback::kRefused, "that is this host: run it on another");
 
-  // Of two orders that are given at once, one is never seen, and is given again.
-  for (const Incarnation target = roster.incarnation(*id);;) {
+  const Incarnation target = roster.incarnation(*id);
+  for (bool is_repeated = false;;) {
+    const ResetOrder ahead = roster.board().marks().order;
     const auto order = co_await within(patience, post_order(disks, roster, *id, target));
+    if (!order && roster.board().marks().order != ahead) continue;  // The queue is moving.
     if (!order) co_return not_given;
     scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
                   *id);
@@ -227,7 +244,12 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chron
     OrderWatch watch(disks, roster, *order);
     const auto outcome = co_await within(
         life_of_an_order(disks) + kTimeToObey + disks.time_to_settle(), watch.await_outcome());
+    // Of two orders that are given at once, one is never seen.
     if (outcome == OrderWatch::Outcome::kDisplaced) continue;
+    // By now this host's watchers know which disks it lacks, and pass its order on.
+    if (outcome == OrderWatch::Outcome::kIgnored && watch.may_have_missed_it() &&
+        !std::exchange(is_repeated, true))
+      continue;
     if (outcome) co_return report(*outcome, host);
     co_return setback(Setback::kUnavailable,
                       fmt::format("host {} {} the order, but the disks do not show whether it has "

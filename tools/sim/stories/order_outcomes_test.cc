@@ -25,6 +25,15 @@ struct Fleet : LostStage {
   }
 };
 
+// T863
+TEST(ManyOrders, AreAllGivenAndObeyed) {
+  constexpr HostNumber kHosts = 20;
+  Fleet fleet({.hosts = kHosts});
+  std::vector<RetimedStage::Answer> answers;
+  for (HostNumber host = kWitness + 1; host < kHosts; ++host) answers.push_back(fleet.order(host));
+  for (const RetimedStage::Answer& answer : answers) EXPECT_EQ(fleet.outcome(answer), "reset");
+}
+
 TEST(EarlyVerdicts, LetNoOldClaimantReopenADoor) {
   constexpr HostNumber kLate = 3;
   Fleet fleet({.hosts = 6});
