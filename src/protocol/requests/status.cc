@@ -2,6 +2,7 @@
 
 #include "protocol/core/drain_wording.h"
 #include "protocol/core/rings.h"
+#include "protocol/io/knock.h"
 #include "protocol/requests/directory.h"
 #include "protocol/requests/silences.h"
 
@@ -11,6 +12,18 @@ namespace {
 constexpr Duration kSlowRead = 250ms;
 constexpr Duration kLookAgainAfter = 1s;
 constexpr size_t kFewRings = 8;
+constexpr Duration kHurryAfter = 2s;
+
+// A slow disk's window is sized for a whole fleet's work, and a report would not get through it in
+// time. So it has the urgent one while no takeover needs the room. In a large fleet that is only
+// for a host that is alone in asking.
+Task<> hurry_if_alone(Disks& disks, const Roster& roster) {
+  const auto must_give_way = [&] { return disks[0].queue().is_takeover_announced(); };
+  if (disks.latency() <= kSlowRead) co_await disks.scheduler().sleep(kHurryAfter);
+  if (disks.slow().none() || must_give_way()) co_return;
+  if (roster.are_many() && !co_await knock(disks, 0us)) co_return;
+  co_await disks.in_a_hurry(disks.changed().until(must_give_way));
+}
 
 // No record shows a holder, but a grant here would still wait: see DrainDuties::undrained.
 void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
@@ -109,6 +122,8 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status) {
   if (scope.only_holders && leases.empty()) co_return true;
+  Tasks hurrying;
+  hurrying.spawn(hurry_if_alone(disks, roster));
   const From from = disks.is_majority(disks.trusted()) ? From::kMajority : From::kAll;
   if (scope.only_holders && from == From::kMajority && disks.layout().has_cache()) {
     co_await search_for_holders(disks, roster, areas, leases, status);

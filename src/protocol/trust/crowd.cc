@@ -1,5 +1,7 @@
 #include "protocol/trust/crowd.h"
 
+#include "protocol/io/knock.h"
+
 #include "base/backoff.h"
 #include "protocol/core/rings.h"
 #include "protocol/trust/hearing.h"
@@ -53,19 +55,8 @@ Task<> Crowd::run(std::optional<HostId> wanted_id) {
 // A disk that is slow to tell is probably crowded.
 Task<bool> Crowd::is_alone() {
   if (!scheduler_.defends("a-crowd-puts-off-audits")) co_return true;
-  co_return co_await with_deadline(scheduler_, scheduler_.now() + kPatience, knock()) == true;
-}
-
-Task<bool> Crowd::knock() {
-  if (disks_.answering().none()) co_return false;
-  Link& link = disks_[places_in(disks_.answering()).front()];
-  const Range door{Layout::scratch().first};
-  const std::vector probe{
-      ExtentBuilder(0, door.first).begin_sector({0, scheduler_.random()}).finish()};
-  if (!co_await link.write(probe, Lane::kUrgent, Link::Contents::kSame)) co_return true;
-  co_await scheduler_.sleep(kKnockPerId * roster_.size());
-  const Buffer found = co_await link.read(door, Lane::kUrgent);
-  co_return !found || *found == *probe.front().data;
+  co_return co_await with_deadline(scheduler_, scheduler_.now() + kPatience,
+                                   knock(disks_, kKnockPerId * roster_.size())) == true;
 }
 
 Task<bool> Crowd::read_group(uint32_t group) {

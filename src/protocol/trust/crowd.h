@@ -24,7 +24,6 @@ class Crowd {
  private:
   Task<> run(std::optional<HostId> wanted_id);
   Task<bool> is_alone();
-  Task<bool> knock();
   Task<bool> read_group(uint32_t group);
   Task<> take_census();
   Task<> await_turn_to_audit();
