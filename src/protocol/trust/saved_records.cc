@@ -10,6 +10,16 @@ namespace {
 constexpr Duration kShortestRest = 100ms;
 constexpr Duration kLongestRest = 4s;
 
+// When the next connection will be old enough for its rings to count.
+Time next_to_settle(const Disks& disks) {
+  Time next = kNever;
+  for (const size_t place : places_in(disks.usable())) {
+    const Time settles = disks[place].session_began() + disks.longest_span().fence_with_drift();
+    if (settles > disks.scheduler().now()) next = std::min(next, settles);
+  }
+  return next;
+}
+
 }  // namespace
 
 Task<> await_saved_records(Disks& disks, Roster& roster, std::function<Lane()> lane,
@@ -44,7 +54,8 @@ Task<> await_saved_records(Disks& disks, Roster& roster, std::function<Lane()> l
     });
     if (ids.empty()) co_return;
     scheduler.reached("recovery: waited for a record that a pulse names");
-    co_await scheduler.sleep(backoff.next());
+    co_await scheduler.sleep_until(
+        std::min(scheduler.now() + backoff.next(), next_to_settle(disks)));
     co_await judge_due(disks, roster, ids);
   }
 }

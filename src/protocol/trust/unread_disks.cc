@@ -160,6 +160,8 @@ Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastRe
            disks.where([&](size_t d) { return disks[d].session_opened() <= last.survey; });
   };
   for (;; co_await scheduler.sleep(disks.timers().refresh() / kLooksPerRenewal)) {
+    // A probation that began with the blind wait ends at about the same time.
+    co_await disks.changed().until([&] { return disks.is_majority(disks.trusted()); });
     if (disks.blind_since() == kLongAgo) co_return DiskSet();
     const DiskSet used = disks.answering() & disks.trusted();
     const DiskSet rest = disks.all() & ~used;
