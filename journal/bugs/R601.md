@@ -1,10 +1,9 @@
 # R601. The fleet gives way to a takeover that is long over
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
+- **Test:** `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py`
 - **Found by:** CI
-- **Known issue:** On overloaded arrays, other grants can go on giving way for 40 s after a dead host's leases have moved. Let requests wait longer.
 
 ## How it showed
 
@@ -17,20 +16,14 @@ They were still announcing 40 s after the leases had moved. When the arrays reco
 
 ## Fix
 
-This fix was taken out again, as it brought needless resets: see its cost. It is in `f3b66a3f`, and can come back once [O10](O10.md) is fixed.
+A lookout announces only ahead of the verdict. After that it is for those who know that the takeover goes on: a judge that has just failed to give the verdict, the host that drains, and each host that is taking a lease over.
+The last do so for at most 20 s after the verdict or a drain. Without them, an earlier fix (`f3b66a3f`) delayed rescues by up to 11 s, and was taken out.
 
-Once the fence time has passed, a lookout reads the host's notice and the marks first. It announces nothing if the host has its verdict, and the slow disks have drained.
-
-The first try read only the notice, and left all announcements after the verdict to the host that gave it. `FairArrays.LetNoOverloadDelayAFailover` then took 51 s or more, and missed its 55 s on three seeds of six. It now takes 47.4 to 49.7 s on those.
+| `one-away` under `fair` | Failover (limit 42.88 s) | p99 afterwards |
+| --- | --- | --- |
+| Before, three seeds | 41.3 to 43.4 s | 24 to 840 ms |
+| After, two seeds | 41.7 and 41.8 s | 9 ms |
 
 ## Cost
 
-A small urgent read after each sample, by each lookout of a host whose verdict is overdue, while a disk is slow.
-
-The idle fleet had also hidden [O10](O10.md) for a while. In `one-away` at 100 hosts and 25 acquires a second, under `fair`, the host that had won all 75 leases was reset in 3 runs of 30, against none of 60 before.
-In the one that was traced, its own holders' requests filled its turn for 29 s after a bout of errors. With 240 s of trouble it was 2 of 18, against 1 of 18. No run at 800 hosts had a reset.
-
-The fix also delayed rescues. With it, `MassRestarts.OneHostDiesOnOverloadedArrays` missed its 50 s on 28 seeds of 40, by up to 11 s. Without it, 2 miss ([R911](R911.md)).
-
-A variant looks for the verdict only from 13 s after the fence time. That story then passed on 8 seeds of 8, and `one-away` had a p99 of 9 ms in four runs of four.
-It missed this bug's own story by 0.07 s, and its resets at 100 hosts were not counted. It is not in the product.
+On slow disks, a host that takes leases over writes the marks every few seconds.

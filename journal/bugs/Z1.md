@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `CrowdedArray.ServesADaemonThatHasBeenAwayFor30SecondsInTime` in `tools/sim/open_bugs/crowded_return_test.cc`
+- **Test:** `CrowdedArray.ServesADaemonThatHasBeenAwayFor30SecondsInTime`, `CrowdedArray.CostsNoneOfAStallWhileAnotherIsDown` in `tools/sim/open_bugs/crowded_return_test.cc`
 - **Found by:** the soak's plan of seed 2, in the simulator
-- **Known issue:** While one array is away and another has under 3 IOPS a host, a host rides out about 27 s without its daemon or its disks, not 30. So it does just after a write error on a slow array, if either of those holds. Restart daemons promptly, and mend one array at a time.
+- **Known issue:** While one array is away and the others are crowded, or guests fill one of them, a host rides out about 26 s without its daemon or its disks, not 30. So it does just after a write error on an array that is crowded, or is slow while another is away. Restart daemons promptly, and mend one array at a time.
 
 ## How it showed
 
@@ -16,13 +16,20 @@ Two later soaks had 16 needless resets. One was [R320](R320.md). The others fit 
 
 If one array is away and all the rest are slow, with a queue of over 1.2 s, hosts thin their pulses at once, and so ride out 4 s less. Thin pulses probably also shorten the hang that they ride out: before the fix of [N6](N6.md), `ride-out-fast` reset 5 of 20 hung hosts.
 
-The timers leave 3 s for a renewal. The fleet keeps a narrow array's queue about 2 s long, and a new daemon needs two round trips.
+The timers leave 3 s for a renewal, and a new daemon needs two round trips. The fleet now [gives way](R341.md) to those, but guests' own requests do not.
 
 ## Fix
 
-None yet. [R321](R321.md) saved a round trip, and near its expiry a host no longer waits 0.25 s to write its second slot.
-With one request in flight for each lane on a crowded disk, the story still failed on six seeds of six.
-A span that grew at once would do, but every wait for unseen hosts would then be 4 s longer, in every cluster.
+[R321](R321.md), [R341](R341.md) and [R342](R342.md) each took a part. These were tried for the rest, on 100 hosts with one array away and two of the least capacity:
+
+| Pulses thin | Failover, on five seeds |
+| --- | --- |
+| While a queue is long, or a takeover is announced. Kept. | 52 to 53 s |
+| Only while a takeover is announced | 86 s on three, and over 90 s on two |
+| Never | [79 to 123 s](../span-before-pulses.md), and never beside an array that keeps failing |
+
+So the last 4 s of the manual's 30 would cost the brief's minute. A span cannot grow while an array is away, as a host that later reads that array and a restored one would wait too little.
+A bound that is agreed beforehand would do, but every wait for unseen hosts would then be 4 s longer, in every cluster. That is left to try.
 
 ## Cost
 

@@ -55,6 +55,7 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
   for (size_t place = 0; place < disks.size(); ++place) {
     tasks_.spawn(keep_checking(place));
     tasks_.spawn(keep_up(place));
+    tasks_.spawn(insist_on_labels(place));
   }
 }
 
@@ -407,6 +408,20 @@ Task<uint64_t> Pulses::deliver(size_t place, Extent pulse) {
 Time Pulses::resend_at(size_t place) const {
   const Time now = scheduler_.now();
   return now + std::max(kLeastSilence, (source_.expiry() - disks_[place].latency() - now) / 2);
+}
+
+// On a new connection no pulse goes until the label has been read, and that may be lost just as
+// well.
+Task<> Pulses::insist_on_labels(size_t place) {
+  Link& link = disks_[place];
+  const auto waits = [&] {
+    return link.label().kind == Label::Kind::kUnread && newest_ && !is_saved() &&
+           scheduler_.defends("labels-close-in-on-the-expiry");
+  };
+  for (;;) {
+    co_await disks_.changed().until(waits);
+    if (!co_await disks_.changed().until(std::not_fn(waits), resend_at(place))) link.insist();
+  }
 }
 
 void Pulses::read_back() {

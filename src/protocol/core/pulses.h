@@ -130,6 +130,7 @@ class Pulses {
   void note_answer(size_t place, Duration took);
   Task<uint64_t> deliver(size_t place, Extent pulse);
   Time resend_at(size_t place) const;
+  Task<> insist_on_labels(size_t place);
   Task<> regain_slots(size_t place);
   void forget_slots_from_before_a_loss(size_t place);
   Task<> keep_checking(size_t place);

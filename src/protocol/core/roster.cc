@@ -10,7 +10,13 @@ namespace {
 
 // Other work gives way from before the verdict, so that the queues have emptied by then.
 constexpr Duration kTakeoverLead = 4s;
+// A long queue must have emptied by the end of the longest outage that the host rides out, as it
+// then has only kTimeToRecover for several round trips.
+constexpr Duration kLeadInALongQueue = 8s;
+constexpr Duration kLongQueue = kTimeToRecover / 4;
 constexpr Duration kTakeoverLasts = 7s;
+// Hosts that give way hear of a later end in this time.
+constexpr Duration kTimeToHear = 4500ms;
 // A forged generation must not overflow a time.
 constexpr Generation kLongestEpoch = Generation{1} << 56;
 constexpr Duration kLongestDrainThatHurries = 20s;
@@ -46,6 +52,10 @@ bool has_an_old_table(const Ranges& ranges, const Layout& layout) {
     if (ranges.covers(old.table()) && !ranges.contains(old.table().end())) return true;
   }
   return false;
+}
+
+bool has_a_long_queue(const Link& link) {
+  return link.queue().is_crowded() || link.queue().delay() > kLongQueue;
 }
 
 }  // namespace
@@ -158,14 +168,31 @@ void Roster::hear_of(const TimerSetting& setting) {
 
 // The takeover itself is over soon after the verdict, unless the disks are slow for good.
 void Roster::announce_takeover(HostId id) {
-  // Giving way does nothing for a paused disk, and the lookouts would take turns for no reason.
-  if (record(id).filter.empty() || (disks_.slow() & disks_.answering()).none()) return;
-  const Time now = scheduler_.now();
-  Marks marks = board_.marks();
+  // A host with no leases leaves nothing to take over, but may need the room to renew.
+  const DiskSet crowded = disks_.where([this](size_t d) { return has_a_long_queue(disks_[d]); });
+  const bool needs_room = in_use(id) && !record(id).left &&
+                          silence(id, scheduler_.now()) < span(id).expiry &&
+                          !disks_.is_majority(disks_.answering() & ~crowded) &&
+                          scheduler_.defends("a-late-host-is-given-room");
+  if (record(id).filter.empty() && !needs_room) return;
   // Its own clock dates the pulse alike for every lookout, however late each saw it.
   const Generation fenced = pulse(id).clock + span(id).fence_with_drift().count();
-  const Generation until =
-      std::max(in_use(id) ? fenced : 0, clock_.at(now)) + kTakeoverLasts.count();
+  post_takeover(in_use(id) ? fenced : 0);
+}
+
+void Roster::prolong_takeover() {
+  const Time now = scheduler_.now();
+  if (now < news_of_the_dead_ + kLongestDrainThatHurries &&
+      board_.marks().takeover_until < clock_.at(now + kTimeToHear))
+    post_takeover(0);
+}
+
+void Roster::post_takeover(Generation begins) {
+  // Giving way does nothing for a paused disk, and the lookouts would take turns for no reason.
+  if ((disks_.slow() & disks_.answering()).none()) return;
+  const Time now = scheduler_.now();
+  Marks marks = board_.marks();
+  const Generation until = std::max(begins, clock_.at(now)) + kTakeoverLasts.count();
   if (until < marks.takeover_until + kTakeoverLasts.count() / 4) return;
   // The marks keep only the latest time, which must not hide a takeover that has yet to begin.
   if (marks.takeover_until > clock_.at(now + kTakeoverLasts)) return;
@@ -207,8 +234,13 @@ void Roster::hear_of_takeovers() {
   // A forged or far-off time must not slow this host for good.
   if (ends - clock_.at(now) > static_cast<Generation>(disks_.longest_span().fence.count())) return;
   const Time until = now + Duration(ends - clock_.at(now));
-  for (size_t place = 0; until > now && place < disks_.size(); ++place)
-    disks_[place].queue().give_way(until - kTakeoverLasts - kTakeoverLead, until);
+  for (size_t place = 0; until > now && place < disks_.size(); ++place) {
+    const Duration lead =
+        has_a_long_queue(disks_[place]) && scheduler_.defends("a-late-host-is-given-room")
+            ? kLeadInALongQueue
+            : kTakeoverLead;
+    disks_[place].queue().give_way(until - kTakeoverLasts - lead, until);
+  }
   if (until > now) disks_.changed().notify();
 }
 
@@ -306,6 +338,7 @@ void Roster::note_news(HostId id) {
   if (std::max(board_[id].retired, incarnation(id).epoch) > outlived ||
       board_[id].has_verdict_on(record(id)))
     outlived = 0;
+  if (!in_use(id) && !record(id).filter.empty()) news_of_the_dead_ = scheduler_.now();
   strays_.review(id);
   hidden_.review(id);
   listener_(id);

@@ -103,6 +103,8 @@ class Roster {
   }
   // For an ID whose host seems dead: on slow disks, has other work give way to its takeover.
   void announce_takeover(HostId id);
+  // For a host that is taking a dead one's leases: has that go on, though not for good.
+  void prolong_takeover();
   // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
   // that of each of its records that has been on a majority.
   void retire(HostId id, Generation highest);
@@ -186,6 +188,7 @@ class Roster {
   void absorb_record(const Reading& reading, HostId id, Time now);
   void absorb_pulse(const Reading& reading, HostId id, size_t slot, Time now);
   void absorb_doors(const Reading& reading, HostId id, Time now);
+  void post_takeover(Generation begins);
   Task<> see_takeovers_through();
   void hear_of_takeovers();
   void hear_of(const TimerSetting& setting);
@@ -210,6 +213,7 @@ class Roster {
   bool enrolled_ = false;
   bool on_probation_ = true;
   Time table_read_ = kLongAgo;
+  Time news_of_the_dead_ = kLongAgo;  // The last verdict or drain for a host that had leases.
   std::map<HostId, Time> takeovers_;  // Those that this host hurries, and until when at most.
   HiddenRecords hidden_{disks_, *this};
   std::weak_ptr<const HostId> awaited_record_;

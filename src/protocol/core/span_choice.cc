@@ -45,31 +45,30 @@ Span SpanChoice::wanted() const {
 
 Duration SpanChoice::needed() const { return lengthened(pulses_.rationed_pause()).fence; }
 
-// In the present spell, or just before it.
-bool SpanChoice::has_met_a_crowd() const {
-  const auto was_crowded = [this](size_t d) {
-    return disks_[d].queue().was_crowded_after(slow_.since - kLongestRespite);
-  };
-  return (disks_.where(was_crowded) & pulses_.slow()).any() ||
-         !disks_.scheduler().defends("only-a-crowd-thins-pulses-early");
+// Whether the disk cannot both take a pulse each second and do what it must. A host needs room for
+// drain checks to get back the slots that errors have cost it, and each pulse there risks another.
+// A takeover needs room too, and cannot wait for a longer span: that takes every disk.
+bool SpanChoice::lacks_room(size_t place) const {
+  const Link& link = disks_[place];
+  if (link.has_stray_writes() && link.latency() > kQuickAnswer &&
+      (!disks_.is_everything(disks_.answering()) || link.queue().is_crowded()))
+    return true;
+  const bool has_no_other = is_slow_for_good() || (disks_.taking_writes() & ~pulses_.slow()).none();
+  // Giving way to a takeover hides a crowd.
+  const IoQueue& queue = link.queue();
+  const bool is_crowded =
+      queue.is_crowded() || !disks_.scheduler().defends("only-a-crowd-thins-pulses-early") ||
+      (queue.is_takeover_announced() && queue.was_crowded_after(slow_.since - kLongestRespite));
+  return is_crowded && has_no_other && !disks_.is_everything(disks_.taking_writes());
 }
 
-// The fleet agrees on a longer span only with every disk. And a slow disk that fails writes needs
-// its room for drain checks at once, while each pulse there risks a slot. But rarer pulses cost 4 s
-// of what a host rides out, so it takes two of three: a missing disk, a failed write and a long
-// queue.
+// Rarer pulses with no longer span cost 4 s of what a host rides out. So they last only while every
+// majority has a disk that lacks room.
 bool SpanChoice::can_wait_for_a_span() const {
   if (!disks_.timers().by_intent || !disks_.scheduler().defends("span-grows-before-pulses-thin"))
     return false;
-  const DiskSet draining = disks_.where([this](size_t d) {
-    return disks_[d].has_stray_writes() && disks_[d].latency() > kQuickAnswer;
-  });
-  if ((draining & pulses_.slow() & disks_.usable()).any() &&
-      (!disks_.is_everything(disks_.answering()) || has_met_a_crowd()))
-    return false;
-  // If all the rest are slow, a takeover has no other room than what the pulses leave.
-  const bool needs_room = is_slow_for_good() || (disks_.taking_writes() & ~pulses_.slow()).none();
-  return !needs_room || disks_.is_everything(disks_.taking_writes()) || !has_met_a_crowd();
+  const DiskSet full = pulses_.slow() & disks_.where([this](size_t d) { return lacks_room(d); });
+  return full.none() || disks_.is_majority(disks_.taking_writes() & ~full);
 }
 
 // Rarer pulses spare a slow disk, but an outage may begin just before the next. So they are only as

@@ -33,7 +33,7 @@ class SpanChoice {
  private:
   Span lengthened(Duration pause) const;
   bool is_slow_for_good() const;
-  bool has_met_a_crowd() const;
+  bool lacks_room(size_t place) const;
   bool can_wait_for_a_span() const;
   Duration rest_for_slow_disks(Span earned) const;
 

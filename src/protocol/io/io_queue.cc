@@ -72,8 +72,9 @@ bool IoQueue::has_a_queue() const {
   return test_.most / 2 > test_.least || test_.most > scaled(kCrowded);
 }
 
+// The narrowest arrays have little more room than the pulses need, and their queues must empty too.
 Time IoQueue::end_of_a_rest() const {
-  return std::min(scheduler_.now() + scaled(kRest), gives_way_until_);
+  return std::min(scheduler_.now() + scaled(is_crowded() ? 2 * kRest : kRest), gives_way_until_);
 }
 
 bool IoQueue::is_takeover_on() const {

@@ -309,6 +309,11 @@ void Link::ping() {
   label_wanted_.notify();
 }
 
+void Link::insist() {
+  insists_ = true;
+  label_wanted_.notify();
+}
+
 // On another LUN every sector is garbage, so the first of each read will do.
 void Link::recognise(SectorNo sector, const Bytes& data) {
   if (!cluster_) return;
@@ -356,17 +361,18 @@ Task<> Link::keep_reading_label() {
 // read may be unlucky.
 Task<bool> Link::insist_on_label() {
   std::optional<bool> read;
-  Signal ended(scheduler_);
   const auto ask = [&]() -> Task<> {
     read = co_await ask_for_label();
-    ended.notify();
+    label_wanted_.notify();
   };
   Tasks asking;
   Backoff patience(scheduler_, kFirstLabelPatience, kLongestLabelPatience);
   do {
+    insists_ = false;
     asking.spawn(ask());
-  } while (!co_await ended.until([&] { return read.has_value(); },
-                                 session_ != 0 ? kNever : scheduler_.now() + patience.next()));
+    co_await label_wanted_.until([&] { return read.has_value() || insists_; },
+                                 session_ != 0 ? kNever : scheduler_.now() + patience.next());
+  } while (!read.has_value());
   co_return *read;
 }
 

@@ -83,6 +83,8 @@ class Link {
   bool answered_after(uint64_t request) const { return channel_.answered_after(request); }
   // Reads the label again, which leads to answered_after(requests_sent()) if the disk is there.
   void ping();
+  // If a read of the label is unanswered, sends another now.
+  void insist();
   // A read has found garbage. The array may have given the LUN's number to another, so writes wait
   // until the label has been read again.
   bool is_in_doubt() const { return doubts_settled_ < doubts_; }
@@ -227,6 +229,7 @@ class Link {
   uint64_t doubts_settled_ = 0;
   uint64_t pinged_after_ = 0;
   uint64_t label_asked_after_ = 0;
+  bool insists_ = false;
   uint32_t newest_copy_ = 0;
   uint32_t admitted_copy_ = 0;
 

@@ -10,12 +10,12 @@ namespace tenure {
 // Paces this host's ballots, so that an open claim holds up its rivals as briefly as it can.
 class BallotPacer final : public BallotPolicy {
  public:
-  BallotPacer(Disks& disks, const Roster& roster, Areas& areas, Membership& member)
+  BallotPacer(Disks& disks, Roster& roster, Areas& areas, Membership& member)
       : disks_(disks),
         roster_(roster),
         member_(member),
         voting_(disks, member),
-        way_(disks, areas),
+        way_(disks, roster, areas),
         crowds_(disks, roster, areas.finder()) {}
 
   Task<> await_turn_to_claim(const Bid& bid) override;

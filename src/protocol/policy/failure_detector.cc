@@ -157,9 +157,7 @@ Task<> FailureDetector::keep_judging() {
     const Time began = scheduler_.now();
     const std::vector<HostId> ids = co_await confirm_lateness(began);
     // The proof of an expiry may itself be slow, and a false alarm costs only time.
-    for (const HostId id : ids) {
-      if (seems_dead(id, began)) roster_.announce_takeover(id);
-    }
+    for (const HostId id : ids) announce_ahead(id, began);
     // The watchers' clocks agree closely, and on a slow disk they would all give the verdict.
     // One whose proof of the expiry ran past the verdict's time has had that much of its wait.
     const double place = std::log1p(rank) / std::log1p(std::max(watchers_, rank));
@@ -185,6 +183,7 @@ Task<> FailureDetector::keep_judging() {
     }
     co_await judge_expiries(disks_, roster_, ids);
     for (const HostId id : ids) {
+      if (roster_.in_use(id) && seems_dead(id, began)) roster_.announce_takeover(id);
       if (!roster_.in_use(id) && !roster_.record(id).filter.empty())
         roster_.drain_where_some_cannot(id, disks_.answering());
     }
@@ -240,9 +239,15 @@ Task<> FailureDetector::look_into_next_sample() {
   if (samples_ % kSamplesPerChore == 0 || std::ranges::any_of(ids, newly_late) ||
       sampled > rings_followed_ + disks_.timers().refresh() || !roster_.are_many())
     co_await follow_late_rings(sampled, Lane::kHint);
-  for (const HostId id : ids) {
-    if (seems_dead(id)) roster_.announce_takeover(id);
-  }
+  for (const HostId id : ids) announce_ahead(id, sampled);
+}
+
+// Reads of the board give way to a takeover, so a lookout may be the last to hear that one is over.
+// Once the verdict is due, only a judge that has just looked for it announces any more.
+void FailureDetector::announce_ahead(HostId id, Time as_of) {
+  const bool is_ahead = roster_.silence(id, scheduler_.now()) < roster_.span(id).fence ||
+                        !scheduler_.defends("no-finished-takeover-is-announced");
+  if (is_ahead && seems_dead(id, as_of)) roster_.announce_takeover(id);
 }
 
 // On overloaded disks the chores can take until a verdict is due, so this does not wait for them.
@@ -258,7 +263,7 @@ Task<> FailureDetector::keep_announcing() {
     Ranges ranges = Ranges(layout.marks()).add({layout.record(*id)});
     const Reading reading =
         co_await roster_.read(add_rings(ranges, layout, {id, 1}), From::kSettled);
-    if (seems_dead(*id, reading.started())) roster_.announce_takeover(*id);
+    announce_ahead(*id, reading.started());
   }
 }
 

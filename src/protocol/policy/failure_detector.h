@@ -44,6 +44,7 @@ class FailureDetector {
   Task<> keep_up_with_the_rest();
   Task<> look_into_next_sample();
   Task<> follow_late_rings(Time as_of, Lane lane);
+  void announce_ahead(HostId id, Time as_of);
   Task<> keep_announcing();
   Task<> keep_hearing_slow_disks();
   std::vector<size_t> blocks_with_worse_watchers() const;

@@ -10,11 +10,13 @@ constexpr Duration kLookEvery = 50ms;
 constexpr Duration kQuick = 10ms;
 constexpr Duration kSilent = 150ms;
 constexpr Duration kLapsesAfter = 1s;
+constexpr Duration kProlongEvery = 250ms;
 
 }  // namespace
 
 RightOfWay::Takeover::Takeover(RightOfWay& way) : way_(way), hurry_(way.disks_) {
   if (way_.takeovers_++ == 0 && way_.must_withdraw()) way_.clear();
+  way_.begun_.notify();
 }
 
 RightOfWay::Takeover::~Takeover() {
@@ -90,6 +92,7 @@ bool RightOfWay::might_rest_on_a_minority() const {
 void RightOfWay::open(std::function<void()> on_clearing) {
   on_clearing_ = std::move(on_clearing);
   tasks_.spawn(keep_yielding());
+  tasks_.spawn(keep_the_way_clear());
 }
 
 bool RightOfWay::must_withdraw() const {
@@ -123,6 +126,14 @@ Task<> RightOfWay::keep_yielding() {
     co_await disks_.changed().until([&] { return queue.is_takeover_announced(); });
     co_await scheduler_.sleep(kLookEvery);
     if (is_held_back()) co_await stand_aside(rest());
+  }
+}
+
+Task<> RightOfWay::keep_the_way_clear() {
+  for (;;) {
+    co_await begun_.until([this] { return takeovers_ > 0; });
+    roster_.prolong_takeover();
+    co_await scheduler_.sleep(kProlongEvery);
   }
 }
 

@@ -13,7 +13,8 @@ namespace tenure {
 // those ballots withdraw, and begin again afterwards.
 class RightOfWay {
  public:
-  RightOfWay(Disks& disks, Areas& areas) : disks_(disks), areas_(areas) {}
+  RightOfWay(Disks& disks, Roster& roster, Areas& areas)
+      : disks_(disks), roster_(roster), areas_(areas) {}
 
   // While one lives, this host's ballots are urgent, and its other bids do not add to them.
   class Takeover {
@@ -50,14 +51,17 @@ class RightOfWay {
   Task<> stand_aside(Task<> until);
   Task<> rest();
   Task<> keep_yielding();
+  Task<> keep_the_way_clear();
 
   Disks& disks_;
+  Roster& roster_;
   Areas& areas_;
   Scheduler& scheduler_ = disks_.scheduler();
   std::function<void()> on_clearing_;
   size_t takeovers_ = 0;
   size_t pauses_ = 0;
   bool lagged_ = false;  // In the last round.
+  Signal begun_{scheduler_};
   Signal ended_{scheduler_};
   Tasks tasks_;
 };

@@ -1,4 +1,4 @@
-// N6. A host has 3 s to renew after an outage, and a crowded array takes about 2 s for each
+// Z1. A host has 3 s to renew after an outage, and a crowded array takes about 2 s for each
 // request.
 
 #include "sim/stories/stage.h"
@@ -6,9 +6,10 @@
 namespace tenure::sim {
 namespace {
 
-TEST(CrowdedArray, ServesADaemonThatHasBeenAwayFor30SecondsInTime) {
-  constexpr uint32_t kHosts = 20;
-  Stage cluster({.hosts = kHosts});
+constexpr uint32_t kHosts = 20;
+
+void expect_a_return_in_time(uint64_t seed) {
+  Stage cluster({.seed = seed, .hosts = kHosts});
   cluster.wait(1min);
   cluster.kill_daemon(kHolder, 29800ms);
   cluster.stall({kC}, 40s);
@@ -21,6 +22,23 @@ TEST(CrowdedArray, ServesADaemonThatHasBeenAwayFor30SecondsInTime) {
   cluster.wait(1min);
 
   EXPECT_EQ(cluster.resets(), 0);
+}
+
+// The holders' own writes come to fill the array, and they do not give way.
+TEST(CrowdedArray, ServesADaemonThatHasBeenAwayFor30SecondsInTime) {
+  for (uint64_t seed = 1; seed <= 500 && !HasFailure(); ++seed) expect_a_return_in_time(seed);
+}
+
+TEST(CrowdedArray, CostsNoneOfAStallWhileAnotherIsDown) {
+  for (Duration spell = 30s; spell < 35s; spell += 1s) {
+    Stage cluster({.hosts = kHosts});
+    cluster.kill_disk(kC);
+    cluster.slow({kA, kB}, {.latency = 1300ms}, spell);
+    cluster.wait(spell);
+    cluster.stall({kA, kB}, 29500ms);
+    cluster.wait(1min);
+    EXPECT_EQ(cluster.resets(), 0);
+  }
 }
 
 }  // namespace
