@@ -40,7 +40,7 @@ def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
     test_the_seed_passes(bin_dir, seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R911: about one draw in 20 is late")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R911: about one draw in 60 is late")
 def test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw(bin_dir):
     for shift in range(150):
         done = subprocess.run([bin_dir.parent / "tests/mass_restart_test",

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc`
 - **Found by:** a second reader of the changed tests, who wrote none of the code
-- **Known issue:** On arrays that take 2 s for a request, `tenure fence` resets the host, but its leases move after about 40 s, and not within 10. Just after the operator's host has lost an array, it can take 25 s.
+- **Known issue:** On arrays that take 2 s for a request, `tenure fence` resets the host, but its leases move after about 40 s, and not within 10. Just after the operator's host has lost an array, it can take 25 s. Commands that run together wait their turns, so the last of ten takes about 16 s.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw` in `tests/test_past_seeds.py`
 - **Found by:** running a story with other seeds
-- **Known issue:** On overloaded arrays, the last of a dead host's guests can take 52 s to run again, where the aim is 50 s.
+- **Known issue:** On overloaded arrays, the last of a dead host's guests can take 51 s to run again, where the aim is 50 s.
 
 ## How it showed
 
@@ -28,7 +28,9 @@ Two were built for the first cause, and taken out again. These are the seconds u
 | And every watcher hurries its reads once a verdict has rung | 60 | 44.3 | 3 |
 
 The second adds urgent reads on every host, which could cost renewals at 800. The one of its late runs that was traced had the second cause, and the others looked alike.
-Left to try: on slow disks, one host checks for all, as after many deaths.
+
+A third cause was that the fleet stopped giving way while rescues went on. Since [R601](R601.md), rescuers prolong that, and 1 shift of 60 is late, by 0.5 s, where 6 were, by up to 3.6 s.
+In that run two hosts gave the verdict 76 ms apart, and both probed for 3 s before one left the check to the other. Left to try: they could settle that sooner.
 
 ## Cost
 

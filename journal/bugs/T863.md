@@ -19,4 +19,4 @@ An order gives up its place as soon as its host's record shows that it was taken
 
 ## Cost
 
-None. Orders are still given one at a time, and each takes up to 3 s to be heard.
+None. Orders are still given one at a time, and each takes up to 3 s to be heard. Ten took 6 to 16 s on real processes: see [R803](R803.md).
