@@ -88,6 +88,16 @@ TEST(Together, ACancelAtAnyStepLeavesNothingHeld) {
   }
 }
 
+TEST(Together, NorDoesOneWhileTheCallWaitsWithItsFirstLease) {
+  Sets stage;
+  ASSERT_THAT(stage.acquire(kHolder, "b"), granted());
+  const auto& call = stage.ask_all(kRival, {"a", "b", "c"}, kForGood);
+  stage.wait(1s);
+  ASSERT_THAT(stage.acquire(kWitness, "a"), busy());
+  stage.clients(kRival).cancel(call.id);
+  EXPECT_THAT(stage.acquire(kWitness, "a", 1s), granted());
+}
+
 TEST(Together, TakesADeadHostsLeasesInOneFailover) {
   Sets stage;
   const Names leases{"a", "b", "c", "d", "e", "f"};
