@@ -616,3 +616,5 @@ These are for [K125](bugs/K125.md). Each keeps all of its steps and checks.
 - In `Defences.AGenerationThatOnlyALostDiskHadIsStillExceeded`, the rival's wall clock is an hour behind.
 - `FrozenClaimants.HideNoLeaseOfTheWinner` also runs with no wait to join, and `DesertedDisks.OutlastARestartOfTheDaemon` with rare renewals.
 - [R821](bugs/R821.md)'s test accepted either a refused reload or a busy image. It now demands both.
+
+`test_and_though_its_adder_stops_the_group_before_they_do` hid the new LUN by giving one host older metadata than the other, which a shared LUN cannot. Since [T942](bugs/T942.md), that host reads the same metadata and has no path to the LUN.

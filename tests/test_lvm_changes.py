@@ -176,8 +176,10 @@ def test_and_until_the_others_see_it_even_if_they_are_cordoned(machines):  # noq
 
 
 def test_and_though_its_adder_stops_the_group_before_they_do(machines):  # noqa: F811
-    _, beta = machines
+    alpha, beta = machines
     lun = add_a_lun_beside_a_volume(machines, seen_by=[beta])
+    (alpha.root / "dev/sdc").unlink()
+    set_luns(alpha, "pv1", "pv2")
     beta.stop()
     assert not beta.host.gets(lun, wait=PATIENCE)
 

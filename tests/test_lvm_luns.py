@@ -80,6 +80,19 @@ def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines):
     assert wholes(alpha)
 
 
+def test_or_that_a_restore_of_the_metadata_takes_out(machines):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    assert alpha.lock("VGLK", "ex") == alpha.unlock("VGLK") == 0
+    set_luns(alpha, "pv1")
+    assert beta.host.gets(lun, wait=PATIENCE)
+    beta.host.hold(lun, "--wait", str(PATIENCE))
+    assert alpha.lock(OTHER_LV, "ex") == 0
+
+
 def test_or_whose_group_has_no_metadata_under_its_lock_volume(machines):
     alpha, beta = machines
     show_luns(alpha)

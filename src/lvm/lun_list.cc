@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kRoom = (1 << 20) - kBlockBytes;
 
-// The body has the version and the image disks, and then a line for each lease. One that has
+// The body has the image disks, and then a line for each lease. One that has
 // departed has no UUID.
 std::string with_checksum(const std::string& body, const std::string& group_uuid) {
   const std::string whole = group_uuid + body;
@@ -37,7 +37,7 @@ Outcome<LunList> LunList::read(const std::string& lock_volume, const std::string
     const std::string body = text.substr(text.find('\n') + 1);
     if (text != with_checksum(body, group_uuid)) return list;
     std::istringstream words(body);
-    words >> list.version >> list.image_disks;
+    words >> list.image_disks;
     for (std::string uuid, lease; words >> std::quoted(uuid) >> std::quoted(lease);)
       (uuid.empty() ? list.departed : list.members[uuid]).insert(lease);
     return list;
@@ -49,7 +49,7 @@ Outcome<> LunList::write(const std::string& lock_volume, const std::string& grou
   const auto add = [&](const std::string& uuid, const std::string& lease) {
     body << std::quoted(uuid) << ' ' << std::quoted(lease) << '\n';
   };
-  body << version << ' ' << image_disks << '\n';
+  body << image_disks << '\n';
   for (const auto& [uuid, leases] : members) {
     for (const std::string& lease : leases) add(uuid, lease);
   }

@@ -21,7 +21,6 @@ struct LunList {
 
   bool operator==(const LunList&) const = default;
 
-  uint64_t version = 0;                                  // Of the metadata.
   std::map<std::string, std::set<std::string>> members;  // By UUID.
   std::set<std::string> departed;
   DiskSet image_disks;  // The whole group's. None if they are not known.

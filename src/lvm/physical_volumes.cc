@@ -110,15 +110,11 @@ std::vector<fs::path> all_devices(const fs::path& root) {
   return devices;
 }
 
-struct Metadata {
-  uint64_t version = 0;
-  std::vector<Listed> listed;
-};
-
-// The newest that is in use on those devices, and has that UUID for its group.
-Metadata metadata_on(const std::vector<fs::path>& devices, std::string_view group) {
+// From the newest metadata that is in use on those devices, and has that UUID for its group.
+std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_view group) {
   constexpr std::string_view kVersion = "\nseqno = ";
-  Metadata newest;
+  std::vector<Listed> newest;
+  uint64_t highest = 0;
   for (const fs::path& device : devices) {
     const std::string text = start_of_metadata(device, kUsualTextBytes);
     std::string head = text.substr(0, text.find("\nphysical_volumes {"));
@@ -126,10 +122,12 @@ Metadata metadata_on(const std::vector<fs::path>& devices, std::string_view grou
     uint64_t version = 0;
     if (const size_t at = head.find(kVersion); at != std::string::npos)
       std::istringstream(head.substr(at + kVersion.size())) >> version;
-    if (text.empty() || head.find(group) == std::string::npos || version < newest.version) continue;
+    if (text.empty() || head.find(group) == std::string::npos || version < highest) continue;
     std::vector<Listed> listed = listed_in(text);
     if (listed.empty()) listed = listed_in(start_of_metadata(device, kMostTextBytes));
-    if (!listed.empty()) newest = {version, std::move(listed)};
+    if (listed.empty()) continue;
+    newest = std::move(listed);
+    highest = version;
   }
   return newest;
 }
@@ -182,16 +180,16 @@ Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::pa
   return found;
 }
 
-// Metadata that may be a snapshot's does not show that a LUN has left. Returns whether
-// some LUN is known only from the list.
+// The metadata says which LUNs are members, as `vgcfgrestore` changes it behind the list's back.
+// But one that may be a snapshot's frees none. Returns whether some LUN is known only from the
+// list.
 bool add_unseen_and_departed(PhysicalVolumes& found, bool is_no_copy) {
   const LunList list = found.list.value_or(LunList());
-  const bool is_outdated = is_no_copy && found.version > list.version;
   bool has_unseen = false;
   found.departed = list.departed;
   for (const auto& [uuid, leases] : list.members) {
     found.leases_by_uuid[uuid].insert(leases.begin(), leases.end());
-    if (found.devices.contains(uuid) ? found.devices[uuid].empty() : !is_outdated) {
+    if (found.devices.contains(uuid) ? found.devices[uuid].empty() : found.are_unknown) {
       found.leases.insert(leases.begin(), leases.end());
       has_unseen = true;
     }
@@ -224,20 +222,16 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
   for (fs::path& device : below) device = root / "dev" / device.filename();
   const std::string group_uuid = uuid_of_group(lock_volume);
   const Outcome<LunList> list = LunList::read(lock_volume, group_uuid);
-  Metadata metadata = metadata_on(below, "");
-  const bool is_no_copy = !metadata.listed.empty();
-  if (!is_no_copy && !group_uuid.empty()) metadata = metadata_on(all_devices(root), group_uuid);
-  PhysicalVolumes found{.devices = find_devices(metadata.listed, below, last.devices, root),
-                        .leases_by_uuid = last.leases_by_uuid,
-                        .version = metadata.version};
+  std::vector<Listed> listed = listed_on(below, "");
+  const bool is_no_copy = !listed.empty();
+  if (!is_no_copy && !group_uuid.empty()) listed = listed_on(all_devices(root), group_uuid);
+  PhysicalVolumes found{.devices = find_devices(listed, below, last.devices, root),
+                        .leases_by_uuid = last.leases_by_uuid};
   if (list) found.list = *list;
   const auto is_missing = [](const auto& volume) { return volume.second.empty(); };
   found.are_unknown = std::ranges::all_of(found.devices, is_missing);
-  if (is_recent && !found.are_unknown && last.devices == found.devices && last.list == found.list) {
-    found = last;
-    found.version = metadata.version;
-    return found;
-  }
+  if (is_recent && !found.are_unknown && last.devices == found.devices && last.list == found.list)
+    return last;
 
   const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
   const NamedDrives named = named_drives(config.image_disks.names, root);
@@ -257,18 +251,18 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
     }
   }
   const bool has_unseen = add_unseen_and_departed(found, is_no_copy);
-  const DiskSet listed = has_unseen ? list->image_disks : DiskSet();
-  if (!shows_each_array || (has_unseen && listed.none())) return found;
+  const DiskSet unseen = has_unseen ? list->image_disks : DiskSet();
+  if (!shows_each_array || (has_unseen && unseen.none())) return found;
   if (const auto seen = LockArrays(config.disks, root).disks_on_each(arrays)) {
     const auto mapped = config.image_disks.find("", "/dev/" + group + "/");
-    found.image_disks = places_in(*seen | listed | mapped.value_or(DiskSet()));
+    found.image_disks = places_in(*seen | unseen | mapped.value_or(DiskSet()));
   }
   return found;
 }
 
 bool PhysicalVolumes::publish(const std::string& lock_volume) const {
-  if (!list || are_unknown || version < list->version) return false;
-  LunList next{.version = list->version, .departed = list->departed};
+  if (!list || are_unknown) return false;
+  LunList next{.departed = list->departed};
   for (const uint32_t disk : image_disks.value_or(std::vector<uint32_t>()))
     next.image_disks.set(disk);
   for (const auto& [uuid, all] : leases_by_uuid) next.departed.insert(all.begin(), all.end());
@@ -279,9 +273,7 @@ bool PhysicalVolumes::publish(const std::string& lock_volume) const {
       if (leases.contains(lease)) next.members[uuid].insert(lease);
     }
   }
-  if (next == *list) return false;
-  next.version = version;
-  return next.write(lock_volume, uuid_of_group(lock_volume)).has_value();
+  return next != *list && next.write(lock_volume, uuid_of_group(lock_volume)).has_value();
 }
 
 std::optional<std::string> PhysicalVolumes::failures() const {

@@ -36,7 +36,6 @@ struct PhysicalVolumes {
   std::set<std::string> departed;  // The leases of those that have left the group.
   ImageDisks image_disks;          // Unset unless each one's array is seen to have a disk.
   bool are_unknown = false;        // The group is on block devices, and none was found.
-  uint64_t version = 0;            // Of the metadata.
   std::optional<LunList> list;     // Unset if it could not be read.
 };
 

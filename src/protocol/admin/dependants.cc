@@ -48,7 +48,7 @@ bool Dependants::depends(HostId id) const {
   const Pulse& pulse = roster_.pulse(id);
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   DiskSet used = reach.in_use & reach.answering;
-  return used[place_] && !disks_.is_majority(used.reset(place_) & ~pulse.lacks);
+  return used[place_] && !disks_.is_majority(used.reset(place_) & ~pulse.lacks & ~pulse.slow);
 }
 
 }  // namespace tenure

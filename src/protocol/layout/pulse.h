@@ -73,7 +73,7 @@ struct Pulse {
   bool votes = false;         // Its host is past its probation, and trusts a majority.
   DiskSet owes_drains;        // The disks that have yet to drain for that probation.
   HostId open_ids = 0;        // As far as its host knows. Each of its Parts is a 64th of them.
-  // Only status uses these three.
+  // Only status and repairs use these three.
   ReleaseNumber release{};  // Of its daemon.
   uint16_t leases = 0;      // How many its host holds, claims or is giving up.
   DiskSet slow;             // The disks that take its host longer than its latency_limit.

@@ -40,5 +40,19 @@ TEST(NeededDisks, NorUnderOneThatCanOnlyReadAnother) {
   }
 }
 
+// T941.
+TEST(NeededDisks, NorUnderOneWhosePathToAnotherIsTooSlow) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.slow({kB}, {.latency = 2500ms}, 10min);
+  cluster.wait(2min);
+  cluster.divert({kRival}, kC, cluster.world.blank_disk(), kForGood);
+  cluster.world.array(kC).relink();
+  cluster.wait(20s);
+  const Result<> repaired = cluster.repair(kRival, kC, true);
+  ASSERT_FALSE(repaired);
+  EXPECT_THAT(repaired.error(), HasSubstr("needs the old disk 2"));
+}
+
 }  // namespace
 }  // namespace tenure::sim
