@@ -77,8 +77,11 @@ def test_a_shutdown_finds_a_mount_among_many_leases(cluster, hosts):
 def test_an_upgrade_restarts_nothing_while_a_stop_waits(tmp_path, package, step, stopping):
     jobs = "7 tenured.service stop running" if stopping else ""
     stand_in(tmp_path, "systemctl", f'[ "$1" != list-jobs ] || echo {jobs}')
+    stand_in(tmp_path, "lvmlockctl", "echo VG guests lock_type=sanlock; echo LS sanlock lvm_guests")
+    stand_in(tmp_path, "vgchange", 'echo "$@"')
     path = stand_in(tmp_path, "deb-systemd-invoke", 'echo "$@"')
     done = subprocess.run(["sh", "-c", f". debian/{package}.postinst; {step}"], cwd=ROOT,
                           env={"PATH": path}, capture_output=True, text=True, check=True)
     assert ("try-restart" in done.stdout) != stopping
     assert ("lvmlockd" in done.stdout + done.stderr) == (package == "tenure-libvirt")
+    assert done.stdout.endswith("--lock-start guests\n") == (package == "tenure-libvirt")
