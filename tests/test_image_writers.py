@@ -1,5 +1,6 @@
-"""A lease that names its image waits for a process that has opened that since the grant."""
+"""A lease that names its image waits for a younger process that has that open for writing."""
 
+import os
 import subprocess
 import sys
 
@@ -10,6 +11,7 @@ from test_bundles import attempt
 from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
 from test_image_paths import hosts, pool  # noqa: F401
 from test_strangers import kill
+from test_uncovered_writers import TwoWriters, open_bug
 from test_users import ALICE, needs_root
 
 # flake8: noqa: F811
@@ -121,16 +123,21 @@ def test_so_does_one_that_has_only_a_mapping(cluster, hosts, pool):
     check_kept_until(worker.kill, hosts, pool / "old")
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_and_an_older_service_that_opens_it_when_asked(cluster, hosts, pool, restarts):
-    start_worker(cluster, pool / "old")
+def expect_kept_after_a_death(hosts, image):
+    eventually(lambda: "keeps its image open" in hosts[0].log()
+               or hosts[1].status(image)["leases"][0]["state"] == "free", 4 * PATIENCE)
+    if "keeps its image open" not in hosts[0].log():
+        raise TwoWriters
+
+
+@open_bug("R100: an older process is not counted")
+def test_and_an_older_service_that_opens_it_when_asked(cluster, hosts, pool):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
     holder = hosts[0].hold("--image", pool / "old")
     print(file=service.stdin, flush=True)
     assert service.stdout.readline()
-    assert not restarts or hosts[0].tenure("restart").returncode == 0
     kill(holder)
-    check_kept_until(service.kill, hosts, pool / "old")
+    expect_kept_after_a_death(hosts, pool / "old")
 
 
 @needs_cgroups
@@ -229,3 +236,39 @@ def test_a_restart_forgets_no_command(cluster, hosts, pool):
     client.send("release", 3, [str(image)], True)
     assert client.receive() == ["done", 3, None]
     check_kept_until(worker.kill, hosts, image)
+
+
+@open_bug("T921: an older process is not counted")
+def test_a_take_back_forgets_no_service(cluster, hosts, pool, python):
+    service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
+    holder = start_holder(python, hosts[0], pool / "old", "lease.offer(); lease.take_back(wait=30)")
+    for process in service, holder:
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline()
+    holder.kill()
+    expect_kept_after_a_death(hosts, pool / "old")
+
+
+def test_a_grant_looks_at_no_other_processes_descriptors(cluster, pool):
+    cluster.format()
+    (settings := cluster.folder / "tenure.toml").write_text(f'image_names."{pool}" = "pool"')
+    host, trace = Host(cluster, "alpha"), cluster.folder / "trace"
+    host.start_daemon("--config", settings, under=["strace", "-Dfo", trace, "--trace=openat"])
+    host.await_event()
+    host.hold("--image", pool / "old", "--wait", str(PATIENCE))
+    opened = trace.read_text()
+    assert "/proc/" in opened and f"/proc/{os.getpid()}/fd" not in opened
+
+
+def test_a_writer_of_a_later_file_with_the_images_inode_keeps_nothing(cluster, hosts, pool):
+    image, client = pool / "old", RawClient(hosts[0].socket)
+    later, born = (pool / "new").stat(), 1
+    file = [0, FILE, str(image), 0, 0, str(image), later.st_ino, "", "/", "ext4", "", "", born,
+            later.st_dev]
+    client.send("acquire", 1, [["", None, 0, False, "", str(image)]], PATIENCE * 10**6, False, [],
+                [file])
+    assert client.receive()[3][0][2] is None
+    start_worker(cluster, pool / "new")
+    client.send("release", 2, [str(image)], False)
+    eventually(lambda: "keeps its image open" in hosts[0].log() or "released" in hosts[0].log())
+    assert "keeps its image open" not in hosts[0].log()

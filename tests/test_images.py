@@ -362,5 +362,6 @@ def test_a_user_learns_nothing_of_a_path_that_it_may_not_follow(join_lun_hosts, 
     alpha.dev.chmod(0o700)
     there, missing = (as_alice("who", "--image", path) for path in (alpha.link, alpha.link + "2"))
     assert there.returncode == REFUSED and there.stderr == missing.stderr.replace("link2", "link")
-    by_name = as_alice("who", alpha.link)
-    assert by_name.returncode == REFUSED and "Permission denied" in by_name.stderr
+    for words in (["who", alpha.link], ["lost", alpha.link], ["run", alpha.link, "--", "true"]):
+        by_name = as_alice(*words)
+        assert by_name.returncode == REFUSED and "Permission denied" in by_name.stderr

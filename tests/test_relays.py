@@ -8,7 +8,7 @@ import pytest
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_bundles import ADDRESS, IMAGE, OUTDATED
 from test_restart import crash_and_resume
-from test_users import ALICE, needs_root, paused
+from test_users import ALICE, BOB, needs_root, paused
 
 
 class BugShows(Exception):
@@ -87,6 +87,24 @@ def test_so_it_can_by_a_giver_with_fewer_rights_than_the_presenter(cluster, pyth
     assert case == "user" or alpha.tenure("cordon", "alpha").returncode == 0
     giver.communicate("take back\n", timeout=3 * PATIENCE)
     assert giver.returncode == 0
+
+
+@needs_root
+@pytest.mark.parametrize("user", [ALICE, BOB])
+def test_of_other_presenters_only_the_givers_user_can(cluster, python, user):
+    alpha, *_ = cut_a_presenter_short(cluster, python, "wait", ALICE)
+    eventually(lambda: "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout)
+    offer = eventually(lambda: alpha.status("vm")["leases"][0]["holder"])
+    presenter = python(alpha, """
+        os.setuid(int(sys.argv[1]))
+        try:
+            client.acquire("vm", image=sys.argv[2], presents=int(sys.argv[3]), wait=60)
+        except tenure.Refused:
+            os._exit(2)
+        os._exit(0)
+        """, user, IMAGE, offer["generation"])
+    assert presenter.wait(3 * PATIENCE) == (0 if user == ALICE else 2)
+    assert user == ALICE or "offered by beta" in alpha.tenure("who", "--image", IMAGE).stdout
 
 
 def ask_for_the_image(client):

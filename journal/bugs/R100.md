@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 1
-- **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`
+- **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_an_older_service_that_opens_it_when_asked` in `tests/test_image_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has opened since the grant and still has open, and no other client is in its session. Let it take the lease itself, or hand it the socket.
+- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has open, it began after the grant, and no other client is in its session. Let it take the lease itself, or hand it the socket.
 
 ## How it showed
 
@@ -16,11 +16,13 @@ The service does not descend from the holder, and has nothing of it.
 
 ## Fix
 
-`tenure run` refuses the commands that it knows to hand work to a service. A lease that names its image now also stays while a process has that open for writing, and did not at the grant:
-`test_a_services_worker_keeps_the_image` and `test_and_an_older_service_that_opens_it_when_asked` in `tests/test_image_writers.py`.
+`tenure run` refuses the commands that it knows to hand work to a service. A lease that names its image now also stays while a process that is younger than the grant has that open for writing:
+`test_a_services_worker_keeps_the_image` in `tests/test_image_writers.py`.
 
-A daemon was built that counts the others too. `test_no_older_process_reader_or_waiter_does` then failed: one that only keeps the image open kept the lease for good. So that was dropped.
-An older process is also missed if it keeps only a mapping, or if the search at the grant took over 2 s, which the daemon logs.
+A daemon was built that counts older processes too. `test_no_older_process_reader_or_waiter_does` then failed: one that only keeps the image open kept the lease for good. So that was dropped.
+
+Another walked `/proc` at each grant, to note who had the image open already, and counted the other older processes. The second test passed. But a grant took 175 ms in the place of 15, and any user could slow the walk, so it needed a limit.
+Under load it passed that limit of 2 s, and then counted none. It also caused [T920](T920.md) and [T921](T921.md). So it was undone. Left to try is a record of opens that the kernel keeps, as fanotify does.
 
 For a lease that is only a name, and for a service that opens the image later, no rule can work. A holder that has asked a service to write looks just like one that has asked it the time.
 
@@ -31,4 +33,4 @@ That does not cover a lease that names its image. There the misses come from rul
 
 ## Cost
 
-One walk of `/proc` before the grant of an image, and one at its end unless the program has released it plainly. Neither is needed while the device mapper shows the image closed.
+One walk of `/proc` at the end of an image's lease, unless the program has released it plainly or the device mapper shows the image closed.

@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py`
 - **Found by:** a tester of the fixes, who wrote none of the code
-- **Known issue:** If a held file in a named folder is deleted or replaced, a new file that gets its inode is refused as busy. End the old file's holder, or use a copy of the new file.
+- **Known issue:** If a file in a named folder is deleted or replaced while a program holds it without having it open, a new file that gets its inode is refused as busy. End the old file's holder, or use a copy of the new file.
 
 ## How it showed
 
@@ -16,5 +16,6 @@ Since the fix of [K206](K206.md), such a file goes by its inode's number, so tha
 
 ## Fix
 
-None was tried. A birth time or an inode's generation would tell the two apart. But FUSE need not show every host the same, and hosts that differed could both write a linked file.
-Left to try: the holder keeps the file open, so that its inode is not freed.
+`tenure run --image` keeps the file open, so that its inode is not freed: `test_no_new_file_gets_the_inode_of_a_commands_image`. The libraries do not, as closing it would drop their caller's own locks on the file.
+
+A birth time or an inode's generation would tell the two apart. But FUSE need not show every host the same, and hosts that differed could both write a linked file.

@@ -15,7 +15,7 @@ The [relay](T680.md) is another host's offer, in its presenter's name.
 
 ## Fix
 
-Anybody may present a relayed part, since only the bundle's first lease says who may have it. A cordon admits every part of a take-back.
+Whoever may take the bundle's first lease may present a relayed part: see [T922](T922.md). A cordon admits every part of a take-back.
 
 ## Cost
 

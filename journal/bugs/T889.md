@@ -15,7 +15,7 @@ A worker mapped the image and closed its descriptor. Another host was granted th
 
 ## Fix
 
-It reads the mappings too, of each process that began after the grant. Older ones are part of R100: a look at them can wait for a page fault, and every grant would have to take it.
+It reads the mappings too, of each process that began after the grant. Older ones are part of R100.
 
 ## Cost
 

@@ -15,7 +15,7 @@ The client took every error of `stat` for a path that leads nowhere.
 
 ## Fix
 
-It sends the error. A question is then refused unless the name itself is in use. An acquire is refused after an error such as `ESTALE`. After `EACCES` it still takes only the name, as that process cannot write the image.
+It sends the error. A question is then refused unless the name itself is in use. So is an acquire: see [T923](T923.md).
 
 ## Cost
 

@@ -151,7 +151,9 @@ Expected<> AsyncClient::guests_here(std::function<void(Expected<std::vector<Lost
 }
 
 Expected<> AsyncClient::forget(std::string lease, OnDone done) {
-  return impl_->call(wire::AboutLost{0, Action::kForget, std::move(lease)}, std::move(done));
+  wire::AboutLost request{0, Action::kForget, std::move(lease)};
+  request.images = impl_->lookups.run([&] { return locate_names({request.lease}); });
+  return impl_->call(std::move(request), std::move(done));
 }
 
 Expected<LostList> Client::lost(LostQuery query, const Canceller* canceller) {

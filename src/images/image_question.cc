@@ -48,4 +48,9 @@ Status ImageQuestion::answer(Status status) const {
   return status;
 }
 
+std::string explain_unseen(const Location& location) {
+  return "this process cannot tell whether that is the path of an image that is in use: " +
+         std::generic_category().message(location.error);
+}
+
 }  // namespace tenure

@@ -34,4 +34,7 @@ class ImageQuestion {
   std::map<std::string, size_t> places_;
 };
 
+// For a location that has an error.
+std::string explain_unseen(const Location& location);
+
 }  // namespace tenure

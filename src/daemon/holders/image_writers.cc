@@ -16,16 +16,14 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookAgainAfter = 1s;
-constexpr Duration kLongestSurvey = 2s;
-constexpr size_t kMostNoted = 256;
 
 uint64_t digest_of(uint64_t inode, const std::filesystem::path& path) {
   return XXH3_64bits_withSeed(path.c_str(), path.native().size(), inode) | 1;
 }
 
 bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
-  if (digest_of(open.inode, std::to_string(open.file_system)) == file.with_file_system) return true;
   if (open.born != 0 && file.born != 0 && open.born != file.born) return false;
+  if (digest_of(open.inode, std::to_string(open.file_system)) == file.with_file_system) return true;
   std::filesystem::path path = open.path;
   if (digest_of(open.inode, path.filename()) == file.with_name) return true;
   while (path.has_relative_path()) {
@@ -36,20 +34,18 @@ bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
 }
 
 // Once its first thread has ended, only the others show its descriptors.
-std::vector<OpenImage> images_of(pid_t pid, bool mapped_too) {
+std::vector<OpenImage> images_of(pid_t pid) {
   for (const std::filesystem::path& task : procfs::listing_of(fmt::format("/proc/{}/task", pid))) {
     if (std::error_code ended;
         !read_symlink(task / "cwd", ended).empty() || ended != std::errc::no_such_file_or_directory)
-      return images_writable_in(std::stoi(task.filename()), mapped_too);
+      return images_writable_in(std::stoi(task.filename()));
   }
   return {};
 }
 
 // One query's part in a walk of /proc.
 struct Search {
-  bool is_open() const {
-    return (is_a_survey || writers.empty()) && (devices || query.file.with_name != 0);
-  }
+  bool is_open() const { return writer == 0 && (devices || query.file.with_name != 0); }
 
   bool is_for(const OpenImage& open) const {
     if (!open.is_writable) return false;
@@ -58,8 +54,7 @@ struct Search {
 
   const ImageWriters::Query& query;
   std::optional<ImageDevices> devices;
-  bool is_a_survey = false;
-  ImageWriters::Pids writers;
+  pid_t writer = 0;
 };
 
 std::vector<pid_t> all_processes() {
@@ -85,37 +80,27 @@ bool is_beside_another_client(pid_t pid, const std::optional<wire::Mark>& holder
   });
 }
 
-// Of a process that is older than the grant.
-bool may_keep_it_open(pid_t pid, const ImageWriters::Query& query) {
-  return !query.had_it_open || query.had_it_open->contains(pid) || descends_from(pid, query.holder);
-}
-
-// A look at a process's mappings can wait for its page faults, so older ones are spared that.
 void inspect(pid_t pid, std::vector<Search>& searches) {
   std::optional<Birth> birth;
-  std::map<bool, std::vector<OpenImage>> images;  // With its mappings, and without.
+  std::optional<std::vector<OpenImage>> images;
   for (Search& search : searches) {
     if (!search.is_open() || pid == search.query.holder) continue;
-    if (!birth && !search.is_a_survey) birth = {procfs::started(pid).value_or(0), pid};
-    const bool is_younger = birth && search.query.granted.is_before(*birth);
-    if (!images.contains(is_younger)) images[is_younger] = images_of(pid, is_younger);
-    if (std::ranges::none_of(images[is_younger], std::bind_front(&Search::is_for, &search)))
-      continue;
-    if (search.is_a_survey || ((is_younger || !may_keep_it_open(pid, search.query)) &&
-                               !is_beside_another_client(pid, search.query.mark)))
-      search.writers.insert(pid);
+    if (!birth) birth = {procfs::started(pid).value_or(0), pid};
+    if (!search.query.granted.is_before(*birth)) continue;
+    if (!images) images = images_of(pid);
+    if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
+        !is_beside_another_client(pid, search.query.mark))
+      search.writer = pid;
   }
 }
 
-// One writer for each query, if it has any. A survey finds all that have the image open for
-// writing. Unset if /proc could not be read.
-std::optional<std::vector<ImageWriters::Pids>> find(const std::vector<ImageWriters::Query>& queries,
-                                                    bool is_a_survey) try {
+// A writer for each query, or 0. Unset if /proc could not be read.
+std::optional<std::vector<pid_t>> find(const std::vector<ImageWriters::Query>& queries) try {
   std::vector<Search> searches;
   for (const ImageWriters::Query& query : queries) {
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
     if (devices && devices->are_closed()) devices.reset();
-    searches.push_back({query, std::move(devices), is_a_survey});
+    searches.push_back({query, std::move(devices)});
   }
   // A writer may fork and exit during the first pass.
   std::set<pid_t> seen;
@@ -124,8 +109,8 @@ std::optional<std::vector<ImageWriters::Pids>> find(const std::vector<ImageWrite
       if (seen.insert(pid).second) inspect(pid, searches);
     }
   }
-  std::vector<ImageWriters::Pids> writers;
-  std::ranges::transform(searches, std::back_inserter(writers), &Search::writers);
+  std::vector<pid_t> writers;
+  std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
   return writers;
 } catch (const std::system_error&) {
   return std::nullopt;
@@ -140,7 +125,7 @@ ImageWriters::File ImageWriters::File::at(const Location& location) {
 }
 
 void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) {
-  next_.push_back({std::move(query), std::move(owner), std::move(report)});
+  next_.push_back({query, std::move(owner), std::move(report)});
   if (running_.empty()) next_search_.set(kLongAgo);
 }
 
@@ -150,17 +135,16 @@ void ImageWriters::search() {
   std::ranges::transform(running_, std::back_inserter(queries), &Waiter::query);
   const auto end = lifetime_.guard(std::bind_front(&ImageWriters::end_search, this));
   threads_.run(IoThreads::Turn::kLater, [end, queries = std::move(queries)] {
-    return [end = end, writers = find(queries, false)]() mutable { end(writers); };
+    return [end = end, writers = find(queries)]() mutable { end(writers); };
   });
 }
 
-void ImageWriters::end_search(const Found& writers) {
+void ImageWriters::end_search(const std::optional<std::vector<pid_t>>& writers) {
   std::vector<Waiter> unfinished;
   for (size_t place = 0; place < running_.size(); ++place) {
     Waiter& waiter = running_[place];
     if (waiter.owner.expired()) continue;
-    pid_t writer = waiter.told;
-    if (writers) writer = (*writers)[place].empty() ? 0 : *(*writers)[place].begin();
+    const pid_t writer = writers ? (*writers)[place] : waiter.told;
     if (std::exchange(waiter.told, writer) != writer) waiter.report(writer);
     if (writer != 0) unfinished.push_back(std::move(waiter));
   }
@@ -168,42 +152,6 @@ void ImageWriters::end_search(const Found& writers) {
   const Time due = next_.empty() ? host_now() + kLookAgainAfter : kLongAgo;
   std::ranges::move(unfinished, std::back_inserter(next_));
   if (!next_.empty()) next_search_.set(due);
-}
-
-void ImageWriters::survey(Query query, std::function<void(std::optional<Pids>)> done) {
-  next_surveys_.push_back({std::move(query), std::move(done)});
-  start_surveys_.set(kLongAgo);
-}
-
-void ImageWriters::start_surveys() {
-  if (!running_surveys_.empty() || next_surveys_.empty()) return;
-  running_surveys_.swap(next_surveys_);
-  // One that was given up has yet to end.
-  if (std::exchange(is_surveying_, true)) return end_surveys(std::nullopt);
-  give_up_surveys_.set(host_now() + kLongestSurvey);
-  std::vector<Query> queries;
-  std::ranges::transform(running_surveys_, std::back_inserter(queries), &Survey::query);
-  const auto end = lifetime_.guard([this](const Found& found) {
-    is_surveying_ = false;
-    end_surveys(found);
-  });
-  threads_.run(IoThreads::Turn::kLater, [end, queries = std::move(queries)] {
-    return [end = end, found = find(queries, true)]() mutable { end(found); };
-  });
-}
-
-void ImageWriters::end_surveys(const Found& found) {
-  give_up_surveys_.set(kNever);
-  if (!found && !running_surveys_.empty())
-    loop_.log(
-        LogLevel::kWarning,
-        "/proc could not be searched in time for a grant, so no older process will keep its image");
-  for (size_t place = 0; const Survey& survey : std::exchange(running_surveys_, {})) {
-    const bool is_known = found && (*found)[place].size() <= kMostNoted;
-    survey.done(is_known ? std::optional((*found)[place]) : std::nullopt);
-    ++place;
-  }
-  start_surveys_.set(kLongAgo);
 }
 
 }  // namespace tenure

@@ -3,13 +3,12 @@
 // Finds the processes that may write for a holder although nothing links them to it: a service's
 // worker, or a descendant that a login has taken away. Only a lease that names its image shows any.
 //
-// Such a *writer* has the image open or mapped for writing, and did not at the grant. One that did
-// may keep it open for good, and so may the holder's pool of workers. One that has another client
-// in its session or among its descendants may be waiting for the lease.
+// Such a *writer* began after the grant, and has the image open or mapped for writing. An older
+// process may keep it open for good. One that has another client in its session or among its
+// descendants may be waiting for the lease.
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "daemon/holders/offspring.h"
@@ -32,13 +31,10 @@ class ImageWriters {
     uint64_t with_file_system = 0;  // The same for every bind mount.
     uint64_t born = 0;              // As in Location.
   };
-  using Pids = std::set<pid_t>;
   struct Query {
     BlockDevice device;
     File file;
     Birth granted;
-    // Those that had it open then. If this is unset, every older process may have.
-    std::optional<Pids> had_it_open;
     pid_t holder = 0;
     std::optional<wire::Mark> mark;  // The holder's.
   };
@@ -49,9 +45,6 @@ class ImageWriters {
 
   // `report` never runs from inside this call, nor once `owner` has expired.
   void await(Query query, std::weak_ptr<void> owner, Report report);
-  // Finds that for a grant that its holder has yet to hear of. Any user can slow the search, so
-  // `done` hears nothing if it takes long.
-  void survey(Query query, std::function<void(std::optional<Pids> has_it_open)> done);
 
  private:
   struct Waiter {
@@ -61,27 +54,14 @@ class ImageWriters {
     pid_t told = -1;
   };
 
-  struct Survey {
-    Query query;
-    std::function<void(std::optional<Pids>)> done;
-  };
-  using Found = std::optional<std::vector<Pids>>;
-
   void search();
-  void end_search(const Found& writers);
-  void start_surveys();
-  void end_surveys(const Found& found);
+  void end_search(const std::optional<std::vector<pid_t>>& writers);
 
   EventLoop& loop_;
   IoThreads& threads_;
   std::vector<Waiter> next_;
   std::vector<Waiter> running_;
   Alarm next_search_{loop_.io(), [this] { search(); }};
-  std::vector<Survey> next_surveys_;
-  std::vector<Survey> running_surveys_;
-  bool is_surveying_ = false;
-  Alarm start_surveys_{loop_.io(), [this] { start_surveys(); }};
-  Alarm give_up_surveys_{loop_.io(), [this] { end_surveys(std::nullopt); }};
   Lifetime lifetime_;
 };
 

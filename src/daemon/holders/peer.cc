@@ -314,22 +314,13 @@ void Peer::on_offspring_ended(const Offspring& offspring, std::function<void()> 
   });
 }
 
-ImageWriters& Peer::searcher_for(ImageWriters::Query& query) {
-  query.holder = pid();
-  if (!marks_.empty()) query.mark = marks_.front();
-  return query.file.with_name != 0 ? peers_.files_writers_ : peers_.devices_writers_;
-}
-
-void Peer::survey_image(ImageWriters::Query query,
-                        std::function<void(std::optional<ImageWriters::Pids>)> done) {
-  ImageWriters& searcher = searcher_for(query);
-  searcher.survey(std::move(query), std::move(done));
-}
-
 void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                                ImageWriters::Report report) {
-  ImageWriters& searcher = searcher_for(query);
-  searcher.await(std::move(query), std::move(owner), std::move(report));
+  query.holder = pid();
+  if (!marks_.empty()) query.mark = marks_.front();
+  ImageWriters& writers =
+      query.file.with_name != 0 ? peers_.files_writers_ : peers_.devices_writers_;
+  writers.await(query, std::move(owner), std::move(report));
 }
 
 wire::Written Peer::written_as_a_guest() const {

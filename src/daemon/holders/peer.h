@@ -82,9 +82,7 @@ class Peer {
   // that it has to wait for.
   void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
                           std::function<void(pid_t)> found);
-  // As in ImageWriters. They fill in the holder.
-  void survey_image(ImageWriters::Query query,
-                    std::function<void(std::optional<ImageWriters::Pids>)> done);
+  // As in ImageWriters. It fills in the holder.
   void await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                            ImageWriters::Report report);
   bool has_other_connections() const { return enclosure_.is_shared(); }
@@ -112,7 +110,6 @@ class Peer {
   using Test = std::function<bool(pid_t)>;
 
   void find_descendant(const Test& test, std::function<void(pid_t)> answer);
-  ImageWriters& searcher_for(ImageWriters::Query& query);
   void record_forks();
   void tag_the_marked(int rounds);
   bool can_be_searched_for() const { return !marks_.empty() || tag_ != 0; }

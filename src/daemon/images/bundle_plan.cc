@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "images/image_question.h"
 #include "images/leases.h"
 #include "protocol/requests/refusal.h"
 

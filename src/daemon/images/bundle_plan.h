@@ -4,7 +4,6 @@
 // whose generation the client gets: the lease of its name, or else the image's identity lease. The
 // rest are its *companions*, which images/leases.h lists.
 
-#include <cerrno>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,8 +29,8 @@ struct WantedLease {
     return naming == Naming::kImage || location.kind != Location::Kind::kOther ||
            looks_like_an_address() || is_out_of_reach();
   }
-  // As on a file server that is failing. A process that may not follow a path cannot write there.
-  bool is_out_of_reach() const { return location.error != 0 && location.error != EACCES; }
+  // As on a file server that is failing. A command may have rights that its client lacks.
+  bool is_out_of_reach() const { return location.error != 0; }
   // QEMU also takes words such as "rbd:pool/vm" for network disks: a colon comes before any slash.
   bool looks_like_an_address() const {
     return location.kind == Location::Kind::kAddress ||

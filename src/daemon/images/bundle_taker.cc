@@ -445,8 +445,7 @@ Task<BundleTaker::Refused> BundleTaker::find_offer(Shared call, size_t place) {
     if (!seen.empty()) offered = offered_with(first, seen[0], seen[1]);
     if (offered) {
       companion.presents = *offered;
-      // A relay is in the name of its presenter's user. Only the first lease says who may take it.
-      companion.takes_back = *offered > first.presents;
+      companion.takes_back = first.takes_back;
       call->ties[place] = seen[1].tie.value_or(0);
       co_return std::nullopt;
     }
@@ -457,11 +456,33 @@ Task<BundleTaker::Refused> BundleTaker::find_offer(Shared call, size_t place) {
   }
 }
 
+// It stops short of the grant, which leaves the offer as it was. Only root's offers can be clean,
+// and so be granted with no stop.
+Task<bool> BundleTaker::may_present_first(Shared call) {
+  const auto has_won = std::make_shared<bool>(false);
+  AcquireRequest request = call->plan.parts.front().request;
+  request.wait = call->wait_left(scheduler_.now());
+  request.on_winning = [call, has_won](const std::function<void()>&) {
+    *has_won = true;
+    call->end_step();
+  };
+  const auto id = node_.acquire(request, [call](const AcquireResult&) { call->end_step(); });
+  const bool goes_on = co_await call->await_step([this, id] { node_.cancel(id); });
+  node_.cancel(id);
+  co_return goes_on && *has_won;
+}
+
 // Another presenter may have won it, been cut short, and relayed it.
 Task<BundleTaker::Refused> BundleTaker::present_companion(Shared call, size_t place) {
   AcquireRequest& companion = call->plan.parts[place].request;
   for (;;) {
     Refused refusal = co_await present(call, place);
+    // A relay is in the name of its presenter's user. Only the first lease says who may take it.
+    if (refusal && refusal->result.outcome == Ending::kRefused && companion.user != 0 &&
+        !companion.takes_back && !call->cancelled && co_await may_present_first(call)) {
+      companion.takes_back = true;
+      continue;
+    }
     if (!refusal || call->cancelled || refusal->result.outcome != Ending::kOutdated)
       co_return refusal;
     const Generation outdated = companion.presents;

@@ -49,6 +49,7 @@ class BundleTaker {
   Task<bool> giver_shares_image(Shared call);
   Task<Refused> find_companions_offers(Shared call);
   Task<Refused> find_offer(Shared call, size_t place);
+  Task<bool> may_present_first(Shared call);
   Task<Refused> present_companion(Shared call, size_t place);
   Task<Refused> present(Shared call, size_t place);
   Task<Refused> pass_through(Shared call, Together::Refusal mark, std::string rival, Duration wait);

@@ -61,9 +61,4 @@ std::string explain_no_identity(const Location& location, const Storage& storage
   return std::string(kHasNoIdentity);
 }
 
-std::string explain_unseen(const Location& location) {
-  return "this process cannot tell whether that is the path of an image that is in use: " +
-         std::generic_category().message(location.error);
-}
-
 }  // namespace tenure

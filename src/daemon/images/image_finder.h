@@ -40,7 +40,5 @@ class ImageFinder {
 
 // Why an image has no identity lease, and the remedy.
 std::string explain_no_identity(const Location& location, const Storage& storage);
-// For a location that has an error.
-std::string explain_unseen(const Location& location);
 
 }  // namespace tenure

@@ -64,8 +64,7 @@ class Session {
     bool reads_any_device = false;
     std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
     std::vector<std::string> presented;         // See LostCalls::is_relisting.
-    std::vector<uint64_t> unsurveyed;  // Grants that have yet to learn who has their image open.
-    Birth granted;                     // No later than any grant in `unsent`.
+    Birth granted;                              // No later than any grant in `unsent`.
   };
   struct Grant {
     Generation generation = 0;
@@ -79,7 +78,6 @@ class Session {
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
-    std::optional<ImageWriters::Pids> had_it_open;
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
@@ -173,6 +171,7 @@ class Session {
   Result<> check_one_meaning(const std::string& name, const std::string& first) const;
   static Locations locations_in(std::vector<wire::Located> images);
   void report_on_images(wire::AskStatus request, std::function<void(Status)> done);
+  void forget_with_image(wire::Id id, const std::string& name, const std::string& image);
   void refuse_all(wire::Id id, const std::string& lease, Error error);
   Result<WantedLease> admit(const LeaseRequest& lease, const Location* image, Duration wait) const;
   std::function<void()> with_places(const std::string& lease, std::function<void()> done);
@@ -206,7 +205,6 @@ class Session {
                          const EndGrant& end, const std::function<void()>& step_done);
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
-  void survey_images(const std::vector<uint64_t>& grants, std::function<void()> done);
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);
   void after_other_writers(const std::string& lease, const Grant& grant,

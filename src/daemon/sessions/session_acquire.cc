@@ -252,7 +252,6 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
   acquires_[id].reads_any_device |= reads_any_device(made);
-  if (made.writes_one_image()) acquires_[id].unsurveyed.push_back(made.number);
   queue(id, {index, generation});
 }
 
@@ -307,10 +306,6 @@ void Session::prepare_decisions(wire::Id id) {
     if (!open->second.presented.empty()) {
       return lost_.once_relisted(std::exchange(open->second.presented, {}),
                                  [this, id] { prepare_decisions(id); });
-    }
-    if (!open->second.unsurveyed.empty()) {
-      return survey_images(std::exchange(open->second.unsurveyed, {}),
-                           [this, id] { prepare_decisions(id); });
     }
     if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
     peer_->drop_stale_pages(lifetime_.guard(

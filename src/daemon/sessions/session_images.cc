@@ -8,6 +8,7 @@
 #include "daemon/sessions/session.h"
 #include "images/image_question.h"
 #include "protocol/requests/refusal.h"
+#include "wire/translate.h"
 
 namespace tenure {
 
@@ -33,6 +34,20 @@ Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
         done(std::move(plan).and_then(
             [&](const BundlePlan& held) { return keep(std::move(leases), held); }));
       });
+}
+
+// It is refused only if neither is lost.
+void Session::forget_with_image(wire::Id id, const std::string& name, const std::string& image) {
+  host_.lost().forget(image, lifetime_.guard([this, id, name](const Answered<>& first) {
+    host_.lost().forget(name, lifetime_.guard([this, id, first](const Answered<>& second) {
+      const auto is_not_lost = [](const Answered<>& answer) {
+        return !answer && answer.error().outcome == AcquireResult::Outcome::kOutdated;
+      };
+      const Answered<>& told =
+          is_not_lost(first) || (first && !is_not_lost(second)) ? second : first;
+      connection_.send(told ? wire::Done{id} : wire::Done{id, to_error(told.error())});
+    }));
+  }));
 }
 
 Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& plan) {

@@ -3,11 +3,7 @@
 // A new daemon makes an absent session for each client that held anything. It has no connection,
 // and ends with the client's processes, unless the client connects again and takes it over.
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <iterator>
-#include <sstream>
 
 #include "daemon/sessions/session.h"
 
@@ -56,8 +52,7 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
       grant.has_value, grant.image_disks, claim.since, claim.device, grant.offspring.granted.ticks,
       grant.offspring.granted.pid, grant.offspring.given_up.ticks, grant.offspring.given_up.pid,
       grant.image, grant.file.with_name, grant.is_vouched_for, grant.file.with_mount,
-      grant.file.born, grant.file.with_file_system, grant.had_it_open.has_value(),
-      fmt::to_string(fmt::join(grant.had_it_open.value_or(ImageWriters::Pids()), " ")));
+      grant.file.born, grant.file.with_file_system);
   if (!noted_) note_client();
 }
 
@@ -99,16 +94,12 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     std::string lease;
     Grant grant;
     own_mounts::Claim claim;
-    bool is_surveyed = false;
-    std::string had_it_open;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
              grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image,
              grant.file.with_name, grant.is_vouched_for, grant.file.with_mount, grant.file.born,
-             grant.file.with_file_system, is_surveyed, had_it_open);
-    if (std::istringstream pids(had_it_open); is_surveyed)
-      grant.had_it_open.emplace(std::istream_iterator<pid_t>(pids), std::istream_iterator<pid_t>());
+             grant.file.with_file_system);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});
@@ -198,8 +189,6 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
       continue;
     settled[grant.index] = true;
     acquires_[request.id].reads_any_device |= reads_any_device(grant);
-    if (grant.writes_one_image() && !grant.had_it_open)
-      acquires_[request.id].unsurveyed.push_back(grant.number);
     const std::string& first = bundles_.first_of(lease);
     acquires_[request.id].presented.push_back(first);
     if (host_.rescuers().of(first) != nullptr) acquires_[request.id].were_lost[grant.index] = first;

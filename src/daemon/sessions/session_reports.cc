@@ -4,6 +4,7 @@
 
 #include "daemon/sessions/request_checks.h"
 #include "daemon/sessions/session.h"
+#include "images/image_question.h"
 #include "images/leases.h"
 #include "wire/setback_error.h"
 
@@ -42,7 +43,15 @@ void Session::handle(wire::AskStatus& request) {
 
 // An image is listed by its identity, whichever path its holder gave.
 void Session::handle(wire::AboutLost& request) {
-  if (request.images.empty()) return lost_.serve(request, *peer_, token_);
+  // A lease that has only an image goes by its path.
+  request.lease = std::string(bundles_.first_of(request.lease));
+  const bool forgets = request.action == wire::AboutLost::Action::kForget;
+  if (request.images.empty() || (forgets && !peer_->privileged()))
+    return lost_.serve(request, *peer_, token_);
+  for (const auto& [index, location] : request.images) {
+    if (location.error != 0)
+      return refuse_if_failed(request.id, failure("{}", explain_unseen(location)));
+  }
   const User& user = peer_->user();
   size_t kept = bytes_to_keep(request.query.names);
   std::vector<Location> locations;
@@ -52,12 +61,15 @@ void Session::handle(wire::AboutLost& request) {
     return user.check_room(Users::kBytes, kept);
   });
   if (!room) return refuse_if_failed(request.id, room);
-  const auto list = [this, id = request.id, query = std::move(request.query),
+  const auto list = [this, id = request.id, query = std::move(request.query), forgets,
+                     name = request.lease,
                      bytes = std::make_shared<Charge>(user, Users::kBytes, kept),
                      report = std::make_shared<Charge>(user, Users::kReports)](
                         const std::vector<ImageFinder::Found>& found) {
     bytes->set(0);
     report->set(0);
+    if (forgets)
+      return forget_with_image(id, name, lease_of_identity(found.front().storage.identity));
     wire::AboutLost named{.id = id, .query = query};
     for (const ImageFinder::Found& image : found)
       std::ranges::copy(identity_leases(image.storage), std::back_inserter(named.query.names));

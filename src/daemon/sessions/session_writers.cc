@@ -1,7 +1,6 @@
 // Grants that end only once nobody else writes for their holder: a process that has their image
 // open (see ImageWriters), or a server.
 
-#include "base/countdown.h"
 #include "daemon/sessions/session.h"
 
 namespace tenure {
@@ -21,27 +20,6 @@ Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
   done();
 }
 
-void Session::survey_images(const std::vector<uint64_t>& grants, std::function<void()> done) {
-  const auto step_done = after(grants.size() + 1, std::move(done));
-  for (const uint64_t number : grants) {
-    const auto note = [this, number, step_done](std::optional<ImageWriters::Pids> found) {
-      if (const auto held = by_number_.find(number); held != by_number_.end()) {
-        auto& [lease, grant] = *held->second;
-        grant.had_it_open = std::move(found);
-        note_grant(lease, grant);
-      }
-      step_done();
-    };
-    if (const auto held = by_number_.find(number); held != by_number_.end()) {
-      const Grant& grant = held->second->second;
-      peer_->survey_image({grant.image, grant.file}, lifetime_.guard(note));
-    } else {
-      step_done();
-    }
-  }
-  step_done();
-}
-
 // `found` runs, once, if there is a writer to wait for. `ended` may run at once.
 void Session::after_other_writers(const std::string& lease, const Grant& grant,
                                   const std::function<void()>& found,
@@ -58,8 +36,8 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
     host_.notebook().commit();
     found();
   };
-  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted, grant.had_it_open},
-                             lifetime_.watch(), report);
+  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted}, lifetime_.watch(),
+                             report);
 }
 
 // They may run for days, so the client has its answer as soon as one is found. Nobody has then

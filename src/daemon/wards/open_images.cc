@@ -70,16 +70,14 @@ std::vector<OpenImage> images_open_in(pid_t pid) {
   return images;
 }
 
-std::vector<OpenImage> images_writable_in(pid_t pid, bool mapped_too) {
+std::vector<OpenImage> images_writable_in(pid_t pid) {
   std::vector<OpenImage> images;
-  const auto add_those_in = [&](const char* folder) {
+  for (const char* const folder : {"fd", "map_files"}) {
     for (const auto& link : procfs::listing_of(fmt::format("/proc/{}/{}", pid, folder))) {
       if (auto image = is_writable(link) ? image_behind(link) : std::nullopt)
         images.push_back(std::move(*image));
     }
-  };
-  add_those_in("fd");
-  if (mapped_too) add_those_in("map_files");
+  }
   return images;
 }
 

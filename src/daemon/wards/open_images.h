@@ -32,6 +32,6 @@ struct OpenImage {
 std::vector<OpenImage> images_open_in(pid_t pid);
 // Only those that were opened for writing, and without `may_write`. A mapping outlasts its
 // descriptor.
-std::vector<OpenImage> images_writable_in(pid_t pid, bool mapped_too);
+std::vector<OpenImage> images_writable_in(pid_t pid);
 
 }  // namespace tenure
