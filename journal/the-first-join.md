@@ -26,4 +26,7 @@ At first each waiting host gave verdicts and checked their drains, as nobody had
 
 After a power loss, the last of 300 simulated hosts joins about 3 s later than before. With two arrays at 450 ms, the last of 20 takes 66 s in place of 55.
 
+At 800 real hosts, one run of `power-loss` gave its last grant after 62.3 s, against a target of 55 s. The simulator takes 46.6 s, so it does not show that miss. The row had [missed as widely before](results/performance.md), with 63.7 s in one run of two.
+What this change adds is that free IDs, too, are claimed only after the fence time. So every join and all 60,000 ballots fall in the same few seconds, on a machine that runs all the hosts.
+
 A newcomer whose peers have lost their majority hears no renewal. For a repair it asks them instead: [R223](bugs/R223.md), which leaves [R242](bugs/R242.md).

@@ -12,11 +12,21 @@ In the `slow-boot` row, 494 hosts joined within 90 s, and six only as the arrays
 
 ## Cause
 
-Three claims in four are lost, and each that collides can waste its ID for a fence time. One late host was traced. It had drained for many IDs, and its 1,200 looks at their notices seem to have held up the read that its next claim needed.
+A joiner drains for hundreds of IDs at once. If some peer seems to lack a disk, `Drains::keep_posted` then looks eight times at each ID's notice. One traced host had over 6,000 such reads queued on each slow disk, and its next claim waited 80 s behind them.
 
 ## Fix
 
-None yet. Without those looks more hosts were late, and more again if a host on probation drained for no ID. Both changes were undone.
+On three seeds, the last host joined after:
+
+| Change | Seconds |
+| --- | --- |
+| None | 130, 131, 87 |
+| One look for each page of notices, in place of each ID | 81, 84, 84 |
+| A back-off that grows with the latency | 129, 114, never |
+| Claims that meet are settled on the quick disk | 131, 130, 130 |
+| That, with one look for each page | 129, 92, 89 |
+
+The second row is the fix to take. It is not in yet, as `StrandedRecords.HoldUpOnlyTheirOwnLeasesAndForAFenceTime` then fails on its own seed, and on 1 of 20 others.
 
 ## Cost
 
