@@ -22,6 +22,7 @@ Linux shows no running task's requests, so a release is taken at its word.
 an unmapped lease. So it was dropped.
 
 R102's narrower rule does not carry over. A program keeps its connections from one grant to the next, so every release of every such program would drain, and stop while an array is away.
+A lease that names its image disk would stop only for that array, and otherwise pay 2 s. That is left to try, and nothing shows this bug to be forced.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py`
 - **Found by:** the work on [G6j](G6j.md)
-- **Known issue:** A local user can keep a dead holder's lease by copying its limit on file locks just as it connects, if it already had a thread or a child. A later copy counts if the holder's own process ended before the daemon last started, or if forks are not recorded. The daemon's log names the process: kill it.
+- **Known issue:** A local user can keep a dead holder's lease by copying its limit on file locks just as it connects, if it already had a thread or a child. A later copy counts if it is root's or the holder's user's, if the holder's own process ended before the daemon last started, or if forks are not recorded. The daemon's log names the process: kill it.
 
 ## How it showed
 
