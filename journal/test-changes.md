@@ -599,6 +599,8 @@ None of these could fail a run. See [K126](bugs/K126.md).
 | Change | Why |
 | --- | --- |
 | `Verdicts.ANewcomerNeitherShowsNorWaitsForALongDeadHolder` expects a lone newcomer to list no lease, where it expected one with no holder | To call it free was [R240](bugs/R240.md). |
+| `OlderCopies.OfShorterTimersGiveNoSecondHolder` became the two `LongerTimers` stories. The copies now show the grant, and the rival must be granted within 85 s, where any answer in 3 minutes did. | The first checks that no verdict is early, and the second bounds the wait: [T800](bugs/T800.md). The old order of grant and copies is no longer run. |
+| The stories of [R201](bugs/R201.md) share their steps with one that passes | Their limits are the same. The new one bounds how late they are. |
 | `OlderCopies.HideNoHostThatIgnoredTheHeadStart` gave way to `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` | Such a host is now refused: [T801](bugs/T801.md). |
 ## Spare wills, reverts and huge pages
 

@@ -27,6 +27,7 @@ On three seeds, the last host joined after:
 | That, with one look for each page | 129, 92, 89 |
 
 The second row is the fix to take. It is not in yet, as `StrandedRecords.HoldUpOnlyTheirOwnLeasesAndForAFenceTime` then fails on its own seed, and on 1 of 20 others.
+On its own, the ID that its host asks for is a dead peer's, so the host joins only after the wait that the story expects to see.
 
 ## Cost
 
