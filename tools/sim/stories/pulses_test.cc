@@ -280,7 +280,7 @@ TEST(PulseDates, AReadThatStartedBeforeTheDeadlineProvesNothing) {
 TEST(PulseDates, AnAnswerThatIsSeenAfterTheExpiryRevivesNothing) {
   size_t resets = 0;
   // Each freeze comes later, until one is so late that the renewal has counted.
-  for (uint32_t nth = 1; resets == nth - 1; ++nth) {
+  for (uint32_t nth = 1; nth <= 60 || resets == nth - 1; ++nth) {
     SCOPED_TRACE(nth);
     ASSERT_LT(nth, 1000);
     Stage cluster({.hosts = 1, .timers = kRareRenewals});
