@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-819 fixed, 87 open, 15 no fix possible.
+843 fixed, 85 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -55,13 +55,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
-| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_an_older_service_that_opens_it_when_asked` in `tests/test_image_writers.py` |
 | [R101](R101.md) | 1 | fixed | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_fork_record.py` |
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
 | [R123](R123.md) | 1 | fixed | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
 | [R140](R140.md) | 1 | open | With no record of forks, a descendant that sheds every link outlasts its lease | `test_a_daemon_without_bpf_follows_such_a_descendant_too` in `tests/test_fork_record.py` |
+| [R143](R143.md) | 1 | fixed | Hosts with different `[image_names]` both hold one image | `test_a_host_with_another_name_for_a_held_image_is_refused`, `test_a_guest_is_refused_too_though_no_daemon_has_read_the_names` in `tests/test_differing_names.py`; `ImageNames.OfTwoHostsThatDifferAndBeginAtOnceAtMostOneGoesOn` in `tools/sim/stories/image_names_test.cc` |
+| [R144](R144.md) | 1 | open | Hosts that give one image different names are not always caught | `test_and_so_is_a_host_that_has_swapped_two_names` in `tests/test_differing_names.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
-| [R821](R821.md) | 1 | open | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
+| [R821](R821.md) | 1 | fixed | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -116,6 +118,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T895](T895.md) | 1 | fixed | A reload just after a command frees its image under a worker | `test_a_restart_forgets_no_command` in `tests/test_image_writers.py` |
 | [T896](T896.md) | 1 | fixed | A container that has an image under another name does not keep it | `test_so_does_a_container_that_has_it_under_another_name` in `tests/test_image_writers.py` |
 | [T897](T897.md) | 1 | fixed | A worker that has opened a device and dropped root does not keep it | `test_so_does_one_that_has_opened_a_device_and_dropped_root` in `tests/test_image_writers.py` |
+| [T921](T921.md) | 1 | open | After a take-back, an older service does not keep the image | `test_a_take_back_forgets_no_service` in `tests/test_image_writers.py` |
+| [T923](T923.md) | 1 | fixed | A path that may not be followed still passes for a plain name | `test_a_user_learns_nothing_of_a_path_that_it_may_not_follow` in `tests/test_images.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -301,7 +305,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T783](T783.md) | 2 | fixed | After most disks are restored, a stopped guest is started if its host lacked the other disk | `RestoredWills.AreNotKeptIfAHostLackedTheDiskThatWasNotRestored`, `RestoredWills.ButAreIfThatDiskSawTheHostToItsEnd` in `tools/sim/stories/restored_wills_test.cc` |
 | [T784](T784.md) | 2 | fixed | Forgotten guests come back from a disk that was left sealed | `RestoredWills.DoNotComeFromADiskThatWasLeftSealed` in `tools/sim/stories/restored_wills_test.cc` |
 | [T788](T788.md) | 2 | fixed | A change of size erases a lost guest that a disk of another history hides | `RestoredWills.OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize` in `tools/sim/stories/restored_wills_test.cc` |
-| [T800](T800.md) | 2 | open | A machine that has not heard of longer timers waits too little on disks from before them | `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc` |
+| [T800](T800.md) | 2 | open | A machine that has not heard of longer timers waits too little on disks from before them | `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc`; `test_a_machine_remembers_longer_timers_that_the_disks_forget` in `tests/test_first_hosts.py` |
 | [T801](T801.md) | 2 | fixed | A host of release 0.4 joins during the head start | `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` in `tools/sim/stories/levels_test.cc` |
 | [T843](T843.md) | 2 | fixed | After most disks are restored, a stopped guest is started if the other disk never saw its host | `RestoredWills.NorIfThatDiskNeverSawTheHost` in `tools/sim/stories/restored_wills_test.cc` |
 | [T861](T861.md) | 2 | fixed | After a power loss and one restored disk, an old will replaces the true one | `FirstSweeps.AreAwaitedWhereOnlyAFarDiskHasTheWill` in `tools/sim/stories/first_sweeps_test.cc` |
@@ -309,6 +313,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T890](T890.md) | 2 | fixed | A lost guest that gets a snapshot while it is shut off comes back on the snapshot's base | `test_a_lost_guests_snapshots_stay_as_they_are` in `tests/test_rescues.py` |
 | [T893](T893.md) | 2 | fixed | A `tenure run --definition` that is refused erases a lost guest | `Starts.OneWithNoRoomForItsDefinitionLeavesTheGuestLost` in `tools/sim/stories/starts_test.cc`; `test_a_user_who_may_not_define_a_guest_leaves_it_lost` in `tests/test_rescues.py` |
 | [T903](T903.md) | 2 | fixed | An upgrade leaves `lvmlockd` on the old library | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
+| [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -611,6 +616,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T844](T844.md) | 3 | fixed | While a snapshot of a group's LUN is held, no volume can be activated | `test_nor_hide_another_that_lvm_uses` in `tests/test_lvm_luns.py` |
 | [T862](T862.md) | 3 | fixed | A restored disk catches up without the cordons | `Cordons.ReachADiskThatIsRestoredWhileTheirHostIsDown` in `tools/sim/stories/cordons_test.cc` |
 | [T864](T864.md) | 3 | fixed | After one disk is restored, an ID's heir overwrites the only copy of its events | `test_an_heir_keeps_events_that_the_other_disks_forgot` in `tests/test_forgotten_events.py` |
+| [T865](T865.md) | 3 | fixed | `tenure fence` says that a running stray does not exist | `FencedStrays.AreNotSaidToBeNoLiveHosts` in `tools/sim/stories/fenced_strays_test.cc` |
 | [T880](T880.md) | 3 | fixed | A guest that has shut down is restarted if its host dies during a slow sync | `test_it_is_not_lost_while_its_hosts_writes_are_awaited` in `tests/test_ended_guests.py` |
 | [T881](T881.md) | 3 | fixed | A revert to a shut-off snapshot kills its guest and is then refused | `test_qemu_img_gets_no_snapshot_of_an_image_that_is_read`, `test_a_cordoned_host_ends_no_guest_for_a_revert` in `tests/test_libvirt_writes.py` |
 | [T882](T882.md) | 3 | fixed | A guest that has shut down is restarted if a mount keeps its lease when its host dies | `test_nor_while_a_mount_keeps_its_lease` in `tests/test_ended_guests.py` |
@@ -620,9 +626,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T891](T891.md) | 3 | fixed | A late take-back of an image that was taken is busy, and not outdated | `test_a_late_take_back_of_an_image_is_outdated` in `tests/test_aliases.py` |
 | [T892](T892.md) | 3 | fixed | A snapshot that is made just after a rescue cannot be reverted to | `test_a_revert_is_no_late_rescue` in `tests/test_libvirt_writes.py` |
 | [T894](T894.md) | 3 | fixed | A guest that is suspended while its image disk is away is restarted elsewhere | `test_one_that_is_suspended_has_no_definition_though_it_cannot_drain` in `tests/test_libvirt_pauses.py` |
+| [T898](T898.md) | 3 | fixed | The libraries' `define` and `forget` do not know an image by its path | `test_a_program_can_define_an_image_and_forget_it` in `tests/test_lost_image_calls.py` |
 | [T899](T899.md) | 3 | fixed | `settle` succeeds for a rescue that nobody has taken | `Starts.ARescueThatNothingHasTakenIsNotSettled` in `tools/sim/stories/starts_test.cc` |
 | [T900](T900.md) | 3 | fixed | After a rename, status on a host that has left calls a held image free | `test_a_host_that_has_left_goes_by_the_new_name` in `tests/test_renamed_images.py` |
+| [T901](T901.md) | 3 | fixed | `/v1/lost?name=PATH` says that a lost image is not lost | `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py` |
 | [T904](T904.md) | 3 | fixed | A user who may not enter an image's folder is told that the held image is free | `test_a_user_learns_nothing_of_a_path_that_it_may_not_follow` in `tests/test_images.py` |
+| [T905](T905.md) | 3 | fixed | The alert `TenureLeaseKept` fires for as long as a shared device is mounted | `KeptLeases.AreTimedOnlyOnceTheirMountsHaveGone` in `tools/sim/stories/kept_leases_test.cc` |
+| [T922](T922.md) | 3 | fixed | Once an offer has been relayed, any user can take its image | `test_of_other_presenters_only_the_givers_user_can` in `tests/test_relays.py` |
+| [T924](T924.md) | 3 | fixed | A new file with a replaced image's inode keeps its lease | `test_a_writer_of_a_later_file_with_the_images_inode_keeps_nothing` in `tests/test_image_writers.py` |
+| [T942](T942.md) | 3 | fixed | After `vgcfgrestore`, a LUN that has left its group stays on the list | `test_or_that_a_restore_of_the_metadata_takes_out` in `tests/test_lvm_luns.py` |
+| [T943](T943.md) | 3 | fixed | The manual says that a disk which was repaired in place needs no `--restored` | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
+| [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -767,7 +781,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R320](R320.md) | 4 | fixed | Long after two restores, a new daemon can take both disks for snapshots, and its host is reset | `OldRestores.MakeNoDiskLookUnsharedToANewDaemon` in `tools/sim/stories/old_restores_test.cc` |
 | [R321](R321.md) | 4 | fixed | Over NBD, a host spends a needless round trip before it renews after an outage | `NbdDiskTest.AFirstRequestWaitsForNoProbe`, `NbdDiskTest.AfterErrorsOnlyTheIdleConnectionMustAnswer` in `src/platform/disks/nbd_disk_test.cc` |
 | [R322](R322.md) | 4 | fixed | On arrays that are merely busy, hosts ride out 4 s less while another is down, or after an error | `BusyArrays.LetHostsRideOutACutOrAHangWhileTheThirdIsDown`, `BusyArrays.LetADaemonBeAwayAsLongAfterWriteErrors` in `tools/sim/stories/busy_arrays_test.cc` |
-| [R323](R323.md) | 4 | open | `tenure fence` can go unheard just after the operator's host has lost an array | `UnheardOrders.AreObeyedJustAfterTheirGiverLosesTheQuickestArray` in `tools/sim/open_bugs/unheard_orders_test.cc` |
+| [R323](R323.md) | 4 | fixed | `tenure fence` can go unheard just after the operator's host has lost an array | `UnheardOrders.AreObeyedJustAfterTheirGiverLosesTheQuickestArray` in `tools/sim/stories/unheard_orders_test.cc` |
+| [R340](R340.md) | 4 | fixed | A reset can come before its alert, or with none | `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py` |
+| [R341](R341.md) | 4 | fixed | The fleet keeps a crowded array full just as a late host needs it to renew | `LateReturns.FindRoomOnACrowdedArray` in `tools/sim/stories/late_returns_test.cc` |
+| [R342](R342.md) | 4 | fixed | Pulses stay rare after the arrays have recovered, so hosts ride out 4 s less | `LateReturns.AreInTimeSoonAfterACrowdedSpell` in `tools/sim/stories/late_returns_test.cc` |
+| [R343](R343.md) | 4 | fixed | With an array down, a grant after a second one restarts is a second late half the time | `BlindGrants.ComeAFenceTimeAndADrainAfterARestartWhateverTheDraw` in `tools/sim/stories/blind_grants_test.cc` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
@@ -775,7 +793,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
-| [R601](R601.md) | 4 | open | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/open_bugs/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
+| [R601](R601.md) | 4 | fixed | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
 | [R700](R700.md) | 4 | fixed | Two seconds of write errors on a slow array can reset a host | `LinkTest.AnAbortedReadKeepsItsRoomOnASlowDiskUntilALaterRequestIsAnswered` in `src/protocol/io/link_test.cc` |
 | [R701](R701.md) | 4 | fixed | A call for all or none can go unanswered for over 15 s after its wait | `LateRefusals.ACallForAllOrNoneIsAnsweredThoughItsReceiptsStall` in `tools/sim/stories/late_refusals_test.cc` |
@@ -811,7 +829,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T82](T82.md) | 4 | fixed | After a power loss, a guest's autostart is refused for its own host's last boot | `test_an_autostart_waits_for_the_leases_of_its_hosts_last_boot` in `tests/libvirt/start_stories.py` |
 | [T87](T87.md) | 4 | fixed | With a long `drain`, a bout of write errors resets hosts | `LongDrains.ArraysThatFlapForAsLongAsAStallIsRiddenOutResetNobody`, `LongDrains.NorDoErrorsThatBreakTheConnections`, `LongDrains.AHostRenewsAsUsualAgainOnceTheErrorsAreOver` in `tools/sim/stories/long_drains_test.cc` |
 | [T88](T88.md) | 4 | fixed | On idle arrays of over 10 ms, one hiccup near a death stops the fleet's starts and reports | `Hiccups.NearADeathStopNoWorkOnIdleArrays` in `tools/sim/stories/idle_arrays_test.cc` |
-| [T89](T89.md) | 4 | open | On slow arrays, `status`, `who` and `leader` give no answer | `SlowReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc` |
+| [T89](T89.md) | 4 | open | On slow arrays, `status`, `who` and `leader` give no answer | `SlowestReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slowest_reports_test.cc`; `SlowReports.AreGivenOfALargeTable` in `tools/sim/stories/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc` |
 | [T93](T93.md) | 4 | fixed | One slow array keeps every host from joining for minutes after a power loss | `SlowJoins.TakeFewRoundTripsAfterAPowerLoss`, `SlowJoins.TakeFewRoundTripsBesideBlindPeers`, `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows`, `SlowJoins.LeaveRoomForAHostThatNeedsTheSlowDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [T98](T98.md) | 4 | fixed | With a long `drain`, three write errors leave a host no margin | `LongDrains.LostSlotsLeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc` |
 | [T107](T107.md) | 4 | fixed | The read of a header stops a guest whose qcow2 image is on NBD | `test_a_network_disks_header_is_read_by_qemu_img` in `tests/test_libvirt_data_files.py`; `test_an_nbd_server_that_takes_one_connection_is_named_as_the_cause` in `tests/test_libvirt_data_files.py` |
@@ -830,7 +848,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
-| [T501](T501.md) | 4 | open | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/open_bugs/slow_reports_test.cc` |
+| [T501](T501.md) | 4 | fixed | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/stories/slow_reports_test.cc` |
 | [T600](T600.md) | 4 | fixed | In a cluster with the cache, a lone host's join waits half a fence time for an array that is down | `ForcedWaits.DoNotIncludeALoneJoinersForAnArrayThatIsDown` in `tools/sim/stories/forced_waits_test.cc` |
 | [T602](T602.md) | 4 | fixed | A power cut during a claim makes the next claim lose to nobody | `CutClaims.CostTheNextBootOneFenceTime` in `tools/sim/stories/cut_claims_test.cc` |
 | [T606](T606.md) | 4 | fixed | Readers starve a writer whose host holds 1,024 leases and stands in 64 lines | `FullHosts.StandInLineWhileTheyHaveRoom` in `tools/sim/stories/full_hosts_test.cc` |
@@ -862,9 +880,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T823](T823.md) | 4 | fixed | A reload that names a drive which is not attached yet is refused | `test_a_drive_that_is_not_attached_yet_can_have_any_name` in `tests/test_renamed_images.py` |
 | [T824](T824.md) | 4 | fixed | A writer of another file system's file can keep an image's lease | `test_a_writer_of_another_file_systems_file_keeps_nothing` in `tests/test_image_writers.py` |
 | [T842](T842.md) | 4 | fixed | Reloads are refused for `[image_names]` with no way out but to leave | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
+| [T860](T860.md) | 4 | fixed | A daemon that starts while answers are being lost gets its host reset within the 30 s | `LateReturns.AreInTimeForADaemonThatStartedWhileAnswersWereLost` in `tools/sim/stories/late_returns_test.cc` |
+| [T863](T863.md) | 4 | fixed | Of many hosts that are fenced at once, the last few get no order | `ManyOrders.AreAllGivenAndObeyed` in `tools/sim/stories/order_outcomes_test.cc` |
 | [T885](T885.md) | 4 | fixed | At its limit of places, a user cannot take its own offer back | `test_a_user_at_its_limit_can_take_its_offer_back` in `tests/test_user_limits.py` |
 | [T888](T888.md) | 4 | fixed | A guest that is reverted to a paused state stays marked as changing | `test_the_mark_of_a_revert_goes_though_the_guest_stays_paused` in `tests/test_libvirt_definitions.py` |
 | [T902](T902.md) | 4 | fixed | The replacement of a working array resets a host that can only read another | `NeededDisks.NorUnderOneThatCanOnlyReadAnother` in `tools/sim/stories/needed_disks_test.cc` |
+| [T920](T920.md) | 4 | fixed | A presenter that is cancelled during its grant's search of `/proc` spends the offer | `test_a_grant_looks_at_no_other_processes_descriptors` in `tests/test_image_writers.py` |
+| [T941](T941.md) | 4 | fixed | The replacement of a working array resets a host whose path to another is too slow | `NeededDisks.NorUnderOneWhosePathToAnotherIsTooSlow` in `tools/sim/stories/needed_disks_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -898,7 +920,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [X81](X81.md) | 4 | fixed | Shared groups are not started at boot | `volumes_outlive_the_daemons` in `tools/qemu/lvm.py` |
 | [X92](X92.md) | 4 | fixed | Two seeds reset a host on slow disks needlessly | `LastSlots.AreKeptUntilTheHostNeedsThatDisk` in `tools/sim/stories/last_slots_test.cc`; `LinkTest.GivesTheRoomOfARoundOfProbesToNoOtherWrite` in `src/protocol/io/link_test.cc` |
 | [Y4](Y4.md) | 4 | fixed | A failover took 66 s with one array slow and another down | `ManyWitnesses.DelayNoFailoverIfAnArrayIsLostAfterTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
-| [Z1](Z1.md) | 4 | open | An outage that ends on a crowded array is ridden out for less long | `CrowdedArray.ServesADaemonThatHasBeenAwayFor30SecondsInTime` in `tools/sim/open_bugs/crowded_return_test.cc` |
+| [Z1](Z1.md) | 4 | open | An outage that ends on a crowded array is ridden out for less long | `CrowdedArray.ServesADaemonThatHasBeenAwayFor30SecondsInTime`, `CrowdedArray.CostsNoneOfAStallWhileAnotherIsDown` in `tools/sim/open_bugs/crowded_return_test.cc` |
 | [Z90](Z90.md) | 4 | fixed | One slow read of the pulses starts an inquiry into every host | `PulseCosts.AReadThatTheDisksAnswerSecondsApartStartsNoInquiryIntoEachHost` in `tools/sim/stories/pulse_costs_test.cc` |
 | [Z91](Z91.md) | 4 | fixed | If one disk is 3 s late as a fleet boots, every host audits the disks | `BootingCrowd.JoinsWithNoAuditThoughADiskIsLate` in `tools/sim/stories/boots_test.cc` |
 | [Z92](Z92.md) | 4 | fixed | If one array pauses while the others are busy, every host surveys all pulses | `Laggards.AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy` in `tools/sim/stories/laggards_test.cc` |
