@@ -22,7 +22,7 @@ with an unmapped lease could free it, though it had written nothing. The cluster
 In both tests an array falls silent, and then a command exits with 0. They differ only in what that array has received, which it alone knows. A limit on the wait would bring the late write back.
 
 So the holder's ledger now notes a connection to one of storage's usual TCP ports, and only such a command's image disks drain after its success: `test_a_command_that_has_connected_to_a_storage_port_is_drained`. That covers real arrays' clients in user space.
-The first test's array is behind a Unix socket, which looks like any service's, as in [R100](R100.md).
+The first test's array is behind a Unix socket, which looks like any service's, as in [R100](R100.md). Left to try is to drain after every command whose lease names its image disks.
 
 ## Cost
 

@@ -25,7 +25,7 @@ leases too, and so does one that was writable.
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
-## Why the rest may be forced
+## Left to try
 
 A lazily unmounted file system can be made writable through a descriptor, and for these kinds Linux then shows nothing new. The brief makes that case wait, so the other does too. Only the kernel's own structures differ, and [Tenure's BPF programs may not read those](../record-of-forks.md).
 
