@@ -64,19 +64,23 @@ def take_a_lun_out(machine):
     assert machine.unlock("VGLK") == 0
 
 
-def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines):
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="R541"))])
+def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines, is_listed):
     alpha, beta = machines
     show_luns(alpha)
     lun = lease_of_the_new_lun(alpha)
     set_luns(alpha, "pv1", "pv2")
     alpha.activate("ex")
     alpha.lvmlockd.kill()
-    take_a_lun_out(beta)
+    if is_listed:
+        take_a_lun_out(beta)
     set_luns(alpha, "pv1")
     alpha.restart()
     assert alpha.start() == alpha.adopt(LV, "ex") == 0
     assert alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
-    assert beta.host.gets(lun, wait=PATIENCE)
+    if not beta.host.gets(lun, wait=PATIENCE):
+        pytest.fail("the LUN is still shared")
     assert wholes(alpha)
 
 

@@ -126,10 +126,12 @@ def test_a_maintenance_keeps_what_was_said_of_wwids(cluster):
         assert header(cluster, disk)["allows_no_wwid"] == allowed
 
 
-def test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone(cluster):
+@pytest.mark.parametrize("ran", [False, True])
+def test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone(cluster, ran):
     cluster.format(*QUICK)
     back_up(cluster, 3)
-    leave(*cluster.join("alpha"))
+    if ran:
+        leave(*cluster.join("alpha"))
     maintain(cluster, "--without", "2", *cluster.disks)
     before = header(cluster, cluster.disks[0])["floor"]
     restore(cluster, 3)

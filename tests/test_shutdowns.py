@@ -83,5 +83,5 @@ def test_an_upgrade_restarts_nothing_while_a_stop_waits(tmp_path, package, step,
     done = subprocess.run(["sh", "-c", f". debian/{package}.postinst; {step}"], cwd=ROOT,
                           env={"PATH": path}, capture_output=True, text=True, check=True)
     assert ("try-restart" in done.stdout) != stopping
-    assert ("lvmlockd" in done.stdout + done.stderr) == (package == "tenure-libvirt")
+    assert ("try-restart lvmlockd" in done.stdout) == (package == "tenure-libvirt" and not stopping)
     assert done.stdout.endswith("--lock-start guests\n") == (package == "tenure-libvirt")

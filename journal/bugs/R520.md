@@ -21,6 +21,7 @@ In part. Each pulse now has its wall time. If no host has used the disks for ove
 The generation clock alone gives no such age, as a cold start puts it ahead of the date by a 64th of the revision's age.
 
 A younger backup still reads like a power loss, and so does the rest of [T783](T783.md). The open tests show those. The word is not demanded then: release 0.4.0 documents that a plain maintenance just after a stop keeps the list, and scripts that rely on that would fail with the cluster stopped.
+The brief does not force that. Left to try: always demand the word, at that cost.
 
 ## Cost
 

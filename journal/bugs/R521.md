@@ -19,7 +19,7 @@ They have the same bytes as the new LUNs would after a restore to before their r
 In part. Such a disk is now taken only on evidence. That is its WWID, or else that every repair of its place was at the address and on the device where the daemon had used the old disk. Then no LUN was retired.
 With neither, as after a move or a repair by release 0.4.0, the maintenance is refused, and names `--restored`.
 
-Demanding that word always would break the released runbook's restore of disks that were only blanked, which was [K431](K431.md).
+Demanding that word always would break the released runbook's restore of disks that were only blanked, which was [K431](K431.md). The brief does not forbid that cost, so it is left to try.
 
 The open story replaces each LUN behind an unchanged address and device, and later puts the old one back there. As in [L25](L25.md), every machine then reads just what it would in K431.
 

@@ -21,4 +21,4 @@ Releasing every other share once all LUNs are found would be unsafe: a snapshot 
 
 ## Cost
 
-None. A host of release 0.4.0 writes no list.
+None. What is left is [R541](R541.md).
