@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE
+from small_cluster import PATIENCE, eventually
 from test_users import needs_root, paused
 
 TESTS = Path(__file__).parent
@@ -153,3 +153,24 @@ def test_a_clean_end_frees_the_lease_while_one_array_is_stalled(cluster, hosts, 
     with paused(cluster.servers[cluster.disks[2]]):
         process.stdin.close()
         assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T980")
+def test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports(cluster, hosts):
+    program = ("import socket; address = '127.0.0.1', 7000\n"
+               "listener = socket.create_server(address)\n"
+               "socket.create_connection(address); print(); input()")
+    holder = hosts[0].start_tenure("run", "vm", "--", "unshare", "--net", "sh", "-c",
+                                   'ip link set lo up; exec "$@"', "-", sys.executable, "-uc",
+                                   program)
+    assert holder.stdout.readline()
+
+    def is_draining():
+        return "connected to a storage server" in hosts[0].tenure("who", "vm").stdout
+
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        eventually(lambda: holder.poll() == 0 or is_draining(), 4 * PATIENCE)
+        if is_draining():
+            pytest.fail("the lease waits for an array that its command did not use")
