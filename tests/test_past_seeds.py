@@ -42,7 +42,7 @@ def test_every_request_is_answered_soon_after_its_wait(bin_dir, seed):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="R911: about one draw in 60 is late")
 def test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw(bin_dir):
-    for shift in range(150):
+    for shift in range(1000):
         done = subprocess.run([bin_dir.parent / "tests/mass_restart_test",
                                "--gtest_filter=MassRestarts.OneHostDiesOnOverloadedArrays"],
                               env=os.environ | {"TENURE_SEED_SHIFT": str(shift)},
