@@ -361,7 +361,8 @@ Task<> Membership::keep_renewing(std::function<void(const Renewal&)> on_renewal)
     const auto next = [this] { return date_ + span_choice_.renewal_interval(span_.counted); };
     due = hastened_ ? expiry() : next();
     // The reason for a long interval may end before it does.
-    while (!hastened_ && !must_renew_at_once() && due > scheduler_.now() + timers.renew &&
+    while (!hastened_ && !must_renew_at_once() && names_.wanted == names_.stated &&
+           due > scheduler_.now() + timers.renew &&
            co_await live_until(scheduler_.now() + timers.renew / 2))
       due = std::min(due, std::max(next(), scheduler_.now() + read_back_lead(disks_)));
   }
