@@ -23,7 +23,9 @@ The disks look the same on either side of a grant, so one of the two windows mus
 
 It also failed 2 of about 470 stories. In one, a lease did not move after a release whose answer was lost, since every release must then wait for the will. A lone acquire took 3.17 ms, up from 1.35 ms.
 
-Left to try: grant first, and hold back only the daemon's answer, as for [K356](K356.md). The simulator would have to do the same, or it would no longer show the product's load.
+A second was built and run too: grant first, list at once, and hold back only the daemon's answer, as for [K356](K356.md). Each grant then writes two versions of the will, and each release a third, which busy arrays cannot carry.
+`FairArrays.LetNoOverloadDelayAFailover`, `Crowds.ClearSoonAfterAnOverload` and at least five other stories failed. With one array away, the slowest acquires after an overload took 2.3 s, where 0.1 s is allowed.
+A failover that comes late breaks the brief, and this window does not. Nothing is left to try.
 
 ## Cost
 

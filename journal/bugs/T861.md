@@ -15,7 +15,7 @@ A majority counted as swept once it had been connected for a fence time. But onl
 
 ## Fix
 
-Until some host has been a member for a fence time, a read of the wills needs every disk that this host or a peer uses, unless a sweep has covered that disk since.
+Until some host has been a member for a fence time, a read of the wills needs every disk that this host or a peer uses, unless a sweep has covered that disk since. If no member reaches it, that is [R443](R443.md).
 
 ## Cost
 
