@@ -28,6 +28,7 @@ class Proxy {
   const std::string& socket_path() const { return socket_path_; }
   // For work that has begun, and would do harm if it stopped now: no cordon refuses its holds.
   Proxy admitted() const;
+  bool is_admitted() const { return is_admitted_; }
 
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;

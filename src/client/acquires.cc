@@ -76,7 +76,8 @@ Expected<wire::Id> Acquires::send(std::shared_ptr<const wire::Packed> leases,
                               .together = together,
                               .packed = std::move(leases),
                               .images = open->images,
-                              .guest = guest_};
+                              .guest = guest_,
+                              .is_admitted = is_admitted_};
   const auto handler = [this, id](wire::Reply& reply) { return on_reply(id, reply); };
   return check_count(count)
       .and_then([&] { return conversation_.start(id, request, handler); })

@@ -25,6 +25,8 @@ class Acquires {
                            OnDecisions on_decisions);
   // For every later request: see wire::Acquire::guest.
   void name_guest(std::string lease) { guest_ = std::move(lease); }
+  // The same for wire::Acquire::is_admitted.
+  void set_admitted(bool is_admitted) { is_admitted_ = is_admitted; }
   // A grant's path is looked up again. If a thread is the caller, that falls to it and no other.
   bool has_paths_to_check(wire::Id id) const;
   Result<> check_paths(wire::Id id);
@@ -69,6 +71,7 @@ class Acquires {
   Conversation& conversation_;
   Holdings& holdings_;
   std::string guest_;
+  bool is_admitted_ = false;
   const Lookups& lookups_;
   std::map<wire::Id, std::shared_ptr<Open>> open_;
   std::map<wire::Id, wire::Id> asked_again_;  // The latest ID, by the first.

@@ -7,6 +7,8 @@
 #include <regex>
 
 #include "base/in_quotes.h"
+#include "client/core.h"
+#include "client/shared_connection.h"
 #include "images/storage.h"
 #include "libvirt/arrays.h"
 #include "libvirt/devices.h"
@@ -81,6 +83,10 @@ Expected<> take_as_a_client(std::vector<LeaseRequest> leases, const fs::path& no
   for (LeaseRequest& lease : leases) lease.image = node;  // A link may be gone before the mount is.
   Expected<Client> client = Client::connect(proxy.socket_path());
   if (!client) return tl::make_unexpected(client.error());
+  std::ignore = SharedConnection::of(*client).use(nullptr, [&](SharedConnection::Turn& turn) {
+    turn.core().acquires.set_admitted(proxy.is_admitted());
+    return Expected<>();
+  });
   if (Expected<> shut = shut_gates(gates, proxy); !shut) return shut;
   const auto granted = client->acquire_all(leases, kWaitForStart);
   open_gates(gates, proxy);
@@ -201,7 +207,7 @@ Protection examine(const Pool& pool, const Settings& settings, const std::string
 Protection adopt_pool(const Pool& pool, const Settings& settings, const std::string& socket) {
   if (paths_not_held(pool, settings, socket).empty())
     return judge_rest(pool, Protection::Kind::kProtected);
-  const Result<> held = hold_the_rest(pool, settings, Proxy(getpid(), socket));
+  const Result<> held = hold_the_rest(pool, settings, Proxy(getpid(), socket).admitted());
   if (held) return judge_rest(pool, Protection::Kind::kAdopted);
   // Its start may have been under way.
   if (paths_not_held(pool, settings, socket).empty())
@@ -236,7 +242,8 @@ Protection adopt_mount(const SharedMount& mount, const Libvirtd& libvirtd,
                        const std::string& socket) {
   Protection before = examine(mount, libvirtd, socket);
   if (before.kind != Protection::Kind::kLacking) return before;
-  const Result<> held = hold_until_unmounted(mount, libvirtd.settings(), Proxy(getpid(), socket));
+  const Result<> held =
+      hold_until_unmounted(mount, libvirtd.settings(), Proxy(getpid(), socket).admitted());
   if (held) return {Protection::Kind::kAdopted};
   return {Protection::Kind::kExposed, held.error(),
           "If another host uses the device, unmount it at once, and check its file systems"};

@@ -55,7 +55,8 @@ auto fields(OneOf<Located> auto& v) {
                   at.born, at.file_system, at.error);
 }
 auto fields(OneOf<Acquire> auto& v) {
-  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images, v.guest);
+  return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images, v.guest,
+                  v.is_admitted);
 }
 auto fields(OneOf<Cancel, Confirm, Leave, Restart, AskMetrics> auto& v) { return std::tie(v.id); }
 auto fields(OneOf<Written> auto& v) {
@@ -167,7 +168,7 @@ constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>
 constexpr size_t kOptionalFields<Hello> = 5;
 template <>
-constexpr size_t kOptionalFields<Acquire> = 4;
+constexpr size_t kOptionalFields<Acquire> = 5;
 template <>
 constexpr size_t kOptionalFields<LeaseRequest> = 7;
 template <>

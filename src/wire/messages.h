@@ -51,6 +51,7 @@ struct Acquire {
   std::shared_ptr<const Packed> packed;  // If set, it is sent in the place of `leases`.
   std::vector<Located> images;
   std::string guest;  // The lease, if any, that the client will define before it writes anything.
+  bool is_admitted = false;  // As in Proxy::admitted. It counts only for root.
 
   size_t size() const { return packed ? packed->size() : leases.size(); }
 };

@@ -94,6 +94,14 @@ def test_one_whose_lease_is_held_elsewhere_is_reported_and_gets_it_later(hosts, 
     await_kept(hosts[0])
 
 
+def test_a_cordon_does_not_keep_a_mount_from_its_lease(hosts, sides, volume):
+    assert hosts[1].tenure("cordon", "alpha").returncode == 0
+    run(*volume.mount.split())
+    follow(hosts[0])
+    await_kept(hosts[0])
+    assert not hosts[1].gets(IDENTITY)
+
+
 def test_a_read_only_mount_only_shares_it(hosts, lun, sides, volume):
     run(*volume.mount.split(), "-o", "ro")
     follow(hosts[0])

@@ -246,6 +246,7 @@ class Session {
   bool ended_ = false;  // No request can come.
   bool flushing_ = false;
   std::string guest_;               // As in the last wire::Acquire.
+  bool is_admitted_ = false;        // The same.
   bool has_run_a_command_ = false;  // It cannot speak for what that has left behind.
   std::map<wire::Id, OpenAcquire> acquires_;
   size_t open_leases_ = 0;

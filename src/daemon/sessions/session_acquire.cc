@@ -43,6 +43,7 @@ void Session::handle(wire::Acquire& request) {
 
   peer_->enclose();
   guest_ = peer_->privileged() ? std::move(request.guest) : "";
+  is_admitted_ = peer_->privileged() && request.is_admitted;
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
   const Locations images = locations_in(std::move(request.images));
   if (!request.together) return acquire_each(id, request.leases, images, wait, settled);
@@ -202,6 +203,7 @@ Result<WantedLease> Session::admit(const LeaseRequest& lease, const Location* im
   if (!request) return failure("{}", request.error());
   request->lease = known_as(lease);
   request->user = peer_->user().for_offers();
+  request->is_admitted = is_admitted_;
   request->starts_guest = request->lease == guest_;
   request->takes_back = own_offers(*request).contains(request->lease);
 
