@@ -141,3 +141,7 @@ Three runs of `scripts/bench main power-loss`, with 800 real hosts on a separate
 | `power-loss`, the last of 60,000 grants | 46.77, 47.33 and 46.94 s |
 
 One earlier run of `power-loss`, on the machine that also runs the tests, took 62.3 s and so missed its target of 55 s. That was not traced.
+
+## What the record of forks costs a cold start
+
+`462efb08` and `e4641db3` ran `scripts/bench cold-start` by turns, on that separate machine. The last of 60,000 grants came after 1.12, 0.95 and 1.02 s, and after 0.96, 0.98 and 0.97 s. No host was reset.
