@@ -407,7 +407,11 @@ Task<uint64_t> Pulses::deliver(size_t place, Extent pulse) {
 // have been lost, so the copies close in on the last moment from which one could be in time.
 Time Pulses::resend_at(size_t place) const {
   const Time now = scheduler_.now();
-  return now + std::max(kLeastSilence, (source_.expiry() - disks_[place].latency() - now) / 2);
+  const Link& link = disks_[place];
+  // On a disk that is working off a queue, more copies would only hold up the next pulse.
+  const bool is_at_work = link.last_answer() > now - link.latency();
+  return now + std::max({kLeastSilence, is_at_work ? link.latency() : 0us,
+                         (source_.expiry() - link.latency() - now) / 2});
 }
 
 // On a new connection no pulse goes until the label has been read, and that may be lost just as
