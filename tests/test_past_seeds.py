@@ -31,6 +31,10 @@ def test_the_last_checks_wait_for_a_guest_that_is_about_to_move(bin_dir):
     test_the_seed_passes(bin_dir, 13326)
 
 
+def test_copies_of_a_pulse_leave_room_for_the_next(bin_dir):
+    test_the_seed_passes(bin_dir, 11057)
+
+
 def test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended(bin_dir):
     test_the_seed_passes(bin_dir, 12407)
 

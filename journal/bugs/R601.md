@@ -28,4 +28,4 @@ The last do so for at most 20 s after the verdict or a drain. Without them, an e
 
 On slow disks, a host that takes leases over writes the marks every few seconds.
 
-At 100 hosts and 25 acquires a second, `one-away` under `fair` resets a host on 3 seeds of 30, and on 0 of 30 if lookouts announce as they did. Those runs were not traced, but the same cost of the earlier fix was [O10](O10.md).
+It also brings needless resets to a small, overloaded fleet: [R345](R345.md).

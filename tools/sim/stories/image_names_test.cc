@@ -50,5 +50,15 @@ TEST(ImageNames, MayOnlyGrowWhileTheirHostLives) {
   EXPECT_TRUE(may_use(stage, kHolder, {1, 3}));
 }
 
+// T981. The simulator objects if a host spins.
+TEST(ImageNames, AreStatedBetweenRarePulses) {
+  for (Duration phase = 0s; phase < 5s; phase += 1s) {
+    Stage stage;
+    stage.slow({kA, kB, kC}, {.latency = 300ms}, kForGood);
+    stage.wait(4min + phase);
+    EXPECT_TRUE(may_use(stage, kHolder, {1}));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
