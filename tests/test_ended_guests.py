@@ -59,8 +59,12 @@ def test_it_is_not_lost_while_its_hosts_writes_are_awaited(cluster, tmp_path):
 @needs_root
 def test_nor_while_a_mount_keeps_its_lease(cluster, tmp_path, mount):
     def run(host, definition):
-        done = host.tenure("run", "vm", "--wait", "30", "--definition", definition, "--", *mount)
-        assert done.returncode == 0 and "to be unmounted" in done.stderr
+        guest = host.start_tenure("run", "vm", "--wait", "30", "--definition", definition, "--",
+                                  "sh", "-c", "echo up; cat", mount[-2])
+        assert guest.stdout.readline() == "up\n"
+        subprocess.run(mount, check=True)
+        _, said = guest.communicate(timeout=60)
+        assert guest.returncode == 0 and "to be unmounted" in said
 
     assert lost_after(cluster, tmp_path, run) == ["witness"]
 
@@ -68,7 +72,7 @@ def test_nor_while_a_mount_keeps_its_lease(cluster, tmp_path, mount):
 @needs_root
 def test_and_a_start_that_ends_so_has_failed(cluster, tmp_path, mount):
     start = Start(cluster, tmp_path, script=f"""#!/bin/sh
-        mkdir {tmp_path}/tried && "$1" run vm -- {" ".join(map(str, mount))}
+        mkdir {tmp_path}/tried && "$1" run vm -- sh -c '"$@"; exit' - {" ".join(map(str, mount))}
         exit 1""")
     log = start.folder / "log"
     eventually(lambda: "failed to start" in log.read_text())

@@ -18,8 +18,10 @@ class Misjudged(Exception):
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=Misjudged, reason="T965")
-@pytest.mark.parametrize("shell", [[], ["sh", "-c", '"$@"; exit', "-"]], ids=["mount", "script"])
+@pytest.mark.parametrize("shell", [
+    pytest.param([], id="mount"),
+    pytest.param(["sh", "-c", '"$@"; exit', "-"], id="script",
+                 marks=pytest.mark.xfail(strict=True, raises=Misjudged, reason="T965"))])
 def test_a_mount_that_is_the_guest_is_lost_with_its_host(cluster, tmp_path, mount, shell):
     def run(host, definition):
         done = host.tenure("run", "volume", "--wait", "30", "--definition", definition, "--",

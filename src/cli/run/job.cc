@@ -341,8 +341,11 @@ int carry_out(const std::string& socket, const Job& job) {
   // A leader may well start guests, and its term must not wait for them.
   if (!job.is_election && writes_to_images(job)) guests.await(ending);
   if (ending.left_running) {
-    // A mount that keeps the leases must not pass for a guest that runs.
-    if (ending.left_only_mounts) std::ignore = await_writes(client, job, ending, before);
+    // A mount that keeps the leases must not pass for a guest that runs, unless it is what the
+    // command was for.
+    const bool mount_is_guest = ending.ran_mount && ending.exit_code == 0;
+    if (ending.left_only_mounts && !mount_is_guest)
+      std::ignore = await_writes(client, job, ending, before);
     say("tenured keeps the leases held until then");
     if (!job.offer || ending.exit_code != 0) return ending.exit_code;
     return report(Error{ErrorCode::kTimeout, "no offer is made"});
