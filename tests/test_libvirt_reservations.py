@@ -1,0 +1,147 @@
+"""The leases that a host keeps for a revert or a pause, when something else goes wrong."""
+
+import contextlib
+import os
+import socket
+import socketserver
+import struct
+import subprocess
+import threading
+from types import SimpleNamespace
+
+import msgpack
+import pytest
+from libvirtd_files import Guard, disk, guest_lease
+from sanlock_driver import resource
+from small_cluster import PATIENCE, RawClient, eventually
+from test_libvirt_definitions import vm  # noqa: F401
+from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
+from test_libvirt_images import filer, key, path  # noqa: F401
+from test_libvirt_library import library, library_path  # noqa: F401
+from test_libvirt_writes import begin_revert, snapshot
+from test_lost import lost
+from test_relays import BugShows, open_bug
+from test_restart import crash_and_resume, kill_daemon
+
+# flake8: noqa: F811
+
+RESERVE, UNKNOWN_ACTION = 10, 127
+
+
+@pytest.fixture
+def hosts(cluster):
+    cluster.format("--timers", "fast")
+    return cluster.join("alpha", "beta")
+
+
+@pytest.fixture
+def older_host(hosts):
+    """The first host, behind a relay that makes its daemon take a reservation as 462efb08 does."""
+    class Relay(socketserver.StreamRequestHandler):
+        def pass_replies(self, daemon):
+            with contextlib.suppress(OSError):
+                while replies := daemon.recv(1 << 16):
+                    self.request.sendall(replies)
+
+        def handle(self):
+            with socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(OSError):
+                daemon.connect(str(hosts[0].socket))
+                replies = threading.Thread(target=self.pass_replies, args=[daemon], daemon=True)
+                replies.start()
+                while length := self.rfile.read(4):
+                    body = self.rfile.read(*struct.unpack("<I", length))
+                    frame = length + body
+                    if body[0] == RawClient.REQUESTS.index("for process"):
+                        number, _, pid, action, *rest = msgpack.unpackb(body[1:])
+                        action = UNKNOWN_ACTION if action == RESERVE else action
+                        frame = RawClient.frame("for process", number, os.getpid(), pid, action, *rest)
+                    daemon.sendall(frame)
+                daemon.shutdown(socket.SHUT_RDWR)
+                replies.join()
+
+    address = str(hosts[0].folder / "relay")
+    with socketserver.ThreadingUnixStreamServer(address, Relay) as relay:
+        relay.daemon_threads = True
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        yield SimpleNamespace(cluster=hosts[0].cluster,
+                              environment={**hosts[0].environment, "TENURE_SOCKET": address})
+        relay.shutdown()
+
+
+@pytest.mark.parametrize("kind, runs", [("revert", True), ("revert", False), ("forget", False)])
+def test_a_daemon_that_knows_no_reservations_stops_no_call(filer, older_host, path, kind, runs):
+    (filer.start if runs else filer.define)("vm", disk(path), key("vm"))
+    call = Guard(older_host, kind, "vm", xml=snapshot(disk(path), key("vm"), state="shutoff"))
+    assert call.refusal is None
+    call.end()
+
+
+def expect_kept_from_a_job_on(host, filer, path):
+    old = filer.start("vm", disk(path), key("vm"))
+    waiter = host.start_tenure("run", "guests/vm", "--wait", "600", "--", "true")
+    assert "waiting" in waiter.stderr.readline()
+    begin_revert(filer.host, disk(path))
+    old.process.kill()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        assert waiter.wait(PATIENCE) == 0
+        raise BugShows
+
+
+@open_bug("T960: a kept lease passes to the first privileged request")
+def test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert(hosts, filer, path):
+    expect_kept_from_a_job_on(hosts[0], filer, path)
+
+
+@open_bug("R445: reservations are not in the daemon's notes")
+def test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon(hosts, filer, path):
+    def seen():
+        return hosts[0].status("guests/vm")["leases"][0]
+
+    old = filer.start("vm", disk(path), key("vm"))
+    before = seen()["holder"]["generation"]
+    begin_revert(hosts[0], disk(path))
+    old.process.kill()
+    old.process.wait()
+    eventually(lambda: (now := seen())["state"] == "held" and now["holder"]["generation"] > before)
+    crash_and_resume(hosts[0])
+    rival = hosts[1].start_tenure("run", "guests/vm", "--wait", "600", "--", "true")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        assert rival.wait(PATIENCE) == 0
+        raise BugShows
+
+
+def hold_witness(host, folder):
+    """It is listed when the host dies, whatever else is."""
+    (folder / "witness").write_text("witness")
+    host.hold("witness", "--definition", folder / "witness", "--wait", "30")
+
+
+def lost_after_death(alpha, beta):
+    kill_daemon(alpha)
+    assert beta.start_tenure("lost", "--watch").stdout.readline()
+    return lost(beta)
+
+
+@open_bug("T961: the will keeps the image disks of the guard's request")
+def test_a_guest_that_a_revert_started_is_lost_with_its_image_disks(hosts, filer, path, tmp_path):
+    filer.define("vm", disk(path), key("vm"))
+    call = begin_revert(hosts[0], disk(path))
+    filer.start("vm", disk(path), key("vm"))
+    call.end()
+    hold_witness(hosts[0], tmp_path)
+    assert hosts[0].status("guests/vm")["leases"][0]["image_disks"] == [1]
+    if lost_after_death(*hosts)["guests/vm"]["image_disks"] != [1]:
+        raise BugShows
+
+
+@open_bug("R446: the watcher first gives the offer 12 s to open")
+def test_a_suspend_that_cannot_drain_counts_at_once(cluster, hosts, vm, driver, tmp_path):
+    guest = driver(vm.qemu, resource("vm"))
+    guest.resume()
+    hold_witness(hosts[0], tmp_path)
+    cluster.stop_disk(0)
+    guest.pause()
+    vm.qemu.save("paused")
+    vm.qemu.toggle("park")
+    if lost_after_death(*hosts).get(guest_lease("vm"), {}).get("definition") == "ready":
+        raise BugShows
