@@ -609,6 +609,8 @@ None of these could fail a run. See [K126](bugs/K126.md).
 - The guest of `test_but_not_for_a_guest_that_used_none` now maps its memory, beside a `tenure-ha`. Before, it had the same set-up as `test_free_huge_pages_are_room`, and wanted the opposite.
 - The destination in `test_a_guest_runs_somewhere_after_its_destinations_check_was_too_slow` now has libvirtd's status of a migration, as a real one does. [V34](bugs/V34.md)'s fix goes by that.
 - The set-up of `LateWrites.AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk` waits 10 s more, for the sweep that [T861](bugs/T861.md)'s fix requires before its holder loses a disk.
+- The first steps of that story, and of the test of huge pages, are the expected failures of [R449](bugs/R449.md) and [R447](bugs/R447.md).
+- The tests of [R423](bugs/R423.md) and [R428](bugs/R428.md) were rewritten with their fixes. A second reader found neither looser.
 
 ## Stories that no longer needed their defences
 

@@ -1,0 +1,23 @@
+# R449. After a power loss, a host that loses a disk before the first sweep gets no grant in time
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc`
+- **Found by:** a second reader of the changed tests
+- **Known issue:** Just after the whole fleet has restarted, a host that lacks one disk can have a request fail. Ask again, or with `--wait`.
+
+## How it showed
+
+[T861](T861.md)'s fix broke the first steps of `LateWrites.AnAcknowledgedWriteOfAnyKindIsReplayedOnOneDisk`.
+
+## Cause
+
+Until the first sweep, a read of the wills needs every disk that a peer uses.
+
+## Fix
+
+None was built. Dropping that wait brings T861 back, which is worse.
+
+## Cost
+
+None.
