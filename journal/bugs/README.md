@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-844 fixed, 88 open, 15 no fix possible.
+847 fixed, 102 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -316,6 +316,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T903](T903.md) | 2 | fixed | An upgrade leaves `lvmlockd` on the old library | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T906](T906.md) | 2 | fixed | A mount on a cordoned host never gets its lease | `test_a_cordon_does_not_keep_a_mount_from_its_lease` in `tests/alone/test_shared_mounts.py` |
 | [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
+| [T963](T963.md) | 2 | open | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -522,6 +523,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
 | [R440](R440.md) | 3 | open | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
+| [R444](R444.md) | 3 | open | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
+| [R445](R445.md) | 3 | open | A revert lets its guest's leases go if the daemon restarts, or if the disks have no wills | `test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon` in `tests/test_libvirt_reservations.py` |
+| [R446](R446.md) | 3 | open | A guest that is suspended while its image disk is away is restarted if its host dies within 12 s | `test_a_suspend_that_cannot_drain_counts_at_once` in `tests/test_libvirt_reservations.py` |
+| [R447](R447.md) | 3 | open | Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running | `test_huge_pages_are_no_room_for_an_unseen_guest_that_used_none` in `tests/test_rescue_remainders.py` |
+| [R448](R448.md) | 3 | open | While a 0.4.0 daemon is a member, a guest whose host dies at a migration's switch is not listed | `OlderPeers.LeaveAMigratingGuestListed` in `tools/sim/open_bugs/older_peers_test.cc` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
 | [R824](R824.md) | 3 | open | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py` |
@@ -639,7 +645,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T942](T942.md) | 3 | fixed | After `vgcfgrestore`, a LUN that has left its group stays on the list | `test_or_that_a_restore_of_the_metadata_takes_out` in `tests/test_lvm_luns.py` |
 | [T943](T943.md) | 3 | fixed | The manual says that a disk which was repaired in place needs no `--restored` | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
 | [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
+| [T960](T960.md) | 3 | open | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert` in `tests/test_libvirt_reservations.py` |
+| [T961](T961.md) | 3 | open | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py` |
+| [T962](T962.md) | 3 | open | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
+| [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py` |
+| [T965](T965.md) | 3 | open | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
+| [T966](T966.md) | 3 | open | A rescued libvirt guest that is destroyed while the daemon is away keeps its lease | `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease` in `tests/test_rescue_remainders.py` |
 | [T980](T980.md) | 3 | open | While an array is down, a command that used any service on a storage port keeps its lease | `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py` |
+| [T981](T981.md) | 3 | fixed | On slow disks, a host's first named image makes its daemon spin | `ImageNames.AreStatedBetweenRarePulses` in `tools/sim/stories/image_names_test.cc` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -789,12 +802,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R341](R341.md) | 4 | fixed | The fleet keeps a crowded array full just as a late host needs it to renew | `LateReturns.FindRoomOnACrowdedArray` in `tools/sim/stories/late_returns_test.cc` |
 | [R342](R342.md) | 4 | fixed | Pulses stay rare after the arrays have recovered, so hosts ride out 4 s less | `LateReturns.AreInTimeSoonAfterACrowdedSpell` in `tools/sim/stories/late_returns_test.cc` |
 | [R343](R343.md) | 4 | fixed | With an array down, a grant after a second one restarts is a second late half the time | `BlindGrants.ComeAFenceTimeAndADrainAfterARestartWhateverTheDraw` in `tools/sim/stories/blind_grants_test.cc` |
+| [R344](R344.md) | 4 | fixed | Copies of a pulse fill a host's share of a narrow array | `test_copies_of_a_pulse_leave_room_for_the_next` in `tests/test_past_seeds.py` |
+| [R345](R345.md) | 4 | open | In a small, overloaded fleet with an array away, a host can be reset after a takeover | `test_no_host_is_reset_when_the_fleet_stops_giving_way` in `tests/slow/test_ended_takeovers.py` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
 | [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
+| [R449](R449.md) | 4 | open | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc` |
 | [R541](R541.md) | 4 | open | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R601](R601.md) | 4 | fixed | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
@@ -890,6 +906,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T888](T888.md) | 4 | fixed | A guest that is reverted to a paused state stays marked as changing | `test_the_mark_of_a_revert_goes_though_the_guest_stays_paused` in `tests/test_libvirt_definitions.py` |
 | [T902](T902.md) | 4 | fixed | The replacement of a working array resets a host that can only read another | `NeededDisks.NorUnderOneThatCanOnlyReadAnother` in `tools/sim/stories/needed_disks_test.cc` |
 | [T920](T920.md) | 4 | fixed | A presenter that is cancelled during its grant's search of `/proc` spends the offer | `test_a_grant_looks_at_no_other_processes_descriptors` in `tests/test_image_writers.py` |
+| [T925](T925.md) | 4 | open | A `tenure run` that leaves a mount does not exit while its daemon is away | `test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away` in `tests/test_unreported_ends.py` |
 | [T941](T941.md) | 4 | fixed | The replacement of a working array resets a host whose path to another is too slow | `NeededDisks.NorUnderOneWhosePathToAnotherIsTooSlow` in `tools/sim/stories/needed_disks_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
