@@ -15,7 +15,8 @@ def test_a_cluster_grows_past_its_format_while_a_lease_is_held(cluster):
     # The spare IDs' areas and wills would be 36 GiB.
     assert files[0].stat().st_blocks * 512 < 300 << 20
 
-    first = cluster.join("alpha", "beta", "gamma")
+    # One at a time: two claims of one ID can both lose, which wastes it for a fence time.
+    first = [cluster.join(name)[0] for name in ("alpha", "beta", "gamma")]
     holder = first[0].hold("vm")
     assert sorted(host.status()["host_id"] for host in first) == [1, 2, 3]
 
