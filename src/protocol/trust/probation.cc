@@ -183,7 +183,8 @@ Task<> Probation::serve() {
   Tasks finding_out;
   if (is_open_) {
     if (since_ == kNever) since_ = last_connected(disks_.all());
-    saw_a_sign_ = saw_a_sign_ || disks_.have_forgotten_a_span();
+    recalls_a_longer_span_ = recalls_a_longer_span_ || disks_.have_forgotten_a_span();
+    saw_a_sign_ = saw_a_sign_ || recalls_a_longer_span_;
     on_change();
     list_the_shown();
     pioneer_ = roster_.board().marks().pioneer;
@@ -193,6 +194,7 @@ Task<> Probation::serve() {
     return !is_open_ && (roster_.hidden().lost_claims().undrained & ~disks_.waived()).none();
   };
   if (!needs_no_word()) co_await unless(disks_.changed(), needs_no_word, listen_for_a_voter());
+  recalls_a_longer_span_ = false;
 }
 
 // It goes on after the probation, since a peer may drain a disk that this host cannot reach.
@@ -234,6 +236,8 @@ Task<> Probation::ask_stranded_peers() {
 }
 
 void Probation::take_word(DiskSet owed) {
+  // That peer may have waited only as long as the disks told it to, and then drained too soon.
+  if (recalls_a_longer_span_ && scheduler_.defends("no-word-on-a-forgotten-span")) return;
   HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
   if (!is_served() && scheduler_.defends("a-voter-passes-on-its-drains"))
     lost = {scheduler_.now(), disks_.all()};

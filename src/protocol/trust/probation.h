@@ -21,7 +21,8 @@ namespace tenure {
 // Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
 // audits and vouchers say. The first of these ends it:
 //
-// - A peer that votes has renewed twice, or peers that cannot renew vouch for most disks.
+// - A peer that votes has renewed twice, or peers that cannot renew vouch for most disks. That will
+//   not do if the disks lacked those timers.
 // - Every host is accounted for: it has checked in, left, or been found dead. That will not do if
 //   the copies may lack whole hosts, as a newcomer's may, unless it has the head start.
 // - A fence time has passed, so each host has renewed or has been reset.
@@ -119,6 +120,7 @@ class Probation {
 
   // The roster has them, but a majority of the disks may not.
   bool has_every_record_ = false;
+  bool recalls_a_longer_span_ = false;  // Than the disks showed as this host started.
   std::array<Time, kMaxDisks> returns_seen_;
   bool has_a_new_return_ = false;
   DiskSet caught_before_;
