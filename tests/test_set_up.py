@@ -2,10 +2,12 @@
 
 import contextlib
 import socket
+import subprocess
 import threading
 
 import pytest
 from small_cluster import PATIENCE, Host, eventually
+from test_users import needs_root
 
 
 class Interpreter:
@@ -80,3 +82,34 @@ def test_unless_the_cluster_allows_them(cluster):
     eventually(lambda: host.event("voting"))
     host.hold("vm")
     assert host.tenure("restart").returncode == 0
+
+
+# Hiding BTF would not do: the record is the whole kernel's, so the daemon would find another's.
+WITHOUT_BPF = ["strace", "-fo", "/dev/null", "--trace=bpf", "--inject=bpf:error=ENOSYS"]
+
+
+@needs_root
+def test_a_host_with_a_real_watchdog_does_not_join_with_no_record_of_forks(cluster):
+    cluster.format("--allow-no-wwid")
+    host = Host(cluster, "alpha")
+    Interpreter(host).answer = b"ok 1\n"
+    before = cluster.contents()
+    assert host.start_daemon(under=[*WITHOUT_BPF, "-D"]).wait(PATIENCE) == 1
+    assert "refusing to join" in host.log() and "forks cannot be recorded" in host.log()
+    assert cluster.contents() == before and host.device_state.read_text() == "inactive\n"
+
+
+@needs_root
+def test_nor_is_its_daemon_replaced_by_such_a_one(cluster):
+    """R140. The running daemon stands for one of 0.4.0, which needed no record."""
+    cluster.format("--allow-no-wwid")
+    host = Host(cluster, "alpha")
+    Interpreter(host).answer = b"ok 1\n"
+    host.start_daemon()
+    host.await_event()
+    host.hold("vm", "--wait", str(PATIENCE))
+    tracer = cluster.start(*WITHOUT_BPF, "-p", host.daemon.pid, stderr=subprocess.PIPE)
+    assert any("attached" in line for line in tracer.stderr)
+    refused = host.tenure("restart")
+    assert refused.returncode != 0 and "forks cannot be recorded" in refused.stderr
+    assert not host.gets("vm")

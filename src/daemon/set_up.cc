@@ -11,15 +11,6 @@
 namespace tenure {
 namespace {
 
-Result<> check_forks_are_recorded() {
-  const auto record = fork_programs::find_or_start();
-  if (record) return {};
-  return failure(
-      "a holder's descendants could be lost, as forks cannot be recorded: {}. That needs root, and "
-      "a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF",
-      record.error());
-}
-
 Result<> check_systemd() {
   const Systemd systemd{"/", shell_output};
   if (!systemd.runs()) return {};
@@ -36,6 +27,18 @@ Result<> check_nfs(bool resumes) {
 }
 
 }  // namespace
+
+Result<> check_forks_are_recorded() {
+  // An older kernel can keep the record, but cannot tag a holder. An empty entry changes nothing.
+  const Result<> works = fork_programs::find_or_start().and_then([](const auto& record) {
+    return fork_programs::Spreader().spread(record, getpid(), {.has_forked = 0});
+  });
+  if (works) return {};
+  return failure(
+      "a holder's descendants could be lost, as forks cannot be recorded: {}. That needs root, and "
+      "a kernel with CONFIG_BPF_EVENTS and CONFIG_DEBUG_INFO_BTF",
+      works.error());
+}
 
 Result<> check_set_up(FeederClient& feeder, bool resumes) {
   const Result<bool> real = feeder.check_set_up();

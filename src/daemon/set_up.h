@@ -10,4 +10,7 @@ namespace tenure {
 // A daemon that `resumes` has a renewal to make, so it waits for neither systemd nor a server.
 Result<> check_set_up(FeederClient& feeder, bool resumes);
 
+// One of those checks, which only a daemon that does not resume makes.
+Result<> check_forks_are_recorded();
+
 }  // namespace tenure

@@ -13,6 +13,7 @@
 
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/moves.h"
+#include "daemon/set_up.h"
 #include "images/renames.h"
 #include "platform/disks/disk_list.h"
 #include "platform/file_descriptor.h"
@@ -147,6 +148,11 @@ Result<> check_no_unseen_edit(const Candidate& own) {
       own.settings_file);
 }
 
+// Only a daemon with a real watchdog demands identities.
+Result<> check_holders_can_be_followed() {
+  return std::getenv(kIdentitiesVariable) != nullptr ? check_forks_are_recorded() : Result<>();
+}
+
 }  // namespace
 
 void Heritage::take_from(const Vitals& vitals) {
@@ -209,6 +215,7 @@ bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& 
   const Result<std::string> fit =
       check_host_name(own.host_name)
           .and_then([&] { return check_no_unseen_edit(own); })
+          .and_then(check_holders_can_be_followed)
           .and_then([&] {
             return check_no_renames(names_in_use(own.heritage.socket), own.image_names,
                                     system_root());
