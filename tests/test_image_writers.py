@@ -98,7 +98,8 @@ def test_so_does_a_container_that_has_it_under_another_name(cluster, hosts, pool
 
 
 @needs_root
-def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster):
+@pytest.mark.parametrize("is_older", [False, True])
+def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster, is_older):
     (backing := cluster.folder / "lun").write_bytes(bytes(1 << 20))
     device = subprocess.check_output(["losetup", "--find", "--show", backing], text=True).strip()
     try:
@@ -107,9 +108,14 @@ def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster):
         host = Host(cluster, "alpha")
         host.start_daemon("--config", settings)
         host.await_event()
+        code = OPEN.replace("print", f"import os; os.setuid({ALICE}); print")
+        if is_older:
+            worker = start_worker(cluster, device, code=WHEN_ASKED.replace(OPEN, code))
         holder = host.hold("--image", device)
-        worker = start_worker(cluster, device, code=OPEN.replace(
-            "print", f"import os; os.setuid({ALICE}); print"))
+        if is_older:
+            ask(worker)
+        else:
+            worker = start_worker(cluster, device, code=code)
         kill(holder)
         check_kept_until(worker.kill, [host, host], device)
     finally:
@@ -130,7 +136,7 @@ def expect_kept_after_a_death(hosts, image):
         raise TwoWriters
 
 
-@open_bug("R100: an older process is not counted")
+@needs_root
 def test_and_an_older_service_that_opens_it_when_asked(cluster, hosts, pool):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
     holder = hosts[0].hold("--image", pool / "old")
@@ -138,6 +144,44 @@ def test_and_an_older_service_that_opens_it_when_asked(cluster, hosts, pool):
     assert service.stdout.readline()
     kill(holder)
     expect_kept_after_a_death(hosts, pool / "old")
+
+
+def ask(service):
+    print(file=service.stdin, flush=True)
+    assert service.stdout.readline()
+
+
+@needs_root
+def test_even_after_a_command_that_succeeded_and_many_other_opens(cluster, hosts, pool):
+    service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
+    start_worker(cluster, pool / "old")
+    holder = hosts[0].hold("--image", pool / "current")
+    ask(service)
+    subprocess.check_call(["sh", "-c", 'for n in $(seq 600); do (: <"$0"); done', pool / "old"])
+    holder.stdin.close()
+    assert holder.wait(PATIENCE) == 0
+    check_kept_until(service.kill, hosts, pool / "old")
+
+
+@needs_root
+@open_bug("R160: the record of opens ends with its daemon")
+def test_even_after_a_restart(cluster, hosts, pool):
+    service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
+    holder = hosts[0].hold("--image", pool / "old")
+    assert hosts[0].tenure("restart").returncode == 0
+    ask(service)
+    kill(holder)
+    expect_kept_after_a_death(hosts, pool / "old")
+
+
+def test_but_not_after_a_block_that_ends_well_nor_under_a_later_grant(cluster, hosts, pool, python):
+    hosts[0].hold("--image", pool / "new")
+    worker = start_worker(cluster, pool / "old", code=WHEN_ASKED)
+    holder = start_holder(python, hosts[0], pool / "old", "with lease: os.system('true')")
+    ask(worker)
+    ask(holder)
+    kill(hosts[0].hold("--image", pool / "old", "--wait", str(PATIENCE)))
+    assert is_free(hosts[1], pool / "old")
 
 
 @needs_cgroups
@@ -238,7 +282,7 @@ def test_a_restart_forgets_no_command(cluster, hosts, pool):
     check_kept_until(worker.kill, hosts, image)
 
 
-@open_bug("T921: an older process is not counted")
+@needs_root
 def test_a_take_back_forgets_no_service(cluster, hosts, pool, python):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
     holder = start_holder(python, hosts[0], pool / "old", "lease.offer(); lease.take_back(wait=30)")

@@ -1,10 +1,9 @@
 # T921. After a take-back, an older service does not keep the image
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
 - **Test:** `test_a_take_back_forgets_no_service` in `tests/test_image_writers.py`
 - **Found by:** a tester of the holders' fixes, who wrote none of the code
-- **Known issue:** A service that is older than the grant does not keep a dead holder's image after a take-back, nor without one. Let it take the lease itself, or hand it the socket.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ It was a hole in [R100](R100.md)'s search at the grant: the take-back noted afre
 
 ## Fix
 
-A daemon whose offers kept that note passed the test. But the search is undone, so this is now a case of R100.
+That search is undone. Linux now [tells the daemon of each open](R100.md) from the grant on, and an offer and its take-back carry that record along. [R160](R160.md) has the cases with no record.
 
 ## Cost
 
-None.
+That of R100.

@@ -1,7 +1,7 @@
 #pragma once
 
 // Where a path leads. The process that names an image finds that out, with its own rights and in
-// its own mount namespace. So the daemon follows no client's path: it could show a user what the
+// its own mount namespace. So the daemon follows no user's path: it could show a user what the
 // user may not see, or hang on a file server.
 
 #include <sys/stat.h>

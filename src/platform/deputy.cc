@@ -26,7 +26,7 @@ namespace {
 // Plain arrays, since a sanitizer's build of std::array would not be fit for the deputy.
 struct Call {
   long number;
-  long arguments[3];
+  long arguments[4];
   aio_context_t context;  // If it is set, the call is a pwrite that goes through it.
 };
 
@@ -41,8 +41,8 @@ struct Files {
 static_assert(offsetof(Files, file) == CMSG_LEN(0) && sizeof(Files) == CMSG_LEN(2 * sizeof(int)));
 
 [[clang::disable_sanitizer_instrumentation]] long plain_call(const Call& call, int file) {
-  const long result =
-      syscall(call.number, file, call.arguments[0], call.arguments[1], call.arguments[2]);
+  const long result = syscall(call.number, file, call.arguments[0], call.arguments[1],
+                              call.arguments[2], call.arguments[3]);
   return result < 0 ? -errno : result;
 }
 
@@ -179,9 +179,9 @@ long as_from_syscall(std::optional<long> result) {
 
 }  // namespace
 
-long call_by_deputy(long number, int file, std::array<long, 3> arguments) {
+long call_by_deputy(long number, int file, std::array<long, 4> arguments) {
   return as_from_syscall(
-      ask_deputy({number, {arguments[0], arguments[1], arguments[2]}}, file, file));
+      ask_deputy({number, {arguments[0], arguments[1], arguments[2], arguments[3]}}, file, file));
 }
 
 long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token,

@@ -15,7 +15,7 @@ namespace tenure {
 // Does syscall(number, file, arguments...). The thread must block all signals.
 //
 // If the machine has no room for another process, the thread makes the call itself.
-long call_by_deputy(long number, int file, std::array<long, 3> arguments);
+long call_by_deputy(long number, int file, std::array<long, 4> arguments);
 
 // Whether a kill can end a pwrite's wait while the write goes on, as it can on NFS.
 enum class WriteWait : uint8_t { kUnkillable, kKillable };

@@ -86,7 +86,7 @@ void inspect(pid_t pid, std::vector<Search>& searches) {
   for (Search& search : searches) {
     if (!search.is_open() || pid == search.query.holder) continue;
     if (!birth) birth = {procfs::started(pid).value_or(0), pid};
-    if (!search.query.granted.is_before(*birth)) continue;
+    if (!search.query.granted.is_before(*birth) && !search.query.openers.include(pid)) continue;
     if (!images) images = images_of(pid);
     if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
         !is_beside_another_client(pid, search.query.mark))
@@ -125,7 +125,7 @@ ImageWriters::File ImageWriters::File::at(const Location& location) {
 }
 
 void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) {
-  next_.push_back({query, std::move(owner), std::move(report)});
+  next_.push_back({std::move(query), std::move(owner), std::move(report)});
   if (running_.empty()) next_search_.set(kLongAgo);
 }
 

@@ -3,14 +3,15 @@
 // Finds the processes that may write for a holder although nothing links them to it: a service's
 // worker, or a descendant that a login has taken away. Only a lease that names its image shows any.
 //
-// Such a *writer* began after the grant, and has the image open or mapped for writing. An older
-// process may keep it open for good. One that has another client in its session or among its
-// descendants may be waiting for the lease.
+// Such a *writer* has the image open or mapped for writing, and began or has opened it after the
+// grant. Any other may keep it open for good. One that has another client in its session or among
+// its descendants may be waiting for the lease.
 
 #include <functional>
 #include <optional>
 #include <vector>
 
+#include "daemon/holders/image_opens.h"
 #include "daemon/holders/offspring.h"
 #include "images/location.h"
 #include "platform/event_loop.h"
@@ -35,6 +36,7 @@ class ImageWriters {
     BlockDevice device;
     File file;
     Birth granted;
+    ImageOpens::Openers openers;
     pid_t holder = 0;
     std::optional<wire::Mark> mark;  // The holder's.
   };

@@ -123,7 +123,7 @@ void Session::on_holder_gone() {
   for (const auto& [lease, grant] : held_) {
     if (grant.claim) {
       after_other_writers(
-          lease, grant, [] {},
+          lease, grant, ImageWrites::kAborted, [] {},
           [this, which = Numbered(lease, grant.number)] {
             if (const auto held = find_grant(which.first, which.second); held != held_.end())
               abandon_when_unmounted(held->first, held->second);

@@ -65,6 +65,7 @@ class Session {
     std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
     std::vector<std::string> presented;         // See LostCalls::is_relisting.
     Birth granted;                              // No later than any grant in `unsent`.
+    std::vector<ImageOpens::Watch> opens;       // Its grants' that may not be ready.
   };
   struct Grant {
     Generation generation = 0;
@@ -78,6 +79,7 @@ class Session {
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
+    ImageOpens::Watch opens;  // Of that image. It may be null.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
@@ -101,7 +103,8 @@ class Session {
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
-    Birth granted;  // As in the grant that was offered.
+    Birth granted;            // As in the grant that was offered.
+    ImageOpens::Watch opens;  // The same.
   };
 
   bool may_release() const;
@@ -207,7 +210,7 @@ class Session {
                            const EndGrant& end, const std::function<void()>& done);
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);
-  void after_other_writers(const std::string& lease, const Grant& grant,
+  void after_other_writers(const std::string& lease, const Grant& grant, ImageWrites writes,
                            const std::function<void()>& found, const std::function<void()>& ended);
   void end_after_writers(const std::string& lease, Grant& grant,
                          const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
@@ -224,6 +227,8 @@ class Session {
   static bool reads_any_device(const Grant& grant);
   void note_takers(Taker taker);
   void prepare_decisions(wire::Id id);
+  void send_once_watched(wire::Id id, size_t count);
+  Task<> look_again_at_watches(wire::Id id, size_t count);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);

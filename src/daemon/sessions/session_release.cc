@@ -128,7 +128,7 @@ void Session::offer_now(const std::string& lease, const Grant& grant, wire::Done
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
   }
-  offered_[lease] = {*offered, grant.shared, grant.offspring.granted};
+  offered_[lease] = {*offered, grant.shared, grant.offspring.granted, grant.opens};
   note_offer(lease);
   check_offer(lease, reply);
 }

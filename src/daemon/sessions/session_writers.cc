@@ -21,7 +21,7 @@ Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
 }
 
 // `found` runs, once, if there is a writer to wait for. `ended` may run at once.
-void Session::after_other_writers(const std::string& lease, const Grant& grant,
+void Session::after_other_writers(const std::string& lease, const Grant& grant, ImageWrites writes,
                                   const std::function<void()>& found,
                                   const std::function<void()>& ended) {
   if (grant.is_vouched_for || !grant.writes_one_image()) return ended();
@@ -36,8 +36,11 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
     host_.notebook().commit();
     found();
   };
-  peer_->await_image_writers({grant.image, grant.file, grant.offspring.granted}, lifetime_.watch(),
-                             report);
+  ImageWriters::Query query{grant.image, grant.file, grant.offspring.granted};
+  // A program that ends well speaks for its older workers, which may keep the image open.
+  if (writes == ImageWrites::kAborted || has_run_a_command_)
+    query.openers = peer_->openers_in(grant.opens);
+  peer_->await_image_writers(std::move(query), lifetime_.watch(), report);
 }
 
 // They may run for days, so the client has its answer as soon as one is found. Nobody has then
@@ -61,7 +64,7 @@ void Session::end_after_writers(const std::string& lease, Grant& grant,
     }
     done();
   };
-  after_other_writers(lease, grant, found, [=, this, number = grant.number] {
+  after_other_writers(lease, grant, writes, found, [=, this, number = grant.number] {
     const std::function<void()> rest = *outlived ? [] {} : done;
     const auto held = find_grant(lease, number);
     if (held == held_.end()) return rest();

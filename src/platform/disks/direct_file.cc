@@ -119,8 +119,8 @@ Result<DirectFile> DirectFile::open(const std::string& path, const DiskOptions& 
 }
 
 IoResult DirectFile::read(uint64_t offset, std::span<uint8_t> into) const {
-  const std::array arguments{reinterpret_cast<long>(into.data()), std::ssize(into),
-                             static_cast<long>(offset)};
+  const std::array<long, 4> arguments{reinterpret_cast<long>(into.data()), std::ssize(into),
+                                      static_cast<long>(offset)};
   return transfer(false, into.size(), [&] {
     return token_ ? call_by_deputy(SYS_pread64, file_.get(), arguments)
                   : pread(file_.get(), into.data(), into.size(), offset);
