@@ -1,10 +1,9 @@
 # T963. A lost guest can get a snapshot between two failing rescues, and come back on its base
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** While a lost guest's starts keep failing, a snapshot of it can get through, and the guest later overwrites the base. Stop `tenure-ha` on every host before you change such a guest.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ The guard reads the list, passes through the guest's lease, and reads the list a
 
 ## Fix
 
-None was built. Read the list while the guard shares the lease.
+The guard's last read of the list is made while it shares the guest's lease, which no rescue can then have.
 
 ## Cost
 
-None.
+One more share for each change to the snapshots of a guest that is shut off.

@@ -92,6 +92,18 @@ Result<> check_not_lost(const GuestStatus& guest) {
       lost->leases.front().host_name, guest_lease(guest));
 }
 
+// A rescue hides a guest from the list. None can be open while this shares the guest's lease.
+Result<> check_not_lost_or_rescued(const GuestStatus& guest) {
+  if (guest.uuid.empty()) return {};
+  LeaseRequest share{.name = guest_lease(guest), .image_disks = ImageDisks::none()};
+  share.shared = true;
+  return hold_here({share}).and_then([&] {
+    Result<> unlisted = check_not_lost(guest);
+    (void)Proxy(getpid()).release({share.name});
+    return unlisted;
+  });
+}
+
 }  // namespace
 
 // An image's other sharers have one of its marks.
@@ -162,11 +174,11 @@ Result<> check_runs_nowhere(const std::string& guest) {
         "nothing shows whether the guest runs on another host. Give it a <lease>, or make its "
         "volume a <disk type='block'>, with the path that virsh vol-path shows");
   }
-  // A rescue hides it from the list, but has its lease.
+  // The first look leaves a lost guest's leases to its rescuers.
   return check_not_lost(defined)
       .and_then([&] { return leases_of(defined, settings); })
       .and_then(check_unwritten)
-      .and_then([&] { return check_not_lost(defined); });
+      .and_then([&] { return check_not_lost_or_rescued(defined); });
 }
 
 Result<> hold_for_new_part(const std::vector<std::string>& devices) {
