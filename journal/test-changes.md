@@ -612,6 +612,11 @@ None of these could fail a run. See [K126](bugs/K126.md).
 - The first steps of that story, and of the test of huge pages, are the expected failures of [R449](bugs/R449.md) and [R447](bugs/R447.md).
 - The tests of [R423](bugs/R423.md) and [R428](bugs/R428.md) were rewritten with their fixes. A second reader found neither looser.
 
+## Rescues and reservations
+
+- [T963](bugs/T963.md)'s relay starts no rescue while the guest's lease is shared, since that could only time out. It now demands the refusal that names the loss.
+- [T966](bugs/T966.md)'s test no longer skips a run that misses its race: the lease must come free either way. A second test shows the bug with no race.
+
 ## Stories that no longer needed their defences
 
 These are for [K125](bugs/K125.md). Each keeps all of its steps and checks.

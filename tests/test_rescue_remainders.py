@@ -1,4 +1,4 @@
-"""Open bugs that the fixes of rescues have left."""
+"""What the first fixes of rescues left over."""
 
 import contextlib
 import copy
@@ -65,16 +65,21 @@ def relay(listener, path, before_request):
             threading.Thread(target=serve, args=listener.accept()[:1], daemon=True).start()
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="T963")
+def is_free(host):
+    return host.status(LEASE)["leases"][0]["state"] == "free"
+
+
 def test_a_lost_guest_gets_no_snapshot_between_two_rescues(cluster, python, tmp_path, library_path):
     def rescue_only_during_lists(request):
         if request == LostClient.REQUESTS.index("lost"):
+            if host.status(LEASE)["leases"][0]["readers"]:
+                return  # No rescue can be won now.
             script = "print(client.rescue(client.lost()[0], wait=30)); input()"
             rescuers.append(python(host, script))
             assert rescuers[0].stdout.readline()
         elif rescuers:
             rescuers.pop().kill()
-            eventually(lambda: lost(host) and host.status(LEASE)["leases"][0]["state"] == "free")
+            eventually(lambda: lost(host) and is_free(host))
 
     host, rescuers = lose(cluster, tmp_path, LEASE), []
     Libvirtd(host, library_path).define("vm")
@@ -88,32 +93,43 @@ def test_a_lost_guest_gets_no_snapshot_between_two_rescues(cluster, python, tmp_
     for rescuer in rescuers:
         rescuer.kill()
     assert eventually(lambda: lost(host))[LEASE]["definition"] == "ready"
-    assert refusal is None or "lost" in refusal or "in use" in refusal, refusal
-    if refusal is None:
-        raise Shown
+    assert "was lost" in (refusal or "")
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="T966")
-def test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease(cluster, tmp_path,
-                                                                     library_path):
-    start = Start(cluster, tmp_path, LEASE, START.replace("[ -e go ]", "[ -e up ] && exit"))
-    host, log = start.host, tmp_path / "log"
+@pytest.fixture
+def start(cluster, tmp_path):
+    return Start(cluster, tmp_path, LEASE, START.replace("[ -e go ]", "[ -e up ] && exit"))
+
+
+def test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease(start, library_path):
+    host, log = start.host, start.folder / "log"
     qemu = Libvirtd(host, library_path).start("vm").process
     host.daemon.kill()
     host.daemon.wait()
     start.succeed()
     restarted = time.monotonic()
     host.start_daemon()
-    # The new daemon holds a request to settle for 2 s, and nothing shows that one has come.
+    # This aims at the 2 s for which a new daemon holds a request to settle. A miss must pass too.
     time.sleep(max(0, restarted + 1.5 - time.monotonic()))
     qemu.kill()
-    qemu.wait()
-    is_late = time.monotonic() > restarted + 1.6
     eventually(lambda: "failed to start" in log.read_text() or "started " in log.read_text())
-    if is_late or "failed to start" in log.read_text():
-        pytest.skip("the machine was too slow to end QEMU during the request")
-    deadline = time.monotonic() + 8
-    while host.status(LEASE)["leases"][0]["state"] != "free":
-        if time.monotonic() > deadline:
-            raise Shown
-        time.sleep(0.5)
+    eventually(lambda: is_free(host))
+
+
+def test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end(start, library_path):
+    def open_rescue():
+        with contextlib.closing(LostClient(start.host.socket)) as client:
+            [(_, generation, is_taken, *_)] = client.ask_about(client.LIST_RESCUES)[4]
+        return generation, is_taken
+
+    libvirtd = Libvirtd(start.host, library_path)
+    generation, _ = open_rescue()
+    rescue = f"<rescue xmlns='urn:tenure:rescue:1' generation='{generation}'/>"
+    qemu = libvirtd.start("vm", f"<metadata>{rescue}</metadata>")
+    assert libvirtd.hook("vm", "started").returncode == 0
+    qemu.process.kill()
+    eventually(lambda: open_rescue() == (generation, False))
+    assert libvirtd.hook("vm", "stopped").returncode == 0
+    start.succeed()
+    eventually(lambda: is_free(start.host))
+    assert not lost(start.host)

@@ -1,14 +1,13 @@
 # T966. A rescued libvirt guest that is destroyed while the daemon is away keeps its lease
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease` in `tests/test_rescue_remainders.py`
+- **Test:** `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease`, `test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end` in `tests/test_rescue_remainders.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a guest is destroyed just after its rescue, while `tenured` is away, its own lease can stay held. `tenure leave` is then refused, and the guest is booted if that host dies.
 
 ## How it showed
 
-Under real libvirt, in 2 of 3 stories. It is what [R422](R422.md)'s fix leaves. The test skips a run that misses the race.
+Under real libvirt, in 2 of 3 stories. It is what [R422](R422.md)'s fix leaves.
 
 ## Cause
 
@@ -16,8 +15,8 @@ By reading: while the settling waits for the taker, the dead QEMU's ward reserve
 
 ## Fix
 
-None was built. Have `settle_as_of` release a grant that is reserved when it ends.
+The daemon gives back a grant that a taker has handed back, once its rescue is settled. That also covers a guest which is stopped before `tenure-ha` has settled it, so that the hook does. That case needs no restart of the daemon, and no race in its test.
 
 ## Cost
 
-None.
+The grant lasts for up to 1 s after the settling.

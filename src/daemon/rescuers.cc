@@ -15,7 +15,8 @@ constexpr int kMostSilentLooks = 30;
 void Rescuers::restore() {
   for (auto [lease, noted] : notebook_.inherited(Notebook::Kind::kRescuer)) {
     Rescuer rescuer;
-    noted.get(rescuer.client, rescuer.request, rescuer.pid, rescuer.generation, rescuer.attends);
+    noted.get(rescuer.client, rescuer.request, rescuer.pid, rescuer.generation, rescuer.attends,
+              rescuer.was_handed_back);
     add(lease, rescuer);
     if (auto process = Process::open(loop_.io(), rescuer.pid))
       by_lease_.at(lease).process = std::move(*process);
@@ -26,7 +27,7 @@ void Rescuers::restore() {
 void Rescuers::note(const std::string& lease) {
   const Rescuer& rescuer = by_lease_.at(lease);
   notebook_.put(Notebook::Kind::kRescuer, lease, rescuer.client, rescuer.request, rescuer.pid,
-                rescuer.generation, rescuer.attends);
+                rescuer.generation, rescuer.attends, rescuer.was_handed_back);
   if (rescuer.attends) lost_.note_attendance(lease, rescuer.generation);
 }
 
@@ -56,7 +57,16 @@ bool Rescuers::is_taken_and_attended(const std::string& lease) const {
 bool Rescuers::hand_back(const std::string& lease) {
   if (!is_taken_and_attended(lease)) return false;
   lost_.reserve_again(lease);
+  by_lease_.at(lease).was_handed_back = true;
+  note(lease);
   return true;
+}
+
+// A grant that was handed back waits for another taker only until its rescue is settled.
+bool Rescuers::is_over(const std::string& lease, const Rescuer& rescuer) const {
+  if (!lost_.is_open(lease, rescuer.generation)) return true;
+  return rescuer.was_handed_back &&
+         std::ranges::count(lost_.rescues(), lease, &OpenRescue::name) == 0;
 }
 
 void Rescuers::attend(uint64_t client) {
@@ -77,7 +87,7 @@ Task<> Rescuers::keep_looking() {
   while (!by_lease_.empty()) {
     co_await loop_.scheduler().sleep(kLookEvery);
     end([this](const std::string& lease, Watched& rescuer) {
-      if (!lost_.is_open(lease, rescuer.generation)) return true;
+      if (is_over(lease, rescuer)) return true;
       if (rescuer.process && rescuer.process->exited()) return true;
       if (!rescuer.attends || ++rescuer.silent_looks <= kMostSilentLooks) return false;
       loop_.scheduler().log(LogLevel::kWarning, "process {} hangs, so it no longer rescues {}",

@@ -20,6 +20,7 @@ class Rescuers {
     pid_t pid = 0;
     Generation generation = 0;
     bool attends = false;  // See AsyncClient::attend_rescues.
+    bool was_handed_back = false;
   };
 
   Rescuers(EventLoop& loop, LostCalls& lost, Notebook& notebook)
@@ -46,6 +47,7 @@ class Rescuers {
     int silent_looks = 0;
   };
 
+  bool is_over(const std::string& lease, const Rescuer& rescuer) const;
   Task<> keep_looking();
   void note(const std::string& lease);
   void end(const std::function<bool(const std::string& lease, Watched&)>& picks);
