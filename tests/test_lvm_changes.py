@@ -195,8 +195,8 @@ def test_or_dies_before_the_others_have_a_path_to_it(machines):  # noqa: F811
     assert alpha.lease()["image_disks"] == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R540")
-def test_and_even_if_the_others_run_no_lvmlockd(machines):  # noqa: F811
+def add_a_lun_and_stop(machines):  # noqa: F811
+    """Alpha has a volume and no lvmlockd. Returns the LUN's lease."""
     alpha, beta = machines
     for machine in machines:
         show_luns(machine)
@@ -207,6 +207,27 @@ def test_and_even_if_the_others_run_no_lvmlockd(machines):  # noqa: F811
     assert beta.lock("VGLK", "ex") == 0
     set_luns(beta, "pv1", "pv2")
     assert beta.unlock("VGLK") == beta.stop() == 0
+    return lun
+
+
+def test_and_even_if_the_others_run_no_lvmlockd(machines):  # noqa: F811
+    alpha, beta = machines
+    lun = add_a_lun_and_stop(machines)
+    assert not beta.host.gets(lun, wait=PATIENCE)
+
+    set_luns(alpha, "pv1", "pv2")
+    alpha.restart()
+    assert alpha.start() == alpha.adopt(LV, "ex") == 0
+    eventually(lambda: sharers(beta, lun) == ["alpha"])
+    eventually(lambda: beta.host.tenure("leave").returncode == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R563")
+def test_and_its_adder_shuts_down(machines):  # noqa: F811
+    _, beta = machines
+    lun = add_a_lun_and_stop(machines)
+    beta.lvmlockd.kill()
+    assert beta.sweep().returncode == 0
     if beta.host.gets(lun, wait=PATIENCE):
         pytest.fail("the LUN was granted")
 

@@ -64,8 +64,7 @@ def take_a_lun_out(machine):
     assert machine.unlock("VGLK") == 0
 
 
-@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="R541"))])
+@pytest.mark.parametrize("is_listed", [True, False])
 def test_and_so_is_one_that_leaves_while_lvmlockd_is_down(machines, is_listed):
     alpha, beta = machines
     show_luns(alpha)
@@ -109,6 +108,24 @@ def test_or_whose_group_has_no_metadata_under_its_lock_volume(machines):
     take_a_lun_out(beta)
     assert beta.host.gets(lun, wait=PATIENCE)
     assert wholes(alpha)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R564")
+def test_or_both_at_once(machines):
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    alpha.put("sys/class/block/vg-lvmlock/dm/uuid", "LVM-" + "g" * 32 + "v" * 32)
+    other = alpha.root / "dev/sda"
+    write_metadata(other, ["unlinked", "pv1"])
+    ours = b'"gggggg-' + b"g" * 26 + b'"\n'
+    other.write_bytes(other.read_bytes().replace(b'"group"\n'.ljust(len(ours)), ours))
+    alpha.put("dev/sdb", "")
+    assert alpha.lock("VGLK", "sh") == alpha.unlock("VGLK") == 0
+    if not beta.host.gets(lun, wait=12):
+        pytest.fail("the LUN is still shared")
 
 
 @pytest.mark.parametrize("mode", ["ex", "sh"])

@@ -1,10 +1,9 @@
 # R540. A new LUN loses its guard if no host with an active volume learns of it
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
 - **Test:** `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py`
 - **Found by:** the work on R522
-- **Known issue:** `tenure run --image` can get a LUN that `vgextend` added, once that host has gone, if every host with an active volume has had its `lvmlockd` stopped. So it can if the host died within `vgextend`, and none of them sees the LUN. Keep `lvmlockd` running, and show the LUN to every host first.
 
 ## How it showed
 
@@ -16,9 +15,9 @@ Only `lvmlockd` follows the group's LUNs, and the adder lists a new one only aft
 
 ## Fix
 
-R522's list was built for this, and covers hosts that run `lvmlockd`. No such host can grow a volume onto the LUN while the writer has it.
-Left to try: the taker of a whole LUN reads its label, and refuses one of a shared group. But a guest can write such a label on its own LUN.
+The adder used to give its shares up 10 s after it was told to stop the group. It now keeps them until every host with a volume shares the LUN, or has no volume left.
+It keeps those of the older LUNs too, or two adders could each wait for the other. What is left is [R563](R563.md).
 
 ## Cost
 
-None.
+Until then the adder cannot leave, and its share outlasts a `vgreduce` on another host. Starting the group again frees the latter, and a shutdown frees all.

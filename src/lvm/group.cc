@@ -52,7 +52,8 @@ std::vector<Lock> volumes_in(const std::string& group, const Held& held) {
 Group::Group(const std::string& name, const std::string& socket)
     : name_(name),
       membership_("tenure: LVM group " + name),
-      account_(std::string(kAccounts) + name, socket) {}
+      account_(std::string(kAccounts) + name, socket),
+      note_(socket + ".lvm-" + name) {}
 
 Expected<Held> Group::list() const {
   return insist(kWaitForDaemon, {ErrorCode::kDisconnected}, [this] { return account_.list(); })
@@ -85,6 +86,7 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
   }
   lock_volume_ = lock_volume;
   uuid_ = uuid_of_group(lock_volume);
+  if (storage_.leases_by_uuid.empty()) storage_.leases_by_uuid = read_lun_note(note_, uuid_);
   host_id_ = host_id;
   return {};
 }
@@ -92,9 +94,12 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
 Expected<> Group::stop() {
   const std::scoped_lock alone(mutex_);
   const auto end = std::chrono::steady_clock::now() + 2 * kFollowLunsEvery;
-  while (!have_others_followed(storage_.leases, added_) && std::chrono::steady_clock::now() < end)
-    std::this_thread::sleep_for(500ms);
-  added_.clear();
+  // If they take longer, `follow_luns` gives those shares back.
+  for (; std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(500ms)) {
+    if (!have_others_followed(storage_.leases, added_)) continue;
+    added_.clear();
+    break;
+  }
   lock_volume_.clear();
   if (!wanted_.empty()) robbed_.add_running();
   wanted_.clear();
@@ -112,6 +117,13 @@ bool Group::may_be_a_commands() { return earlier_commands_run() || robbed_.may_r
 bool Group::may_be_active(const std::string& volume) const {
   const std::optional<ActiveVolumes> active = ActiveVolumes::now(name_, uuid_);
   return !active || !active->devices_of(volume).empty();
+}
+
+void Group::read_storage(bool is_recent) {
+  PhysicalVolumes found = PhysicalVolumes::of(name_, lock_volume_, storage_, is_recent);
+  if (found.leases_by_uuid != storage_.leases_by_uuid)
+    write_lun_note(note_, uuid_, found.leases_by_uuid);
+  storage_ = std::move(found);
 }
 
 LeaseRequest Group::on_storage() const {
@@ -187,7 +199,7 @@ Expected<> Group::follow_growth(Mode metadata) {
   const Expected<Held> held = list();
   if (!held || (volumes_in(name_, *held).empty() && added_.empty()))
     return held.map([](const Held&) {});
-  storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
+  read_storage();
   std::vector<std::string> departed;
   std::ranges::copy_if(storage_.departed, std::back_inserter(departed),
                        [&](const std::string& lease) { return held->contains(lease); });
@@ -222,10 +234,11 @@ bool Group::have_others_followed(const std::set<std::string>& luns,
 
 void Group::follow_luns() {
   std::unique_lock alone(mutex_);
-  if (lock_volume_.empty() || (added_.empty() && !has_volumes())) return;
+  if (added_.empty() && (lock_volume_.empty() || !has_volumes())) return;
   const auto [lock_volume, recent, added] = std::tuple(lock_volume_, storage_, added_);
   alone.unlock();
-  const PhysicalVolumes luns = PhysicalVolumes::of(name_, lock_volume, recent);
+  const PhysicalVolumes luns =
+      lock_volume.empty() ? recent : PhysicalVolumes::of(name_, lock_volume, recent);
   const bool are_followed = have_others_followed(luns.leases, added);
   const Expected<Held> held = list();
   alone.lock();
@@ -251,7 +264,7 @@ Expected<> Group::become(const Lock& lock, Mode mode, const Held& held) {
   const auto metadata = wanted_.find(Lock::kMetadataName);
   const bool is_recent =
       lock.kind == Kind::kVolume && metadata != wanted_.end() && !metadata->second.as_leftover;
-  storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_, is_recent);
+  read_storage(is_recent);
   if (lock.kind == Kind::kVolume && !lock.mode_in(held) && storage_.are_unknown)
     return refusal("its physical volumes cannot be found, so they could not be guarded");
   const bool is_a_new_volume = lock.kind == Kind::kVolume && !lock.mode_in(held);
@@ -321,7 +334,7 @@ std::vector<std::string> Group::with_unneeded(std::vector<std::string> leases, H
     has_locks |= name.has_value();
   }
   for (const auto& [lease, mode] : held) {
-    if ((is_identity(lease) && !added_.contains(lease)) ||
+    if ((is_identity(lease) && added_.empty()) ||
         (lease == membership_ && !has_locks && lock_volume_.empty()))
       leases.push_back(lease);
   }
@@ -335,9 +348,8 @@ Expected<> Group::unlock(const std::string& name) {
   const Wanted& wanted = entry.mapped();
   const Lock lock(name_, name);
   if (lock.kind == Kind::kMetadata && wanted.mode == Mode::kExclusive) {
-    storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
-    if (storage_.publish(lock_volume_))
-      storage_ = PhysicalVolumes::of(name_, lock_volume_, storage_);
+    read_storage();
+    if (storage_.publish(lock_volume_)) read_storage();
     std::ranges::set_difference(storage_.leases, luns_before_, std::inserter(added_, added_.end()));
     if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
       settled_ = false;

@@ -57,6 +57,7 @@ class Group {
   Expected<Held> list() const;
   bool may_be_a_commands();
   bool may_be_active(const std::string& volume) const;
+  void read_storage(bool is_recent = true);
   LeaseRequest on_storage() const;
   bool are_widened_for(const PhysicalVolumes& luns) const;
   Expected<> widen_volumes(const Held& held);
@@ -75,6 +76,7 @@ class Group {
   const std::string name_;
   const std::string membership_;
   const Account account_;
+  const std::string note_;  // See lun_note.h.
   std::atomic<uint64_t> host_id_ = 0;
   std::mutex mutex_;
   std::string lock_volume_;  // Empty unless it is started.
@@ -82,7 +84,8 @@ class Group {
   PhysicalVolumes storage_;  // As it was last read.
   ImageDisks widened_to_;
   // The leases of its LUNs when the metadata was last locked, and of those that this host has
-  // added. It shares the latter, even with no volume, until every host with volumes does.
+  // added. Until every host with volumes shares the latter, this one keeps all its shares, even
+  // with no volume or after a stop.
   std::set<std::string> luns_before_;
   std::set<std::string> added_;
   std::set<std::string> unrivalled_;  // The marks that it has, and whose rivals it has seen free.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "lvm/lun_list.h"
+#include "lvm/lun_note.h"
 #include "tenure/image_disks.h"
 
 namespace tenure::lvm {
@@ -32,7 +33,7 @@ struct PhysicalVolumes {
   // What a host with volumes shares: the identity leases of those and of what they lie in, and the
   // marks that keep out their sharers. For one that is not found, they are from the list.
   std::set<std::string> leases;
-  std::map<std::string, std::set<std::string>> leases_by_uuid;  // All that each has ever had.
+  LeasesByUuid leases_by_uuid;     // All that each has ever had.
   std::set<std::string> departed;  // The leases of those that have left the group.
   ImageDisks image_disks;          // Unset unless each one's array is seen to have a disk.
   bool are_unknown = false;        // The group is on block devices, and none was found.
