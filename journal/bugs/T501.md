@@ -15,7 +15,7 @@ A status may take 14 s, and needs 6.7 s there at best. The other times fit a wai
 
 ## Fix
 
-On slow disks a report is urgent, so it waits for neither. It is not while a takeover is announced ([W22](W22.md)), nor in a fleet of over 16 hosts if another has just asked too ([T89](T89.md)).
+On slow disks a report is urgent, so it waits for neither. It is not while a takeover is announced ([W22](W22.md)), nor in a fleet of over 16 hosts if another has just asked too. That leaves [R562](R562.md).
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `SlowestReports.AreGivenOfALargeTable` in `tools/sim/open_bugs/slowest_reports_test.cc`; `SlowReports.AreGivenOfALargeTable` in `tools/sim/stories/slow_reports_test.cc`; `Status.IsGivenOnTheSlowestDisksThatAHostOutlasts` in `tools/sim/stories/status_test.cc`
 - **Found by:** tests of the core
-- **Known issue:** In a cluster that is formatted for 800 hosts, `status`, `who` and `leader` fail as unavailable while the arrays take over a second for a request, or half a second if several hosts ask at once. With over 16 hosts and any format, one of two that ask at once can fail at nearly 2 s. Leases still work. Format for no more hosts than you need.
+- **Known issue:** In a cluster that is formatted for 800 hosts, `status`, `who` and `leader` fail as unavailable while the arrays take over a second for a request, or half a second if several hosts ask at once. Leases still work. Format for no more hosts than you need.
 
 ## How it showed
 

@@ -15,5 +15,21 @@ TEST(SlowestReports, AreGivenOfALargeTable) {
   EXPECT_EQ(story.status(0, {"vm"}).value().problem, "");
 }
 
+// R562: in a fleet of over 16 hosts, only one of those that ask at once may hurry.
+TEST(SlowestReports, AreGivenToTwoHostsThatAskAtOnce) {
+  Stage cluster({.hosts = 20});
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", 1min), granted());
+  cluster.wait(1min);
+  cluster.slow({kA, kB, kC}, {.latency = 1950ms}, kForGood);
+  size_t failed = 0;
+  for (int turn = 0; turn < 5000 && failed == 0; ++turn) {
+    cluster.wait(20s + turn % 200 * 100ms);
+    cluster.world.boots(kWitness).back().clients().status(
+        {"vm"}, [&](const ClusterStatus& seen) { failed += !seen.problem.empty(); });
+    failed += !cluster.view(kRival, {"vm"}).problem.empty();
+  }
+  EXPECT_EQ(failed, 0);
+}
+
 }  // namespace
 }  // namespace tenure::sim
