@@ -637,3 +637,7 @@ The steps that the tests of R500 and R822 had before are each a case again. R822
 - [Z1](bugs/Z1.md)'s expected failure now tries up to 500 seeds, and stops at the first reset, as since [R341](bugs/R341.md) most pass. R341's own story has 2.5 IOPS a host and short holdings, and passes on each seed that was tried.
 - [T89](bugs/T89.md)'s story passes, and its expected failure has arrays of 2 s, not 1.
 - [R911](bugs/R911.md)'s tries up to 1,000 shifts, not 150, as only one in 60 is now late.
+
+## Backups of running hosts
+
+Since [R520](bugs/R520.md), a maintenance on a machine with no notes is refused such disks. `test_a_backups_guests_are_not_taken_for_lost` and `test_but_those_of_a_power_loss_are` give that run `--keep-lost`. Their checks are the same.

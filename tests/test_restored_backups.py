@@ -183,7 +183,7 @@ def listed(host):
 def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, runs_elsewhere):
     stop_and_restore(cluster, guest)
     for _ in range(runs_elsewhere):
-        maintain(cluster, "--state-dir", cluster.folder / "none", *cluster.disks)
+        maintain(cluster, "--keep-lost", "--state-dir", cluster.folder / "none", *cluster.disks)
         assert not start(guest.host)
         assert "run `tenure maintain --forget-lost`" in guest.host.log()
     words = ["--state-dir", guest.host.folder / "state", *cluster.disks]
@@ -195,18 +195,18 @@ def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, runs_elsewhere)
     assert "db" not in listed(guest.host)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R520")
 def test_even_if_no_machine_has_run_since_the_backup(cluster, guest):
     stop_and_restore(cluster, guest)
     refused = cluster.tenure("maintain", "--state-dir", cluster.folder / "none", *cluster.disks)
     assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
 
 
-@pytest.mark.parametrize("state", ["state", "none"])
-def test_but_those_of_a_power_loss_are(cluster, guest, state):
+@pytest.mark.parametrize("state, words", [("state", []), ("none", ["--keep-lost"])],
+                         ids=["state", "none"])
+def test_but_those_of_a_power_loss_are(cluster, guest, state, words):
     for process in guest.host.daemon, guest:
         process.kill()
-    maintain(cluster, "--state-dir", guest.host.folder / state, *cluster.disks)
+    maintain(cluster, *words, "--state-dir", guest.host.folder / state, *cluster.disks)
     beta = Host(cluster, "beta")
     shutil.copytree(guest.host.folder / "state", beta.folder / "state")
     assert start(beta)

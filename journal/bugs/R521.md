@@ -1,10 +1,9 @@
 # R521. With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc`; `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc`
+- **Test:** `RestoredBackups.AreToldFromRetiredLunsThatSawEachOthersRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc`
 - **Found by:** the work on K431
-- **Known issue:** With `--allow-no-wwid`, `tenure maintain` accepts a list in which most disks are retired LUNs, if each was replaced behind an unchanged address and device, such as an NBD port. Hosts with that list can then run beside those with the right one. Unmap or zero each LUN that you retire.
 
 ## How it showed
 
@@ -12,17 +11,17 @@ Two of three disks were replaced. A maintenance was given the two old LUNs and t
 
 ## Cause
 
-They have the same bytes as the new LUNs would after a restore to before their repairs, and no name. The runbook's maintenance must accept those.
+Each has the same bytes as the new LUN would after a restore to before its repair, and no name. The runbook's maintenance must accept restored disks.
 
 ## Fix
 
-In part. Such a disk is now taken only on evidence. That is its WWID, or else that every repair of its place was at the address and on the device where the daemon had used the old disk. Then no LUN was retired.
-With neither, as after a move or a repair by release 0.4.0, the maintenance is refused, and names `--restored`.
+Disks with no WWID are taken only on two pieces of evidence. Otherwise the maintenance is refused, and names `--restored`.
 
-Demanding that word always would break the released runbook's restore of disks that were only blanked, which was [K431](K431.md). The brief does not forbid that cost, so it is left to try.
+- Every repair of their places was at the address and on the device where the daemon had used the old disk.
+- None of them shows the repair of another. A repair is posted on a majority, so if most disks are retired, one of those has the mark of the first to go. Disks from one backup that missed their own repairs have no such mark.
 
-The open story replaces each LUN behind an unchanged address and device, and later puts the old one back there. As in [L25](L25.md), every machine then reads just what it would in K431.
+Retired LUNs that have also gone back to a backup pass both, which is [R561](R561.md).
 
 ## Cost
 
-Such a restore needs the option if the disks have moved. Release 0.4.0 refused it outright.
+Such a restore needs the option if the disks have moved, or are from backups with a repair between them. Release 0.4.0 refused it outright.

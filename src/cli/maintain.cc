@@ -161,8 +161,9 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
                    "Empty the list of lost leases, and the events");
   // Off, because a backup's guests would be started as they were then. See journal/bugs/R520.md.
   command
-      .add_flag("--keep-lost", arguments->keep_lost,
-                "Keep that list after a long stop: the disks are not all from a backup")
+      .add_flag(
+          "--keep-lost", arguments->keep_lost,
+          "Keep that list after a power loss or a long stop: the disks are not all from a backup")
       ->excludes("--forget-lost");
   // Off, because hosts on retired LUNs could run beside the others. See journal/bugs/R521.md.
   command.add_flag("--restored", arguments->restored,

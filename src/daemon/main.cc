@@ -212,6 +212,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
         loop.log(LogLevel::kWarning, kept.error());
       return files.newest(seen);
     };
+    node.notes_renewals = true;
     node.last_renewal =
         std::bind_front(&SeenClusters::last_renewal, SeenClusters(*options.state_dir));
     node.last_setting =

@@ -137,9 +137,10 @@ Json page(const Page& page) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_served, has_settled,
-               disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
-               lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
-               votes, owes_drains, open_ids, release, leases, slow, wall, image_names] = pulse;
+               is_noted, disowned, reach, heard, comparison, sees, word, cache, seen_on, watches,
+               lately_used, lacks, level, deepest_queue, skips, had_the_last, span, timers, needs,
+               has_its_span, votes, owes_drains, open_ids, release, leases, slow, wall,
+               image_names] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -167,6 +168,7 @@ Json pulse(const Pulse& pulse) {
           {"vouches_fully", fully},
           {"has_served", has_served},
           {"has_settled", has_settled},
+          {"is_noted", is_noted},
           {"vouches_for_cache", cache.word != Voucher::kNone},
           {"vouches_for_cache_fully", cache.word == Voucher::kFull},
           {"laggards", cache.laggards},

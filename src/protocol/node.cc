@@ -270,6 +270,7 @@ class Node::Impl {
   }
 
   void make_parts() {
+    disks_.set_noted(config_.notes_renewals);
     roster_.emplace(disks_);
     if (config_.keeps_events)
       roster_->on_verdict([this](HostId id) { chronicle_.record_verdict(*roster_, id); });

@@ -23,6 +23,8 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLateRenewal = 1s;
 // Less than it takes to back the disks up, stop every host, and restore them.
 constexpr Duration kShortStop = 10min;
+// A power loss can undo a local write that is this old.
+constexpr Duration kUnsyncedFor = 40s;
 // No checksum fits it, and it looks neither unused nor unreadable.
 constexpr uint8_t kDamage = 0xdb;
 
@@ -214,11 +216,31 @@ class Maintenance {
     return last.second;
   }
 
+  bool are_long_unused() const {
+    const WallTime used = last_use_of_wills();
+    return used != WallTime() &&
+           abs(plausible(scheduler_.wall_time()) - plausible(used)) > kShortStop + 1min;
+  }
+
+  // Whether the disks end with no leave, while hosts ran whose notes would tell a power loss from a
+  // backup, and this machine was none of those.
+  bool end_while_only_others_ran() const {
+    Generation noted = 0;
+    Generation left = 0;
+    for (const Remains& disk : remains_) {
+      if (!has_wills(disk.label)) continue;
+      if (disk.sealed()) return false;
+      noted = std::max(noted, disk.last_noted);
+      left = std::max(left, disk.last_leave);
+    }
+    const Generation lag = 2 * longest(&Timers::slow_renew).count();
+    const Generation own = options_.last_renewal(bench_.last_cluster());
+    return noted > left + lag && noted > own + lag + kUnsyncedFor.count();
+  }
+
   // To a machine that has not run since, a backup looks just like a cluster that stopped then.
   bool may_be_from_a_backup() const {
-    const WallTime used = last_use_of_wills();
-    return !options_.keep_lost && used != WallTime() &&
-           abs(plausible(scheduler_.wall_time()) - plausible(used)) > kShortStop + 1min;
+    return !options_.keep_lost && (are_long_unused() || end_while_only_others_ran());
   }
 
   // This machine may not have run since a backup. Hosts that have can then tell by that date.
@@ -253,6 +275,15 @@ class Maintenance {
     const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
     if (!lost) co_return setback(Setback::kUnavailable, lost.error());
     if (!*lost) co_return {};
+    if (keeps_wills() && !are_from_a_backup() && !are_long_unused()) {
+      co_return setback(
+          Setback::kRefused,
+          fmt::format("the last hosts did not leave, and this machine was not one of them. The "
+                      "disks may be from a backup, so guests such as {} could be started as they "
+                      "were then. If so, add --forget-lost, and start the guests yourself. If not, "
+                      "add --keep-lost",
+                      in_quotes(**lost)));
+    }
     if (keeps_wills() && !are_from_a_backup()) {
       co_return setback(
           Setback::kRefused,

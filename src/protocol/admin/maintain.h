@@ -25,7 +25,7 @@ struct MaintenanceOptions {
   std::optional<uint32_t> will_sectors;
   // The operator's word that lost guests are to go from the list.
   bool forget_lost = false;
-  // The operator's word that disks which no host has used lately are not all from a backup.
+  // The operator's word that the disks are not all from a backup.
   bool keep_lost = false;
   // The operator's word that disks from before their repairs are no retired LUNs.
   bool restored = false;

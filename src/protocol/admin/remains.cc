@@ -37,6 +37,19 @@ Generation step_without_a_clock(std::span<const Remains> disks) {
   return kStep;
 }
 
+// A repair is posted on a majority. So if most disks are retired LUNs, as they were left, one of
+// them has seen another replaced. Disks from one backup have not.
+bool were_retired_in_turn(std::span<const Remains> disks, const Marks& newest) {
+  for (const Remains& later : disks) {
+    for (const Remains& earlier : disks) {
+      if (&earlier != &later && later.missed_a_repair(newest) &&
+          earlier.missed_a_repair(later.marks))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void Remains::Host::add_renewal(SectorNo address, SectorView sector) {
@@ -57,12 +70,15 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(layout.door(id, 0)) + !disk.intact(layout.door(id, 1));
     host.add_sign_of_life(layout.record(id), disk.bytes(layout.record(id)));
+    Generation renewed = 0;
     for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
       const SectorNo address = layout.pulse(id, slot);
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
       remains.last_pulse = std::max(remains.last_pulse, {pulse.clock, pulse.wall});
+      renewed = std::max(renewed, pulse.clock);
+      if (pulse.is_noted) remains.last_noted = std::max(remains.last_noted, pulse.clock);
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
@@ -71,6 +87,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     const Notice notice = page ? decode_notices(*page)[Layout::place_in_notice_page(id)] : Notice();
     const auto sector = disk.intact(layout.record(id));
     const Record record = sector ? decode_record(*sector) : Record();
+    if (record.left) remains.last_leave = std::max(remains.last_leave, renewed);
     host.has_record = sector.has_value();
     host.may_live = !record.left && !notice.has_verdict_on(record);
     host.lags_its_verdict = notice.highest > std::max(host.highest, record.highest);
@@ -177,7 +194,9 @@ Result<> check_enough(std::span<const Remains> disks, bool restored) {
           most_are_restored ? ". If most disks are clones from a backup, leave out the others"
                             : "");
     }
-    if (!restored && !newest.names_lun(label.place, disk.lun)) {
+    // With no WWID, a LUN can be replaced behind its address.
+    const bool may_be_swapped = disk.lun.empty() && were_retired_in_turn(disks, newest);
+    if (!restored && (may_be_swapped || !newest.names_lun(label.place, disk.lun))) {
       return failure(
           "disk {} has been replaced, and this may be the old LUN: list the new one. If this is "
           "the new one, restored from a backup, add --restored",

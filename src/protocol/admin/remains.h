@@ -56,6 +56,9 @@ struct Remains {
   // The generation clock and the wall clock of its last pulse. Release 0.4.0 wrote 0 for the
   // latter.
   std::pair<Generation, WallTime> last_pulse;
+  // The clock of the last pulse whose host keeps notes, and of the last whose host has left.
+  Generation last_noted = 0;
+  Generation last_leave = 0;
 };
 
 // The sectors that a disk's remains are decoded from.

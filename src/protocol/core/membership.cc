@@ -183,6 +183,7 @@ void Membership::send_pulse() {
        .interval = renewed_ - date_,
        .age = renewed_ - armed_,
        .saved = saved(),
+       .is_noted = disks_.are_noted(),
        .disowned = disowned_,
        .heard = heard_disks(disks_),
        .comparison = recovery_.last_comparison(),

@@ -30,7 +30,8 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint64_t>(pulse.age.count()).put(pulse.saved);
   for (const uint8_t lag : pulse.lags) out.put(lag);
   out.put<uint8_t>((pulse.vouches ? 1 : 0) | (pulse.vouches_fully ? 2 : 0) |
-                   (pulse.has_served ? 4 : 0) | (pulse.has_settled ? 128 : 0))
+                   (pulse.has_served ? 4 : 0) | (pulse.is_noted ? 64 : 0) |
+                   (pulse.has_settled ? 128 : 0))
       .put_disks(pulse.disowned);
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
@@ -64,7 +65,8 @@ Pulse decode_pulse(SectorView sector) {
           .vouches = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .vouches_fully = (FieldReader(fields).get<uint8_t>() & 2) != 0,
           .has_served = (FieldReader(fields).get<uint8_t>() & 4) != 0,
-          .has_settled = (fields.get<uint8_t>() & 128) != 0,
+          .has_settled = (FieldReader(fields).get<uint8_t>() & 128) != 0,
+          .is_noted = (fields.get<uint8_t>() & 64) != 0,
           .disowned = fields.get_disks(),
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),

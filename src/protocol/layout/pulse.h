@@ -26,6 +26,7 @@ struct Pulse {
   bool vouches_fully = false;  // That word stems from a comparison of every disk.
   bool has_served = false;     // Its host is past its probation, even if it trusts no majority.
   bool has_settled = false;    // It has not broken every connection for a fence time.
+  bool is_noted = false;       // Its host keeps a LastRenewal. Only maintenance uses it.
   DiskSet disowned;  // Its host's disks in these places are not its peers': see Divergence.
   // Unset in a daemon's first pulse.
   struct Reach {

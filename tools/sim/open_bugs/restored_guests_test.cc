@@ -1,4 +1,4 @@
-// R520. The one disk that was not restored shows a host that fell silent with all the others.
+// R560. The one disk that was not restored shows a host that fell silent with all the others.
 
 #include "sim/stories/lost_stage.h"
 #include "sim/world/maintainer.h"

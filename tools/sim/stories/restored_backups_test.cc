@@ -170,6 +170,54 @@ TEST(RestoredBackups, NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved) {
   }
 }
 
+// R521. Each comes back as it was when it was swapped out.
+TEST(RestoredBackups, AreToldFromRetiredLunsThatSawEachOthersRepairs) {
+  for (const bool maintains_between : {false, true}) {
+    Backups cluster({.hostility = {.names_luns = false}});
+    std::vector<Storage> retired;
+    for (const DiskNumber disk : {kA, kB}) {
+      if (maintains_between) cluster.maintain_and_grant(1min);
+      retired.push_back(cluster.contents(disk));
+      cluster.replace(disk);
+    }
+    cluster.restore({});
+    for (const DiskNumber disk : {kA, kB})
+      cluster.divert({kWitness}, disk, retired[disk], kForGood);
+    const Chore<Maintained> done = cluster.maintain();
+    ASSERT_FALSE(done);
+    EXPECT_THAT(done.error().reason, HasSubstr("this may be the old LUN"));
+    EXPECT_TRUE(cluster.maintain({.restored = true}));
+  }
+}
+
+// R520. A backup of running hosts has the same bytes as their disks after a power loss.
+TEST(RestoredBackups, OfRunningHostsNeedAMachineThatRanWithThem) {
+  for (const bool one_leaves : {false, true}) {
+    Backups cluster;
+    cluster.reboot(kHolder, {.notes_renewals = true});
+    cluster.wait(2min);
+    const Generation early = cluster.acquire(kRival, "early").generation;
+    cluster.run_guest(kHolder, "db", "old");
+    cluster.wait(2min);
+    const Generation late = cluster.acquire(kRival, "late").generation;
+    cluster.wait(35s);
+    if (one_leaves) {
+      cluster.kill_host(kHolder);
+      cluster.world.boots(kWitness).back().stop();
+      cluster.wait(5s);
+      ASSERT_TRUE(cluster.maintain());
+    } else {
+      const Chore<Maintained> done = cluster.maintain();
+      ASSERT_FALSE(done);
+      EXPECT_THAT(done.error().reason, HasSubstr("this machine was not one of them"));
+      EXPECT_FALSE(cluster.maintain({.last_renewal = [=](const Cluster&) { return early; }}));
+      ASSERT_TRUE(cluster.maintain({.last_renewal = [=](const Cluster&) { return late; }}));
+    }
+    ASSERT_TRUE(cluster.start_all());
+    EXPECT_THAT(cluster.names(kRival), testing::Contains("db"));
+  }
+}
+
 // R520. No machine here keeps notes.
 TEST(RestoredBackups, KeepTheirGuestsOnlyOnTheOperatorsWord) {
   for (const bool forgets : {false, true}) {
