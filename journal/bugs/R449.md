@@ -1,10 +1,9 @@
 # R449. After a power loss, a host that loses a disk before the first sweep gets no grant in time
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc`
+- **Test:** `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/stories/first_sweeps_test.cc`
 - **Found by:** a second reader of the changed tests
-- **Known issue:** Just after the whole fleet has restarted, a host that lacks one disk can have a request fail. Ask again, or with `--wait`.
 
 ## How it showed
 
@@ -12,12 +11,12 @@
 
 ## Cause
 
-Until the first sweep, a read of the wills needs every disk that a peer uses.
+Until the first sweep, a read of the wills needs every disk that a peer uses. The host that lost the disk had begun that sweep itself. Its note said that the sweep went on, so the peers that had every disk waited for a third of the fence time.
 
 ## Fix
 
-None was built. Dropping that wait brings T861 back, which is worse.
+A sweeper that loses one of its disks stops, and takes its note back. A peer then sweeps within a few seconds.
 
 ## Cost
 
-None.
+One write to each disk that it still has.
