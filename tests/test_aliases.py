@@ -1,5 +1,6 @@
 """Hosts that spell an image differently have its identity in common, and not its aliases."""
 
+import fcntl
 import hashlib
 import select
 import time
@@ -8,6 +9,7 @@ import pytest
 from small_cluster import PATIENCE, RawClient, eventually
 from test_bundles import attempt, await_waiter, offer
 from test_lost import lose
+from test_restart import crash_and_resume
 
 # A call's leases are ordered by their digests, so one image would not meet each order.
 EXPORTS = [f"vm{n}" for n in range(4)]
@@ -147,12 +149,6 @@ def test_a_file_is_refused_if_only_its_alias_is_known(hosts, kind):
     assert error_with("0123") is None
 
 
-class GenerationFalls(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=GenerationFalls,
-                   reason="R120: a rescue has its generation before its taker has the image")
 def test_a_rescued_names_generation_follows_its_images_last_holder(cluster, python, tmp_path):
     program = python(lose(cluster, tmp_path, "db"), """
         client.rescue(client.lost()[0], wait=30)
@@ -161,8 +157,26 @@ def test_a_rescued_names_generation_follows_its_images_last_holder(cluster, pyth
                 print(lease.generation)
         """)
     earlier, later = map(int, program.communicate(timeout=3 * PATIENCE)[0].split())
-    if later < earlier:
-        raise GenerationFalls
+    assert later > earlier
+
+
+def test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation(cluster, python, tmp_path):
+    host = lose(cluster, tmp_path, "db")
+    with open(f"{host.socket}.rescues", "w") as marks:
+        program = python(host, """
+            rescue = client.rescue(client.lost()[0], wait=30)
+            with client.acquire("db", image="rbd://pool/db", presents=rescue, wait=30) as lease:
+                print(rescue, lease.generation); input()
+                client.settle("db", rescue)
+                assert client.definition("db", rescue) == client.definition("db", lease.generation)
+            """)
+        rescue, taken = map(int, program.stdout.readline().split())
+        assert taken > rescue
+        with pytest.raises(BlockingIOError):  # This is how tenure-ha sees that the guest runs.
+            fcntl.lockf(marks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, rescue)
+    crash_and_resume(host)
+    program.communicate("\n", timeout=3 * PATIENCE)
+    assert program.returncode == 0
 
 
 def test_a_late_take_back_of_an_image_is_outdated(hosts, python):

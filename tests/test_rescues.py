@@ -246,7 +246,10 @@ def test_a_rescue_that_is_named_for_its_image_is_taken_at_once(cluster, python, 
     guest = cluster.start(cluster.bin_dir / "tenure", "run", image, "--wait", "600", "--",
                           "printenv", "TENURE_GENERATION", env={**host.environment, **rescue},
                           stdout=subprocess.PIPE)
-    assert guest.communicate(timeout=PATIENCE)[0].strip() == rescue["TENURE_RESCUE"]
+    assert int(guest.communicate(timeout=PATIENCE)[0]) > int(rescue["TENURE_RESCUE"])
+    # Only the end of that very rescue lists it so.
+    again = eventually(lambda: lost(host).get(str(image)))
+    assert (again["generation"], again["tries"]) == (int(rescue["TENURE_RESCUE"]), 1)
 
 
 def test_a_start_by_libvirt_counts_only_from_its_hook(cluster, tmp_path, library_path):

@@ -1,10 +1,9 @@
 # R120. A rescued name can have a lower generation than its image's last holder
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_rescued_names_generation_follows_its_images_last_holder` in `tests/test_aliases.py`
+- **Test:** `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc`
 - **Found by:** the work on [T725](T725.md)
-- **Known issue:** If an image is taken alone between the rescue of a name and a request for that name with that image, the request gets the lower generation. Take the image as a lease of its own, as `tenure run` does, and tag writes with that one's.
 
 ## How it showed
 
@@ -12,12 +11,18 @@ A lost name was rescued. Before its taker came, another holder took its image al
 
 ## Cause
 
-A rescue is a grant of the name alone, and passes to its taker as it is.
+A rescue is a grant of the name alone, and passed to its taker as it was.
 
 ## Fix
 
-T725's does not apply: the rescuer has been told that generation, and settles or gives back by it. Left to try is for a rescue to take the lost holder's images too, which its will does not tie to the name.
+For a taker that has an image, the grant gets a new generation once that image is held. That needs no ballot, as the entry keeps rivals out. The will treats it as a take-back, so a definition stays listed throughout.
+
+The rescuer was told the first generation, so that still names the grant in its calls, in `TENURE_RESCUE` and in the mark that shows that the guest runs.
+
+A request that was waiting for the name, and so had no image yet, could also be given a rescue that came meanwhile. It is now sent to win its image first.
+
+[K512](K512.md)'s test demanded the rescue's own generation of such a taker, which is this bug. It now demands a higher one, and checks in the list that the grant was that rescue.
 
 ## Cost
 
-None.
+One more write for such a taker. Its generation differs from the one that `rescue` returned.

@@ -254,8 +254,9 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
               leases.name(index),
               {generation, asked.shared, asked.presents, open->caller, {reply.id, index}}))
         ended.offers.emplace_back(leases.name(index));
-      if (std::ranges::count(reply.rescues, index) != 0)
-        holdings_.mark_as_running(leases.name(index), generation, conversation_.path());
+      const size_t rescue = std::ranges::find(reply.rescues, index) - reply.rescues.begin();
+      if (rescue < std::min(reply.rescues.size(), reply.marks.size()))
+        holdings_.mark_as_running(leases.name(index), reply.marks[rescue], conversation_.path());
     }
     if (error && error->lease.empty()) error->lease = leases.name(index);
     if (!open->places.empty()) index = open->places[index];

@@ -48,7 +48,7 @@ void Host::release_unclaimed() {
   rescuers_.restore();
   for (const OpenRescue& rescue : lost().rescues()) {
     if (!rescue.taken && rescuers_.of(rescue.name) != nullptr)
-      claim({rescue.name, rescue.generation});
+      std::erase_if(unclaimed_, [&](const Kept& kept) { return kept.lease == rescue.name; });
   }
   for (const auto& [lease, generation, offered] : std::exchange(unclaimed_, {})) {
     if (!offered) lost().note_taker(lease, Taker::kUnanswered);

@@ -65,6 +65,9 @@ struct AcquireRequest {
   // listed as lost.
   bool is_alias = false;
   uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
+  // Its generation must be above those of the images that its caller has just won. So a reserved
+  // grant gets a new one as it passes to this request. The rescuer goes on using the old.
+  bool comes_last = false;
   // Called once the ballot is won. The lease shows only as claimed until the caller cancels or lets
   // it go on, and its generation is from after that. If the claim cannot be kept up meanwhile, the
   // request is refused. Not for a presenter.

@@ -100,7 +100,9 @@ auto fields(OneOf<ForProcess> auto& v) {
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
 auto fields(OneOf<Decision> auto& v) { return std::tie(v.index, v.generation, v.error); }
-auto fields(OneOf<Decisions> auto& v) { return std::tie(v.id, v.valid_us, v.decisions, v.rescues); }
+auto fields(OneOf<Decisions> auto& v) {
+  return std::tie(v.id, v.valid_us, v.decisions, v.rescues, v.marks);
+}
 auto fields(OneOf<Confirmed> auto& v) { return std::tie(v.id, v.valid_us); }
 auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
@@ -184,7 +186,7 @@ constexpr size_t kOptionalFields<GuestFacts> = 1;
 template <>
 constexpr size_t kOptionalFields<AboutLost> = 5;
 template <>
-constexpr size_t kOptionalFields<Decisions> = 1;
+constexpr size_t kOptionalFields<Decisions> = 2;
 
 }  // namespace
 }  // namespace tenure::wire

@@ -262,6 +262,7 @@ struct Decisions {
   uint64_t valid_us = 0;  // The time left until the host's expiry.
   std::vector<Decision> decisions;
   std::vector<uint32_t> rescues;  // The indexes of the grants that need a RunningMark.
+  std::vector<uint64_t> marks;    // For each of those, the generation that its rescuer knows.
 };
 struct Confirmed {
   Id id = 0;

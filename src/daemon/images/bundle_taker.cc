@@ -154,6 +154,8 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     Outcome plan = plan_bundles(call->order.leases, images);
     if (!plan) co_return done(std::move(plan));
     call->plan = std::move(*plan);
+    for (size_t place = 0; place < call->plan.bundles.size(); ++place)
+      call->plan.parts[place].request.comes_last = call->comes_last(place);
     call->ties.clear();
     refusal = co_await agree_on_names(call, images);
     if (refusal || call->cancelled) break;

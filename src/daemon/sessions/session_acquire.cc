@@ -351,7 +351,10 @@ void Session::send_decisions(wire::Id id, size_t most) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
     if (const auto lost = open->second.were_lost.extract(decision.index); lost && !decision.error) {
       host_.lost().note_taker(lost.mapped(), Taker::kRuns);
-      if (host_.rescuers().of(lost.mapped()) != nullptr) reply.rescues.push_back(decision.index);
+      if (const Rescuers::Rescuer* const rescuer = host_.rescuers().of(lost.mapped())) {
+        reply.rescues.push_back(decision.index);
+        reply.marks.push_back(rescuer->generation);
+      }
     }
   }
   if (!unsent.empty()) {

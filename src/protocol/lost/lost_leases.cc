@@ -384,9 +384,19 @@ void LostLeases::note(const Rescue& rescue) {
   std::apply(put, noted(rescue, packed));
 }
 
+// The generation that a grant has now. Its rescuer and its trial know only the first.
+Generation LostLeases::renewed(const std::string& lease, Generation generation) const {
+  const auto holding = holdings_.find(lease);
+  const bool is_the_first =
+      generation != 0 && holding != holdings_.end() && holding->second.reserved_as == generation;
+  return is_the_first ? holding->second.generation : generation;
+}
+
 LostLeases::Rescue* LostLeases::find_rescue(const std::string& lease, Generation generation) {
   const auto found = rescues_.find(lease);
-  if (found == rescues_.end() || found->second.trial.generation != generation) return nullptr;
+  if (found == rescues_.end() ||
+      renewed(lease, found->second.trial.generation) != renewed(lease, generation))
+    return nullptr;
   return &found->second;
 }
 
@@ -427,7 +437,9 @@ Task<> LostLeases::await_rescuer(std::string lease) {
 // The old item stands for the guest until its definition can be read, or is not needed any more.
 Task<> LostLeases::await_copy(const Rescue& rescue) {
   const std::string& lease = rescue.found.item.lease;
-  const auto is_held = [&] { return is_rescuing(lease) && held(lease) == rescue.trial.generation; };
+  const auto is_held = [&] {
+    return is_rescuing(lease) && held(lease) == renewed(lease, rescue.trial.generation);
+  };
   while (is_held() && will_.item(lease) == nullptr &&
          co_await will_.set_aside(rescue.found, Room::kPromised) != Will::Copy::kWhole) {
     if (!is_held() || holdings_.at(lease).rests || !scheduler_.defends("rescue-awaits-its-copy"))
@@ -462,7 +474,8 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   change->power_cuts = rescue.trial.power_cuts;
   if (!scheduler_.defends("rescue-is-listed-before-its-receipt"))
     co_await write_receipts({rescue.found});
-  const Result<bool> changed = co_await will_.change(lease, generation, std::move(*change));
+  const Result<bool> changed =
+      co_await will_.change(lease, renewed(lease, generation), std::move(*change));
   co_await write_receipts({rescue.found});
   end_rescue(lease, generation);
   co_return changed;
@@ -533,6 +546,15 @@ Task<> LostLeases::catch_up(const std::string& lease) {
   }
 }
 
+void LostLeases::note_renewal(const std::string& lease, Generation generation,
+                              Generation reserved_as) {
+  Holding& holding = holdings_.at(lease);
+  holding.took_back = std::exchange(holding.generation, generation);
+  holding.reserved_as = reserved_as;
+  holding.is_deferred = is_rescuing(lease);
+  will_.add(lease, holding);
+}
+
 void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
   Holding& holding = holdings_.at(lease);
   holding.image_disks = image_disks;
@@ -562,7 +584,7 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
   }
   const auto holding = holdings_.find(lease);
   Result<bool> changed = false;
-  if (holding != holdings_.end() && meant == holding->second.generation) {
+  if (holding != holdings_.end() && renewed(lease, meant) == holding->second.generation) {
     changed = true;
     if (rescues_.contains(lease)) {
       changed = co_await settle(lease, std::move(change));
@@ -591,7 +613,7 @@ Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation 
     Estates::Found found{member_.id()};
     const auto holding = holdings_.find(lease);
     if (holding == holdings_.end() ||
-        (generation != 0 && generation != holding->second.generation)) {
+        (generation != 0 && renewed(lease, generation) != holding->second.generation)) {
       const AcquireRequest asked{.lease = lease,
                                  .if_lost = generation != 0 ? generation : kAnyGeneration};
       const std::optional<Estates::Lost> lost = co_await find_lost(asked);

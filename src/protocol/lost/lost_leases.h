@@ -37,6 +37,8 @@ class LostLeases {
   // Call one of these after that, and the second even if it was cancelled.
   void note_grant(const AcquireRequest& asked, const Holding& holding, HostId giver);
   void note_end_of_bid(const std::string& lease);
+  // A reserved grant has a new generation.
+  void note_renewal(const std::string& lease, Generation generation, Generation reserved_as);
   // A reserved grant has passed to a holder that writes to those disks.
   void note_taken(const std::string& lease, DiskSet image_disks);
   // Its holder has ended. Only an offer settles a rescue.
@@ -128,6 +130,7 @@ class LostLeases {
   Task<> look_ahead(std::string lease, Generation granted_as);
   Task<> write_receipts(std::vector<Estates::Found> items);
   Task<> write_trial(Rescue rescue);
+  Generation renewed(const std::string& lease, Generation generation) const;
   Rescue* find_rescue(const std::string& lease, Generation generation);
   Task<> give_back(std::string lease);
   Task<> await_rescuer(std::string lease);

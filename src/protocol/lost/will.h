@@ -21,6 +21,7 @@ struct Holding {
   Generation took_back = 0;  // The offer of its holder's own that it took.
   uint32_t user = 0;         // These two are as in AcquireRequest.
   bool is_alias = false;
+  Generation reserved_as = 0;  // Its first, if it has another: see AcquireRequest::comes_last.
 };
 using Holdings = std::map<std::string, Holding>;
 

@@ -106,6 +106,10 @@ class Leases {
   struct Lease {
     Lease(Scheduler& scheduler) : changed(scheduler) {}
     void add_presenter(RequestId id);
+    // Whether that generation names its last grant. 0 stands for any.
+    bool goes_by(Generation generation) const {
+      return generation == 0 || generation == holder.generation || generation == reserved_as;
+    }
     bool is_held() const { return state == LeaseState::kHeld || state == LeaseState::kEnding; }
     // The mount then counts as its holder.
     bool is_kept_by_mount() const { return kept_until.ends_with(kKeptByMount); }
@@ -129,7 +133,8 @@ class Leases {
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
     bool is_alias = false;
-    Generation took_back = 0;  // The offer that its holder took, if it had made that itself.
+    Generation took_back = 0;    // The offer that its holder took, if it had made that itself.
+    Generation reserved_as = 0;  // As in wills::Holding.
     Time awaits_wills_since = kNever;
     // While there are any, its entry is behind its state.
     std::vector<std::function<void()>> when_written;
@@ -195,6 +200,7 @@ class Leases {
   bool is_being_granted(RequestId id) const;
   RequestId taker_of(const Lease& lease) const;
   Task<> serve_taker(const std::string& name, Lease& lease, RequestId id);
+  Task<> renew_reserved(const std::string& name, Lease& lease);
   Task<> widen(const std::string& name, Lease& lease, RequestId id);
   void pass_on(const std::string& name, Lease& lease, RequestId id);
 

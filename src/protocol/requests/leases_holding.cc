@@ -15,6 +15,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.image_disks = bid.image_disks;
   lease.user = requests_.at(id).asked.user;
   lease.is_alias = requests_.at(id).asked.is_alias;
+  lease.reserved_as = 0;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
   if (lease.is_reserved) note(bid.lease, lease);

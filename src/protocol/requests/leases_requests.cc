@@ -220,7 +220,8 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (const Result<> open = check_cordon_for(request.asked); !open)
     return unavailable(open.error());
   const Generation presents = request.asked.presents;
-  if (presents != 0 && lease.is_held() && lease.holder.generation > presents)
+  if (presents != 0 && lease.is_held() && lease.holder.generation > presents &&
+      taker_of(lease) != id)
     return explain({Kind::kOutdated, lease.holder}, request.asked);
   if (presents != 0 && is_superseded_by_strays(request.asked))
     return explain({Kind::kOutdated}, request.asked);

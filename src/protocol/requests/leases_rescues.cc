@@ -23,7 +23,8 @@ void Leases::start_wills() {
                     .image_disks = lease.image_disks,
                     .took_back = lease.took_back,
                     .user = lease.user,
-                    .is_alias = lease.is_alias};
+                    .is_alias = lease.is_alias,
+                    .reserved_as = lease.reserved_as};
     if (lease.state == State::kOffered)
       kept[name] = {offered(name), handovers_->offer(name).drained, true};
   }
@@ -73,8 +74,7 @@ bool Leases::is_being_granted(RequestId id) const {
 
 std::optional<bool> Leases::is_reserved(const std::string& name, Generation generation) {
   const Lease* lease = held_alone(name);
-  if (lease == nullptr || lease->state == State::kEnding ||
-      (generation != 0 && generation != lease->holder.generation))
+  if (lease == nullptr || lease->state == State::kEnding || !lease->goes_by(generation))
     return std::nullopt;
   return lease->is_reserved;
 }
@@ -92,19 +92,45 @@ Leases::RequestId Leases::taker_of(const Lease& lease) const {
   const auto taker = std::ranges::find_if(lease.queue, [&](RequestId id) {
     const AcquireRequest& asked = requests_.at(id).asked;
     return asked.user == 0 && !asked.shared && asked.if_lost == 0 && check_cordon_for(asked) &&
-           (asked.presents == 0 || asked.presents == lease.holder.generation);
+           lease.goes_by(asked.presents);
   });
   return taker == lease.queue.end() ? 0 : *taker;
 }
 
 // Returns once the request has the grant, or is no longer its taker.
 Task<> Leases::serve_taker(const std::string& name, Lease& lease, RequestId id) {
+  // The reservation keeps the lease for a caller that has its images yet to win. It will ask again.
+  if (const auto on_winning = requests_.at(id).asked.on_winning) {
+    on_winning([] {});
+    co_return withdraw(id)(explain(own_obstacle(name, lease), AcquireRequest{.lease = name}));
+  }
   Tasks widening;
   const auto has_its_disks = [&] { return (image_disks_of(id) & ~lease.image_disks).none(); };
   if (!has_its_disks()) widening.spawn(widen(name, lease, id));
   const auto is_over = [&] { return taker_of(lease) != id || !lease.when_written.empty(); };
   co_await lease.changed.until([&] { return is_over() || has_its_disks(); });
+  // A generation that was made for an earlier request may not be durable.
+  if (!is_over() && (requests_.at(id).asked.comes_last || lease.reserved_as != 0) &&
+      scheduler_.defends("a-rescue-is-renewed-after-its-images"))
+    co_await unless(lease.changed, is_over, renew_reserved(name, lease));
   if (!is_over()) pass_on(name, lease, id);
+}
+
+// Others may have held the taker's images since the rescue. No rival can win while our entry
+// stands, so a new generation needs no ballot. To the will it is a take-back.
+Task<> Leases::renew_reserved(const std::string& name, Lease& lease) {
+  co_await lost_->catch_up(name);
+  if (!lease.is_reserved) co_return;
+  lease.took_back = std::exchange(lease.holder.generation, roster_->clock().next());
+  if (lease.reserved_as == 0) lease.reserved_as = lease.took_back;
+  Entry entry = *member_->ledger().find(name);
+  entry.generation = lease.holder.generation;
+  entry.has_value = false;
+  member_->write(entry);
+  note(name, lease);
+  lost_->note_renewal(name, lease.holder.generation, lease.reserved_as);
+  co_await member_->mirror().await_durable(member_->mirror().newest());
+  watches_.ring(name);
 }
 
 // The grant's ballot did not wait for that request's disks. They drain under the grant, since a

@@ -31,6 +31,11 @@ class Start : public LostStage {
     wait(5s);
     return reserved_;
   }
+  const Call& take_after_images() { return ask(kRival, {.lease = lease, .comes_last = true}); }
+  Answered<> settle(Generation rescue) {
+    return finish<void>(start<void>(
+        kRival, [=, this](LostCalls& calls, auto done) { calls.settle(lease, rescue, done); }));
+  }
 
   const std::string lease = image_on(kA);
 
@@ -136,6 +141,52 @@ TEST(Starts, ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained) {
   cluster.wait(3min);
   ASSERT_TRUE(patient.granted());
   EXPECT_EQ(patient.result->generation, rescue);
+}
+
+// R120. The rescuer may have settled it already, by a new definition.
+TEST(Starts, ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn) {
+  for (const std::string body : {"xml", "new"}) {
+    Start cluster;
+    cluster.bury(kHolder);
+    const Generation rescue = cluster.reserve();
+    cluster.clients(kWitness).cancel_all();
+    ASSERT_TRUE(body == "xml" || cluster.define(kRival, cluster.lease, body));
+    const Generation image = cluster.acquire(kRival, "image").generation;
+    const Generation taken = cluster.await(cluster.take_after_images()).generation;
+    cluster.wait(1s);
+    ASSERT_GT(taken, image);
+    EXPECT_EQ(cluster.holder_of(cluster.lease, kWitness).value().generation, taken);
+    EXPECT_TRUE(cluster.settle(rescue));
+    cluster.bury(kRival);
+    EXPECT_EQ(cluster.list(kWitness).back().generation, taken);
+    EXPECT_EQ(cluster.body(kWitness, cluster.lease), body);
+  }
+}
+
+TEST(Starts, AGuestStaysLostIfItsHostDiesAtAnyStepOfThatRenewal) {
+  for (const std::string body : {"xml", "new"}) {
+    for (const Point point : every_step(12)) {
+      Start cluster;
+      cluster.bury(kHolder);
+      ASSERT_NE(cluster.reserve(), 0);
+      cluster.clients(kWitness).cancel_all();
+      ASSERT_TRUE(body == "xml" || cluster.define(kRival, cluster.lease, body));
+      cluster.take_after_images();
+      cluster.upon(kRival, point, [&] { cluster.kill_host(kRival); });
+      cluster.wait(kFailover);
+      EXPECT_EQ(cluster.body(kWitness, cluster.lease), body) << point;
+      EXPECT_THAT(cluster.acquire(kWitness, cluster.lease, 1min), granted()) << point;
+    }
+  }
+}
+
+TEST(Starts, ARescueIsKeptFromATakerThatHasItsImageYetToWin) {
+  Start cluster;
+  cluster.bury(kHolder);
+  const Generation rescue = cluster.reserve();
+  const Ask early{.lease = cluster.lease, .wait = 1min, .pause = 10s};
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, early)), testing::Not(granted()));
+  EXPECT_TRUE(cluster.node(kRival).lost().is_open(cluster.lease, rescue));
 }
 
 // T899.

@@ -52,7 +52,8 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
                          .value = ask.value,
                          .pid = ask.pid,
                          .if_lost = ask.if_lost,
-                         .starts_guest = ask.starts_guest};
+                         .starts_guest = ask.starts_guest,
+                         .comes_last = ask.comes_last};
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {

@@ -26,6 +26,7 @@ struct Ask {
   uint32_t pid = 0;
   Generation if_lost = 0;
   bool starts_guest = false;
+  bool comes_last = false;        // As in AcquireRequest.
   std::optional<Duration> pause;  // Once it has won: see AcquireRequest::on_winning.
   bool only_grants = false;       // Whether the history leaves out a refusal.
   judge::Line line = 0;
