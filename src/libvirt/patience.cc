@@ -140,7 +140,9 @@ Expected<> patiently(const std::function<Expected<>()>& hold) {
 
 void await_daemon(const GuestStatus& guest) {
   const bool moves = guest.is_arriving() || guest.is_leaving() || guest.is_being_saved();
-  if (guest.state == "running" || moves) await_daemon(Proxy(guest.pid));
+  // libvirt resumes it only once after these, and just logs a failure.
+  const bool is_stopped_for_a_job = guest.is_being_dumped() || guest.job == "snapshot";
+  if (guest.state == "running" || moves || is_stopped_for_a_job) await_daemon(Proxy(guest.pid));
 }
 
 void await_daemon(const Proxy& proxy) {

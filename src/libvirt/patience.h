@@ -24,7 +24,7 @@ std::optional<uint32_t> lost_image_disk(const Status& status);
 Expected<> patiently(const std::function<Expected<>()>& hold);
 
 // libvirt asks only once, and kills a guest that is refused in a reboot or in post-copy. So for
-// one that runs, migrates or is being saved, this waits for as long as a daemon has to come back.
+// one that runs, or is stopped for a job, this waits for as long as a daemon has to come back.
 void await_daemon(const GuestStatus& guest);
 // The same for any. Call it before the release of an image, which libvirt never tries again.
 void await_daemon(const Proxy& proxy);
