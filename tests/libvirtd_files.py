@@ -224,6 +224,10 @@ class Libvirtd:
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
             f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>")
 
+    def set_autostart(self, name):
+        (self.root / "etc/libvirt/qemu/autostart").mkdir(parents=True)
+        (self.root / f"etc/libvirt/qemu/autostart/{name}.xml").touch()
+
     def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.
         It is restored from the descriptor `incoming`."""

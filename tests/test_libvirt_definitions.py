@@ -176,7 +176,9 @@ def test_it_is_published_while_memory_still_arrives(vm):
     "<os><nvram>{}</nvram></os>",
     "<memory model='nvdimm' access='shared'><source><path>{}</path></source></memory>",
     "<tpm><backend type='emulator'><source type='file' path='{}'/></backend></tpm>",
-    "<disk type='nvme'><target dev='vdb'/></disk>"], ids=["NVRAM", "NVDIMM", "TPM", "NVMe"])
+    "<disk type='nvme'><target dev='vdb'/></disk>",
+    "<disk><source protocol='rbd' name='a/b'/><backingStore><source file='{}'/></backingStore>"
+    "</disk>"], ids=["NVRAM", "NVDIMM", "TPM", "NVMe", "backing file"])
 def test_a_guest_with_local_state_has_none(vm, device):
     (state := vm.libvirtd.root / "state").touch()
     vm.qemu.devices.append(device.format(state))

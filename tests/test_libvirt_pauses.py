@@ -1,11 +1,12 @@
 """Pauses that nobody asked for. Such a guest must still come back if its host dies."""
 
 import signal
+import time
 
 import pytest
 from libvirtd_files import disk, guest_lease
 from sanlock_driver import Guest, resource
-from small_cluster import eventually
+from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
 from test_libvirt_images import filer, key, path  # noqa: F401
@@ -103,6 +104,13 @@ def test_one_that_is_suspended_has_no_definition_though_it_cannot_drain(cluster,
     vm.qemu.save("paused")
     vm.qemu.toggle("park")
     eventually(lambda: vm.state() is None)
+    vm.change("settings ").end()
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert vm.state() is None
+    guest.resume()
+    vm.qemu.tell("")
+    vm.qemu.save()
+    vm.await_published("first")
 
 
 class Unlisted(Exception):

@@ -123,11 +123,11 @@ def test_any_user_may_list_and_only_root_may_do_more(python, hosts):
         """))
 
 
-def lose(cluster, tmp_path, *names):
+def lose(cluster, tmp_path, *names, definition="old"):
     """Returns a host that lists those leases, each with the definition in the file `old`."""
     cluster.format("--renew", "1", "--fence", "10")
     alpha, beta = cluster.join("alpha", "beta")
-    (tmp_path / "old").write_text("old")
+    (tmp_path / "old").write_text(definition)
     for name in names:
         alpha.hold(name, "--definition", tmp_path / "old")
     alpha.daemon.kill()

@@ -204,13 +204,16 @@ std::string scsi_device_at(const pugi::xml_node& source) {
                      address.attribute("unit").as_ullong());
 }
 
+std::vector<GuestStatus::Disk> backing_among(const pugi::xml_node& devices, const fs::path& pools) {
+  std::vector<GuestStatus::Disk> bases = disks_at(devices, "disk/backingStore//source", pools);
+  std::erase_if(bases, [](const GuestStatus::Disk& base) { return base.image().empty(); });
+  return bases;
+}
+
 void read_disks(const pugi::xml_node& devices, const fs::path& pools, GuestStatus& guest) {
   guest.disks = writable_among(devices, pools);
   guest.read_only = images_at(devices, kReadOnly, pools);
-  for (const auto& source : devices.select_nodes("disk/backingStore//source")) {
-    if (GuestStatus::Disk base = disk_at(source.node(), pools); !base.image().empty())
-      guest.backing.push_back(std::move(base));
-  }
+  guest.backing = backing_among(devices, pools);
   guest.cached = images_at(devices, kCached, pools);
   guest.headed = disks_at(devices, kHeaded, pools);
   guest.reads_unknown_volume = std::ranges::any_of(
@@ -313,6 +316,7 @@ GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
   return {.uuid = domain.child_value("uuid"),
           .leases = leases_among(domain.child("devices")),
           .disks = writable_among(domain.child("devices"), pools),
+          .backing = backing_among(domain.child("devices"), pools),
           .firmware = firmware_of(domain, pools),
           .rescue = rescue_in(domain)};
 }

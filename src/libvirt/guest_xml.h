@@ -96,8 +96,8 @@ struct GuestStatus {
 std::optional<GuestStatus> read_guest_status(const std::filesystem::path& file,
                                              const std::filesystem::path& pools);
 
-// Only its UUID, leases, disks, firmware and rescue, from a definition or a status. It has none if
-// that cannot be read.
+// Only its UUID, leases, disks, backing files, firmware and rescue, from a definition or a status.
+// It has none if that cannot be read.
 GuestStatus read_definition(const std::string& xml, const std::filesystem::path& pools);
 
 // The files that the consoles and the like of a definition, or a device, write or replace.

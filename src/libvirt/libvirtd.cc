@@ -197,6 +197,11 @@ GuestStatus Libvirtd::definition(const std::string& guest) const {
   return read_definition(text_of(etc_ / "qemu" / (guest + ".xml")), pools());
 }
 
+bool Libvirtd::has_autostart(const std::string& guest) const {
+  std::error_code missing;
+  return exists(etc_ / "qemu/autostart" / (guest + ".xml"), missing);
+}
+
 Result<> Libvirtd::remember_definition(const std::string& guest) const {
   const fs::path definition = etc_ / "qemu" / (guest + ".xml");
   const fs::path copy = run_ / kUndefined / definition.filename();

@@ -78,6 +78,7 @@ class Libvirtd {
   // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
   GuestStatus definition(const std::string& guest) const;
+  bool has_autostart(const std::string& guest) const;
   // A pool's status, and its definition, which may differ.
   std::vector<Pool> known_pools() const;
   // virsh removes a guest's definition before its volumes.

@@ -117,6 +117,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (*taken != 0) return *taken;
   // It may have ended while the leases were awaited.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
+  if (const Result<> fresh = check_not_older_than_lost(libvirtd, *guest); !fresh)
+    return cannot_start(fresh.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
   return unless_mounted();
 }

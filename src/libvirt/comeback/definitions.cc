@@ -14,6 +14,7 @@
 #include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
 #include "libvirt/programs.h"
+#include "libvirt/uses.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 #include "tenure/client.h"
@@ -42,11 +43,11 @@ std::vector<uint32_t> arrays_needed_by(const GuestStatus& guest, const Settings&
 Result<> check_nothing_local(const GuestStatus& guest, const Settings& settings,
                              const std::string& xml) {
   if (has_nvme_disk(xml)) return failure("no other host can reach its NVMe drive");
-  std::vector<std::string> written = tpm_states_in(xml);
-  std::ranges::copy(guest.memories, std::back_inserter(written));
-  for (const auto* disks : {&guest.disks, &guest.firmware})
-    std::ranges::transform(*disks, std::back_inserter(written), &GuestStatus::Disk::path);
-  for (const std::string& path : written) {
+  std::vector<std::string> files = tpm_states_in(xml);
+  std::ranges::copy(guest.memories, std::back_inserter(files));
+  for (const auto* disks : {&guest.disks, &guest.backing, &guest.firmware})
+    std::ranges::transform(*disks, std::back_inserter(files), &GuestStatus::Disk::path);
+  for (const std::string& path : files) {
     if (!path.empty() && settings.storage_of(path).local)
       return failure("no other host can reach {}", in_quotes(path));
   }
@@ -155,6 +156,7 @@ class Publisher {
       if (guest->has_no_job() && !is_unmarked_) is_unmarked_ = unmark(*guest);
       return std::nullopt;
     }
+    if (cannot_open_offer(*guest)) return std::nullopt;
     // A later start from a saved image or a copy of the XML is no rescue.
     if (guest->rescue != 0) {
       std::ignore = output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system",
@@ -235,7 +237,35 @@ bool may_differ_from_lost(const GuestStatus& guest) {
   return !open || *open != 0;
 }
 
+bool has_image_of(const std::vector<GuestStatus::Disk>& disks, const GuestStatus::Disk& one) {
+  return std::ranges::any_of(disks, [&](const GuestStatus::Disk& other) {
+    return other.image() == one.image() || same_image(other.path, one.path);
+  });
+}
+
+// An operator may mean to give the guest other images, but not to write under its overlay.
+Result<> check_same_images(const GuestStatus& guest, const GuestStatus& lost, bool is_unattended) {
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    if (has_image_of(lost.backing, disk))
+      return failure("{} was a backing file then", in_quotes(disk.image()));
+  }
+  for (const GuestStatus::Disk& disk : guest.disks) {
+    if (is_unattended && !has_image_of(lost.disks, disk))
+      return failure("{} was not its disk then", in_quotes(disk.image()));
+  }
+  return {};
+}
+
 }  // namespace
+
+// An offer opens only after a drain. A guest that its lost array has paused is better restarted.
+bool cannot_open_offer(const GuestStatus& guest) {
+  if (!guest.stays_paused() || guest.reason != "user") return false;
+  const std::optional<Status> seen = look_up(guest_lease(guest), default_socket_path());
+  return seen && std::ranges::any_of(seen->leases, [&](const Status::Lease& own) {
+           return own.holder && own.holder->host_id == seen->host_id && !own.offered;
+         });
+}
 
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
   return libvirtd.settings().locking || Changes(libvirtd, guest).is_running();
@@ -261,6 +291,25 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
   if (!open) return failure("{}", open.error());
   if (*open == guest.rescue) return {};
   return failure("the <rescue> in its metadata has ended, so this definition may be stale");
+}
+
+Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  if (guest.rescue != 0 || guest.is_arriving() || guest.disks.empty()) return {};
+  await_daemon(Proxy(guest.pid));
+  const Result<uint64_t> open = open_rescue_of(guest);
+  if (open.value_or(0) == 0) return open.map([](uint64_t) {});
+  const Expected<Definition> lost = Client::connect().and_then(
+      [&](Client client) { return client.definition(guest_lease(guest), *open); });
+  const bool is_unattended = libvirtd.has_autostart(guest.name);
+  // A definition that is marked as changing cannot be read. Only an operator can judge then.
+  if (!lost && lost.error().code == ErrorCode::kRefused && !is_unattended) return {};
+  const Result<> same =
+      lost ? check_same_images(guest, read_definition(lost->body, libvirtd.pools()), is_unattended)
+           : failure("{}", lost.error().message);
+  if (same) return {};
+  return failure(
+      "it was lost with its host, and {}. Mend its disks, or run tenure lost --forget {}",
+      same.error(), guest_lease(guest));
 }
 
 void remove_lost_overlays(const Libvirtd& libvirtd, const std::string& definition) {

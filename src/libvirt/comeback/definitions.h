@@ -14,6 +14,9 @@ namespace tenure::libvirt {
 
 inline constexpr std::string_view kCannotComeBack = "will not be restarted if this host dies";
 
+// Whether somebody has suspended the guest, and its offer has yet to open.
+bool cannot_open_offer(const GuestStatus& guest);
+
 // A running guest keeps its leases and its definition when the lock manager is turned off.
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);
 
@@ -38,6 +41,10 @@ Result<> note_power_off(const Libvirtd& libvirtd, const std::string& guest);
 Result<> check_rescue_is_open(const GuestStatus& guest);
 // A snapshot can keep the <rescue> of a guest that had just come back. Its revert is no late start.
 void note_revert(const GuestStatus& then);
+
+// For a start that has its leases. If the guest was lost, this host's definition of it may be from
+// before a snapshot or a copy on another host.
+Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest);
 
 // Before a start. If that is a rescue, no QEMU has the overlays of the guest's <transient/> disks
 // any more, and libvirt would not start it while they are there.

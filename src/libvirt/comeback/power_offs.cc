@@ -73,15 +73,6 @@ bool has_made_no_offer(const GuestStatus& guest) {
   return !holdings || std::ranges::any_of(*holdings, is_kept);
 }
 
-// An offer opens only after a drain. A guest that its lost array has paused is better restarted.
-bool cannot_open_offer(const GuestStatus& guest) {
-  if (!guest.stays_paused() || guest.reason != "user") return false;
-  const std::optional<Status> seen = look_up(guest_lease(guest), default_socket_path());
-  return seen && std::ranges::any_of(seen->leases, [&](const Status::Lease& own) {
-           return own.holder && own.holder->host_id == seen->host_id && !own.offered;
-         });
-}
-
 bool is_on_offer(const GuestStatus& guest) {
   const auto is_offered = [&](const Holding& held) {
     return held.name == guest_lease(guest) && held.offered;
