@@ -188,19 +188,57 @@ def test_a_guest_with_local_state_has_none(vm, device):
     eventually(lambda: vm.state() is None)
 
 
-def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
-    vm.qemu.toggle("park")
-    vm.qemu.save("paused")
-    eventually(lambda: vm.state() is None)
+def start_libvirtd(vm):
     vm.libvirtd.install_hook()
     preload = vm.host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-preload.so"
     daemon = vm.host.cluster.start("sh", "-c", "echo; read _", env={"LD_PRELOAD": str(preload)},
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert daemon.stdout.readline()
     (vm.libvirtd.root / "run/libvirtd.pid").write_text(str(daemon.pid))
+
+
+def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
+    vm.qemu.toggle("park")
+    vm.qemu.save("paused")
+    eventually(lambda: vm.state() is None)
+    start_libvirtd(vm)
     vm.qemu.tell("")
     vm.qemu.save()
     vm.await_published("first")
+
+
+def test_even_if_the_withdrawal_is_answered_too_late(cluster, library_path):
+    cluster.format("--timers", "patient")
+    host, _ = cluster.join("alpha", "beta")
+    vm = Guest(Libvirtd(host, library_path))
+    start_libvirtd(vm)
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGSTOP)
+    vm.qemu.save("paused")
+    vm.qemu.toggle("park")
+    eventually(lambda: vm.state() is None)
+    vm.qemu.tell("")
+    vm.qemu.save()
+    time.sleep(7)  # The watcher gives a withdrawal up after 5 s.
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGCONT)
+    vm.await_published("first")
+
+
+def test_a_disk_that_the_guest_ejects_leaves_it(vm):
+    data = "<disk><source protocol='rbd' name='a/b'/><target dev='vdb'/></disk>"
+    start_libvirtd(vm)
+    vm.becomes("second", devices=data)
+    vm.qemu.devices.append(data)
+    vm.qemu.save()
+    vm.change("disks ").end()
+    vm.await_published("second")
+    vm.becomes("third")
+    vm.qemu.devices.remove(data)
+    vm.qemu.save(job="migration out")  # Nothing is published meanwhile.
+    eventually(lambda: vm.state() == "changing")
+    vm.qemu.save()
+    vm.await_published("third")
 
 
 def test_an_unguarded_libvirtd_waits_for_as_long_as_the_disks_stall(cluster, library_path):

@@ -64,11 +64,22 @@ void Changes::forget_unplug(const std::string& target) {
 
 std::vector<std::string> Changes::unplugs() const { return notes_after("unplug-"); }
 
+Result<> Changes::note_disks(const std::set<std::string>& targets) {
+  for (const std::string& target : targets) {
+    if (Result<> noted = add_note("disk-" + target); !noted) return noted;
+  }
+  for (const std::string& target : disks()) {
+    if (!targets.contains(target)) remove_note(folder_ / ("disk-" + target));
+  }
+  return {};
+}
+
 // A call that is open now may yet act on the next QEMU, so its note must stay.
 void Changes::forget_all() {
   remove_note(folder_ / "running");
   remove_note(folder_ / note_of_rescue(rescue()));
   for (const std::string& target : unplugs()) forget_unplug(target);
+  std::ignore = note_disks({});
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
   for (const std::string& call : notes_after("open-")) remove_note(folder_ / ("open-" + call));
   let_in();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,9 @@ class Changes {
   Result<> note_unplug(const std::string& target) { return add_note("unplug-" + target); }
   void forget_unplug(const std::string& target);
   std::vector<std::string> unplugs() const;
+  // The targets of the disks that its published definition may have.
+  Result<> note_disks(const std::set<std::string>& targets);
+  std::vector<std::string> disks() const { return notes_after("disk-"); }
   // For when its QEMU has ended.
   void forget_all();
 

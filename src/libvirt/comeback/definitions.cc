@@ -103,6 +103,13 @@ Result<> undefine(const std::string& lease, uint64_t rescue) {
   }));
 }
 
+std::set<std::string> targets_of(const Libvirtd& libvirtd, const std::string& guest) {
+  std::set<std::string> targets;
+  const DiskActivity disks = read_disk_activity(libvirtd.status_file(guest));
+  for (const auto& [target, alias] : disks.aliases) targets.insert(target);
+  return targets;
+}
+
 class Publisher {
  public:
   Publisher(const Libvirtd& libvirtd, const std::string& name)
@@ -143,7 +150,10 @@ class Publisher {
           "a change of its disks was interrupted, so libvirt may not know which images it uses. "
           "Check them, and migrate or restart it");
     }
+    if (has_lost_a_disk(libvirtd_, name_) && !mark_as_changing(libvirtd_, changes_, name_))
+      return std::nullopt;
     if (!is_settled(*guest)) return std::nullopt;
+    targets_ = targets_of(libvirtd_, name_);
     // A call that waited for us would keep a thread of libvirtd's, and virsh needs one.
     changes_.let_in();
     const Expected<std::vector<Holding>> holdings = Proxy(guest->pid).list();
@@ -182,6 +192,8 @@ class Publisher {
     changes_.hold_back();
     if (is_superseded(guest)) return Result<>();
     if (Result<> noted = changes_.note_running(); !noted) return noted;
+    if (!wanted) targets_.clear();
+    if (Result<> noted = changes_.note_disks(targets_); !noted) return noted;
     const wire::AboutLost request{.action = wanted ? Action::kDefine : Action::kUndefine,
                                   .lease = guest_lease(guest),
                                   .definition = wanted.value_or(Definition())};
@@ -214,6 +226,8 @@ class Publisher {
   const std::string& name_;
   Changes changes_;
   uint64_t last_change_ = 0;
+  std::set<std::string>
+      targets_;  // From before libvirtd is asked, so they lack none of its answer.
   int failures_ = 0;
   bool is_unmarked_ = false;
 };
@@ -271,13 +285,20 @@ bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
   return libvirtd.settings().locking || Changes(libvirtd, guest).is_running();
 }
 
+bool has_lost_a_disk(const Libvirtd& libvirtd, const std::string& guest) {
+  const std::vector<std::string> published = Changes(libvirtd, guest).disks();
+  const std::set<std::string> now = targets_of(libvirtd, guest);
+  return !std::ranges::all_of(published, [&](const auto& target) { return now.contains(target); });
+}
+
 Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) {
   return may_have_definition(libvirtd, guest) ? Publisher(libvirtd, guest).run() : Result<>();
 }
 
-Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
-                          const std::string& name) {
-  return unless_unheld(mark(libvirtd, changes, name));
+Result<> mark_as_changing(const Libvirtd& libvirtd, Changes& changes, const std::string& name) {
+  return unless_unheld(mark(libvirtd, changes, name)).and_then([&] {
+    return changes.note_disks({});
+  });
 }
 
 void note_revert(const GuestStatus& then) {

@@ -20,13 +20,15 @@ bool cannot_open_offer(const GuestStatus& guest);
 // A running guest keeps its leases and its definition when the lock manager is turned off.
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);
 
+// A guest can eject a disk with no call to libvirt. Its definition must then be published again.
+bool has_lost_a_disk(const Libvirtd& libvirtd, const std::string& guest);
+
 // It waits for the guest to settle, which can take as long as a block job, and for the daemons.
 // It does nothing if another change begins meanwhile, whose end will publish.
 Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest);
 
 // Call it within a change. It returns once the mark is durable, or the disks have no definition.
-Result<> mark_as_changing(const Libvirtd& libvirtd, const Changes& changes,
-                          const std::string& guest);
+Result<> mark_as_changing(const Libvirtd& libvirtd, Changes& changes, const std::string& guest);
 
 // For libvirt's hooks. The second returns once a guest that was stopped on purpose cannot come
 // back, or after a few seconds if the disks do not answer.

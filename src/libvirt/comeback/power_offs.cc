@@ -103,6 +103,8 @@ class StandIn {
     int running_looks = 0;
     bool was_on_offer = false;
     bool is_withdrawn = false;
+    bool may_be_withdrawn = false;  // A request that has timed out may still take effect.
+    std::filesystem::file_time_type saved;
   };
 
   void look_at(const Qemu& qemu, Seen& seen) {
@@ -111,8 +113,10 @@ class StandIn {
     seen.still_looks = is_still ? seen.still_looks + 1 : 0;
     seen.running_looks = is_still ? 0 : seen.running_looks + 1;
     look_for_an_offer(qemu, seen);
+    look_for_an_eject(qemu, seen);
     const bool is_due =
-        seen.is_withdrawn ? !is_still : seen.still_looks % kLooksPerQuestion == kStillLooks;
+        is_still ? !seen.is_withdrawn && seen.still_looks % kLooksPerQuestion == kStillLooks
+                 : seen.may_be_withdrawn;
     const std::optional<GuestStatus> guest = is_due ? libvirtd_.status(qemu.guest) : std::nullopt;
     const bool is_overdue = seen.still_looks > kLooksPerQuestion;
     if (guest && !seen.is_withdrawn &&
@@ -124,11 +128,24 @@ class StandIn {
     if (!guest || guest->state != "running") return;
     if (!answers_) answers_ = answers_for(libvirtd_, *guest);
     if (*answers_) {
-      if (std::exchange(seen.is_withdrawn, false))
-        std::ignore = output_of({libvirtd_.hook(), qemu.guest, "adopted", "begin", "-"});
-    } else if (!seen.is_withdrawn) {
+      seen.is_withdrawn = false;
+      if (std::exchange(seen.may_be_withdrawn, false)) publish_again(qemu);
+    } else if (is_still) {
       withdraw(qemu, seen);
     }
+  }
+
+  void publish_again(const Qemu& qemu) const {
+    std::ignore = output_of({libvirtd_.hook(), qemu.guest, "adopted", "begin", "-"});
+  }
+
+  // It also looks now and then, for an eject that came just as the definition was published.
+  void look_for_an_eject(const Qemu& qemu, Seen& seen) const {
+    std::error_code gone;
+    const auto saved = last_write_time(libvirtd_.status_file(qemu.guest), gone);
+    const bool is_due =
+        std::exchange(seen.saved, saved) != saved || seen.running_looks % kLooksPerQuestion == 1;
+    if (!gone && is_due && has_lost_a_disk(libvirtd_, qemu.guest)) publish_again(qemu);
   }
 
   // It takes two looks, since a pause makes its offer just before libvirtd saves the new state.
@@ -148,6 +165,7 @@ class StandIn {
     if (!noted) report(qemu.guest, kMayComeBack, noted.error());
     seen.still_looks = 0;
     seen.is_withdrawn = noted.has_value();
+    seen.may_be_withdrawn = true;
   }
 
   const Libvirtd& libvirtd_;
