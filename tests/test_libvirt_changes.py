@@ -84,6 +84,12 @@ def test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains(
         guest.attach(automatic(path))
 
 
+def test_the_base_of_a_commit_has_its_guests_name(filer, driver, path):  # noqa: F811
+    filer.configure(driver=AUTOMATIC)
+    driver(filer.start("vm", backed_by(path))).attach(automatic(path))
+    assert str(path) in filer.host.tenure("status", "--guest", "vm").stdout
+
+
 def test_an_arriving_reader_outwaits_a_writer_that_tries_to_start(hosts, libvirtd):  # noqa: F811
     """The writer's request is the earlier, and lasts longer than a start waits."""
     alpha, beta = hosts

@@ -225,6 +225,16 @@ def test_even_if_the_withdrawal_is_answered_too_late(cluster, library_path):
     vm.await_published("first")
 
 
+def test_it_is_published_however_often_libvirtd_fails_to_answer(vm):
+    virsh, tries = vm.libvirtd.root / "usr/bin/virsh", vm.libvirtd.root / "tries"
+    fail = f"echo >>{tries}; [ $(wc -l <{tries}) -gt 3 ] || exit 1"
+    virsh.write_text(virsh.read_text().replace("\ncat", f"\n{fail}\ncat"))
+    vm.becomes("second")
+    vm.change("disks ").end()
+    eventually(lambda: tries.exists() and len(tries.read_text()) >= 3)
+    vm.await_published("second")
+
+
 def test_a_disk_that_the_guest_ejects_leaves_it(vm):
     data = "<disk><source protocol='rbd' name='a/b'/><target dev='vdb'/></disk>"
     start_libvirtd(vm)

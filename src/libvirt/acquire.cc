@@ -289,6 +289,7 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && named) done = check_not_shared(*guest, *named);
   if (done && named) done = check_target(*guest, settings, *named);
   if (done && has_no_lease) done = add_named(*guest, settings, *named, leases, fresh);
+  if (may_be_plug) describe(*guest, settings, leases);
   if (done && may_be_plug)
     done = leases.empty() && !named ? take_unnamed_bases(*guest, settings, proxy)
                                     : stop_sharing(leases, settings, proxy);

@@ -185,6 +185,7 @@ Expected<> take_unnamed_bases(const GuestStatus& guest, const Settings& settings
     add_twins({.image_disks = disks_to_write(guest, base, settings), .image = base.image()},
               settings, leases);
   }
+  describe(guest, settings, leases);
   return stop_sharing(leases, settings, proxy);
 }
 

@@ -1,5 +1,7 @@
 #include "libvirt/comeback/definitions.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 #include <thread>
@@ -167,17 +169,20 @@ class Publisher {
       return std::nullopt;
     }
     if (cannot_open_offer(*guest)) return std::nullopt;
+    const std::string virsh = system_root() / "usr/bin/virsh";
     // A later start from a saved image or a copy of the XML is no rescue.
     if (guest->rescue != 0) {
-      std::ignore = output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system",
-                               "metadata", "--live", "--remove", "--uri",
-                               std::string(kRescueNamespace), "--domain", guest->uuid});
+      std::ignore =
+          output_of({virsh, "--connect", "qemu:///system", "metadata", "--live", "--remove",
+                     "--uri", std::string(kRescueNamespace), "--domain", guest->uuid});
     }
     Result<std::string> xml =
-        output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system", "dumpxml",
-                   "--migratable", "--security-info", "--domain", guest->uuid});
+        output_of({virsh, "--connect", "qemu:///system", "dumpxml", "--migratable",
+                   "--security-info", "--domain", guest->uuid});
     if (xml) return publish(*guest, std::move(*xml));
-    if (++failures_ == 3) return failure("{}", xml.error());
+    if (access(virsh.c_str(), X_OK) != 0) return failure("{}", xml.error());
+    // Nothing else would publish it once a libvirtd that hangs has recovered.
+    if (++failures_ == 3) report(name_, kCannotComeBack, xml.error());
     std::this_thread::sleep_for(kRetryLibvirtdAfter);
     return std::nullopt;
   }
