@@ -244,8 +244,17 @@ Task<> FailureDetector::look_into_next_sample() {
 
 // Reads of the board give way to a takeover, so a lookout may be the last to hear that one is over.
 // Once the verdict is due, only a judge that has just looked for it announces any more.
+//
+// But drain checks fill a slow disk that keeps failing. If the fleet's work came back there just as
+// the heirs' guests start, the heirs could not renew. So then lookouts go on for a fence time more.
 void FailureDetector::announce_ahead(HostId id, Time as_of) {
-  const bool is_ahead = roster_.silence(id, scheduler_.now()) < roster_.span(id).fence ||
+  const DiskSet failing =
+      disks_.where([this](size_t d) { return disks_[d].fault() || disks_[d].has_stray_writes(); });
+  const bool goes_on = (failing & disks_.usable()).any() &&
+                       !disks_.is_majority(disks_.usable() & ~failing) &&
+                       scheduler_.defends("failing-disks-give-way-for-longer");
+  const Duration limit = (goes_on ? 2 : 1) * roster_.span(id).fence;
+  const bool is_ahead = roster_.silence(id, scheduler_.now()) < limit ||
                         !scheduler_.defends("no-finished-takeover-is-announced");
   if (is_ahead && seems_dead(id, as_of)) roster_.announce_takeover(id);
 }
