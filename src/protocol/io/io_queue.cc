@@ -26,6 +26,7 @@ constexpr Cost kLeastUrgentWindow = 256;
 // An array that serves hosts by turns puts a pulse behind all that its host has in flight. So after
 // a longer delay than this, even urgent work has only the common window for a while.
 constexpr Duration kOverloaded = 3300ms;
+constexpr Duration kLongCalm = 2min;
 
 constexpr Duration kCrowded = 1200ms;
 constexpr Duration kLull = 3500ms;
@@ -236,6 +237,7 @@ void IoQueue::look_for_a_crowd(Duration delay, Time sent) {
   wary_until_ = now + scaled(kDefaultTimeToRenew);
   crowded_until_ = now + scaled(kLullEvery);
   if (delay > scaled(kOverloaded)) overloaded_until_ = now + scaled(kDefaultTimeToRenew);
+  if (delay > scaled(kOverloaded) || is_in_an_overload()) overload_ends_ = now + scaled(kLongCalm);
 }
 
 // A window that is in use grows with each answer.

@@ -74,6 +74,8 @@ class IoQueue {
   // Whether its queue has lately stayed over a second long.
   bool is_crowded() const { return scheduler_.now() < crowded_until_; }
   bool was_crowded_after(Time time) const { return time < crowding_seen_; }
+  // Whether it has been much longer than that, with no long calm since.
+  bool is_in_an_overload() const { return scheduler_.now() < overload_ends_; }
   // How long a new request would be held back, for a takeover or a lull.
   Duration backlog(Lane lane) const;
   // How long the slower requests have lately taken.
@@ -130,6 +132,7 @@ class IoQueue {
   Time crowding_seen_ = kLongAgo;
   Time fleet_epoch_{};
   Time overloaded_until_ = kLongAgo;
+  Time overload_ends_ = kLongAgo;
   Cost ramp_ = 0;  // The window that slow start has reached.
   Time ramp_ends_ = kLongAgo;
 };

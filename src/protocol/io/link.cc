@@ -38,6 +38,15 @@ std::shared_ptr<Bytes> room_for(size_t bytes, size_t place) {
   return room;
 }
 
+// The queue's windows count sectors of 512 bytes. Where each takes 4 KiB, and the windows have let
+// the disk be overloaded, requests are cut to the bytes that the queue allows for a small one.
+uint32_t largest_request(const Disk& disk, const IoQueue& queue, const Scheduler& scheduler) {
+  if (disk.slot_bytes() == kSectorBytes || !queue.is_in_an_overload() ||
+      !scheduler.defends("wide-sectors-go-in-small-requests"))
+    return UINT32_MAX;
+  return IoQueue::cost_of(1) * kSectorBytes / disk.slot_bytes();
+}
+
 Buffer unreadable(Range range) {
   return std::make_shared<const Bytes>(range.count * kSectorBytes, kUnreadableByte);
 }
@@ -169,7 +178,7 @@ Task<Buffer> Link::read(Ranges ranges, Lane lane) {
   for (std::vector wanted(tally->ranges.begin(), tally->ranges.end());;) {
     for (Range rest : wanted) {
       while (rest.count > 0 && tally->ok) {
-        uint32_t room = rest.count;
+        uint32_t room = std::min(rest.count, largest_request(disk_, queue(), scheduler_));
         if (!is_cache(rest) || !queue().admits_a_page(lane, room))
           room = co_await queue().admit(lane, room);
         if (!may_go_on()) co_return nullptr;
@@ -235,8 +244,10 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
         uint32_t room = 1;
         const bool announces =
             cluster_ && (cluster_->layout.pages().overlaps(rest) || is_cache(rest));
-        if (!announces || rest.count > 1 || !queue().admits_a_page(lane))
-          room = co_await queue().admit(lane, std::min(rest.count, kLargestWrite));
+        if (!announces || rest.count > 1 || !queue().admits_a_page(lane)) {
+          const uint32_t most = largest_request(disk_, queue(), scheduler_);
+          room = co_await queue().admit(lane, std::min({rest.count, kLargestWrite, most}));
+        }
         const Range range = rest.take(room);
         while (!is_cleared() && began.first == session_) co_await gate_.knock();
         // No caller knows what a repair has sent. Only its stray covers the signpost.

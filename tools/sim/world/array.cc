@@ -87,7 +87,7 @@ void Array::enqueue(const RequestPtr& request) {
   if (!speed.iops && !speed.mib_s) return take_turn(request);
   request->queued = true;
   queue_.add({.host = request->host,
-              .bytes = static_cast<uint32_t>(request->count * kSectorBytes),
+              .bytes = static_cast<uint32_t>(request->count * context_.hostility.slot_bytes),
               .is_free = to_image && !speed.charges_images,
               .on_turn = [this, request] { take_turn(request); }},
              context_.now());

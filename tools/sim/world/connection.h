@@ -27,6 +27,7 @@ class Connection final : public Disk {
   uint64_t connection() const override { return connected_ ? connections_ : 0; }
   void on_connection_change(std::function<void()> listener) override;
   SectorNo size() const override { return array_.size(); }
+  size_t slot_bytes() const override { return context_.hostility.slot_bytes; }
   uint64_t device() const override { return array_.device(); }
   bool is_numbered() const override { return context_.hostility.numbers_luns; }
   std::string wwid() const override {

@@ -47,6 +47,8 @@ struct Hostility {
   bool names_luns = false;
   // Wall clocks are off by anything up to centuries, and leap.
   bool wrong_wall_clocks = false;
+  // What each sector takes of an array's bandwidth.
+  size_t slot_bytes = kSectorBytes;
 };
 
 // What every part of the world shares.
