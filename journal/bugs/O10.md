@@ -29,6 +29,7 @@ After an error a host replaces its NBD connection, and uses the new one only onc
 Taking an error there for an answer saved two. The test still reset a host, and that change gave two holders ([T79](T79.md)), so it was undone.
 [R321](R321.md) saves one turn. But two turns of 13 s leave only 8 s of the expiry, so an error may cost none.
 A spare connection would not do, as the first retry in a bout uses it up. The host would have to go on with the failed connection until its replacement is proved, and begin its drain check only then.
+Having the fleet give way to a host whose pulse is stuck was built for [R345](R345.md), and saved one host of six. It cannot help where the backlogs are all the guests'.
 
 ## Cost
 

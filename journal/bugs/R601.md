@@ -28,4 +28,4 @@ The last do so for at most 20 s after the verdict or a drain. Without them, an e
 
 On slow disks, a host that takes leases over writes the marks every few seconds.
 
-It also brings needless resets to a small, overloaded fleet: [R345](R345.md).
+It also brought needless resets to a small, overloaded fleet. So on disks that keep failing, lookouts do go on announcing, for a fence time: [R345](R345.md).

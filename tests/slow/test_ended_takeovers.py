@@ -1,12 +1,11 @@
-"""A small fleet that is overloaded, with one array away, as a takeover ends."""
+"""R345. A small fleet that is overloaded, with one array away, as a takeover ends."""
 
 import json
 import subprocess
 
-from simulated import open_bug, simulate
+from simulated import simulate
 
 
-@open_bug("R345: about one seed in ten resets a host")
 def test_no_host_is_reset_when_the_fleet_stops_giving_way(bin_dir, tmp_path):
     for seed in range(1, 101):
         lines = subprocess.check_output(

@@ -81,6 +81,8 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.dense = seed >= kFirstDenseSeed && !plan.drills;
   if (random.chance(0.5)) add_a_cache(random, plan.setup);
   plan.setup.head_start = plan.setup.seed % 4 != 3;
+  if (plan.sickly && seed >= kFirstRareSeed && seed % 3 == 0)
+    plan.setup.hostility.slot_bytes = 4096;
   return plan;
 }
 

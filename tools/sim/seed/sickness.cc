@@ -30,10 +30,12 @@ Speed Sickness::sick_speed() {
   const Duration most =
       random_.chance(0.5) ? limit_.latency : random_.any_scale(1ms, limit_.latency);
   const Duration latency = random_.chance(0.5) ? most : random_.up_to(most);
+  // Wider sectors get as many each second: see journal/bugs/R362.md.
+  const size_t width = world_.setup().hostility.slot_bytes / kSectorBytes;
   return {.latency = latency,
           .jitter = most - latency,
           .iops = limit_.iops * random_.pick({1, 1, 2, 10}),
-          .mib_s = limit_.mib_s * random_.pick({1, 1, 4, 100})};
+          .mib_s = limit_.mib_s * static_cast<double>(width) * random_.pick({1, 1, 4, 100})};
 }
 
 // In bursts, in which some hosts each ask for a few new names, one soon after another.

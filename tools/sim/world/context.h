@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "judge/files/history.h"
+#include "protocol/disk.h"
 #include "sim/world/ledger.h"
 #include "sim/world/random.h"
 #include "sim/world/sessions.h"
