@@ -29,4 +29,5 @@ Cutting them from a delay of 1.2 s cost three grants in four on arrays that lack
 
 ## Cost
 
-An overloaded array with such sectors that lacks only IOPS, and fails once a minute, gives up to a third fewer grants. Disks with sectors of 512 bytes are not affected.
+An overloaded array with such sectors that lacks only IOPS, and fails once a minute, gives up to a third fewer grants. Acquires stay slow for the 2 minutes too: with the rule forced on, `one-away` at 800 hosts failed over as soon, but its p99 afterwards was 10 s.
+Disks with sectors of 512 bytes are not affected.
