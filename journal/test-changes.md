@@ -628,7 +628,8 @@ These are for [K125](bugs/K125.md). Each keeps all of its steps and checks.
 
 `test_and_though_its_adder_stops_the_group_before_they_do` hid the new LUN by giving one host older metadata than the other, which a shared LUN cannot. Since [T942](bugs/T942.md), that host reads the same metadata and has no path to the LUN.
 - [R824](bugs/R824.md)'s expected failure now has a program as its holder, since `tenure run` no longer shows the bug. That case has a passing test of its own.
-- `test_and_an_older_service_that_opens_it_when_asked` is now an expected failure, as [R100](bugs/R100.md)'s search at the grant is undone.
+- `test_and_an_older_service_that_opens_it_when_asked` is now an expected failure, as [R100](bugs/R100.md)'s search at the grant is undone. It passes again with a record of opens.
+- `test_nor_does_a_worker_after_a_call_of_release` demanded [K111](bugs/K111.md). The same steps must now keep the image. A new test has a worker that may keep it open.
 
 The steps that the tests of R500 and R822 had before are each a case again. R822's is the expected failure of [R541](bugs/R541.md).
 ## Late returns

@@ -216,13 +216,31 @@ def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool, wrapper):
     assert waiter.wait(PATIENCE) == 0
 
 
-def test_nor_does_a_worker_after_a_call_of_release(hosts, pool, python):
-    """It may keep the image open from one grant to the next."""
+def test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release(hosts, pool, python):
     holder = start_holder(python, hosts[0], pool / "old", (
         "import subprocess; "
         "worker = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=open(sys.argv[1], 'a')); "
-        "lease.release()"))
-    print(file=holder.stdin, flush=True)
+        "lease.release(); print(); input(); worker.stdin.close()"))
+    ask(holder)
+    check_kept_until(lambda: ask(holder), hosts, pool / "old")
+
+
+def test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads(hosts, pool, python):
+    """The first may keep the image open from one grant to the next."""
+    holder = python(hosts[0], """
+        import subprocess
+        def start(*command):
+            return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                    bufsize=0)
+        worker = start("sh", "-c", 'read _; exec cat 3>>"$0"', sys.argv[1])
+        lease = client.acquire(image=sys.argv[1], wait=60)
+        reader = start("sh", "-c", 'read _; exec cat 3<"$0"', sys.argv[1])
+        for child in worker, reader:
+            child.stdin.write(b"open\\nopened\\n")
+            assert child.stdout.readline()
+        lease.release()
+        print(); input()
+        """, pool / "old")
     assert holder.stdout.readline()
     assert is_free(hosts[1], pool / "old")
 

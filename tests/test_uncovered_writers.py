@@ -94,14 +94,36 @@ def test_a_service_that_writes_for_the_holder_keeps_the_lease(cluster, hosts, py
 
 
 @needs_root
-@pytest.mark.parametrize("server", ["127.0.0.1", "::1"])
-def test_a_command_that_has_connected_to_a_storage_port_is_drained(cluster, hosts, server):
-    program = (f"import socket; address = '{server}', 10809\n"
+@pytest.mark.parametrize("server, port", [("127.0.0.1", 10809), ("::1", 10809),
+                                          ("127.0.0.1", 3300), ("127.0.0.1", 6789)])
+def test_a_command_that_has_connected_to_a_storage_port_is_drained(cluster, hosts, server, port):
+    program = (f"import socket; address = '{server}', {port}\n"
                "listener = socket.create_server(address, family=socket.getaddrinfo(*address)[0][0])"
                "\nsocket.create_connection(address); print('connected'); input(); print('sent')")
     holder = hosts[0].start_tenure("run", "vm", "--", "unshare", "--net", "sh", "-c",
                                    'ip link set lo up; exec "$@"', "-", sys.executable, "-uc",
                                    program)
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+def test_so_is_one_whose_image_is_a_network_disk(cluster, hosts):
+    holder = hosts[0].start_tenure("run", "vm", "--image", "nbd://array/vm", "--image-disk", "2",
+                                   "--wait", "60", "--", sys.executable, "-c", WRITE,
+                                   path_of(cluster.disks[2]))
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@needs_root
+def test_and_such_a_programs_lease_that_names_its_disk(cluster, hosts, python):
+    holder = python(hosts[0], f"""
+        import subprocess
+        with client.acquire("vm", image_disks=[2], wait=60):
+            subprocess.run(["unshare", "--net", "bash", "-c", ": </dev/tcp/127.0.0.1/10809"])
+            {WRITE}
+        input()
+        """, path_of(cluster.disks[2]))
     expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
     assert hosts[1].gets("vm", wait=PATIENCE)
 
@@ -142,6 +164,17 @@ def test_a_helper_may_outlive_a_plain_release(hosts, python):
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
+def test_a_child_may_wait_for_its_parents_lease(cluster, hosts, python):
+    holder = python(hosts[0], """
+        import subprocess
+        lease = client.acquire("vm", wait=60)
+        heir = subprocess.Popen(sys.argv[1:])
+        lease.release()
+        sys.exit(heir.wait())
+        """, cluster.bin_dir / "tenure", "run", "vm", "--wait", PATIENCE, "--", "true")
+    assert holder.wait(4 * PATIENCE) == 0
+
+
 @pytest.mark.parametrize("holder", ["command", "block"])
 def test_a_clean_end_frees_the_lease_while_one_array_is_stalled(cluster, hosts, python, holder):
     assert all(host.gets("first", wait=PATIENCE) for host in hosts)
@@ -156,9 +189,18 @@ def test_a_clean_end_frees_the_lease_while_one_array_is_stalled(cluster, hosts, 
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="T980")
 def test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports(cluster, hosts):
-    program = ("import socket; address = '127.0.0.1', 7000\n"
+    check_not_drained_after_a_connection(cluster, hosts, 7000)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R161")
+def test_or_an_unrelated_file_server(cluster, hosts):
+    check_not_drained_after_a_connection(cluster, hosts, 445)
+
+
+def check_not_drained_after_a_connection(cluster, hosts, port):
+    program = (f"import socket; address = '127.0.0.1', {port}\n"
                "listener = socket.create_server(address)\n"
                "socket.create_connection(address); print(); input()")
     holder = hosts[0].start_tenure("run", "vm", "--", "unshare", "--net", "sh", "-c",

@@ -36,5 +36,5 @@ That does not cover a lease that names its image. There the misses come from rul
 
 ## Cost
 
-One walk of `/proc` at the end of an image's lease, unless the program has released it plainly or the device mapper shows the image closed.
+One walk of `/proc` at the end of an image's lease, unless a program with no children has released it plainly or the device mapper shows the image closed.
 Three system calls by a deputy before the answer to a grant of an image, which waits 2 s at most for them.

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** If a command exits with 0 before a write of its own has been answered, that write can land after the next grant, unless the command had connected to one of storage's usual TCP ports. Have it `fsync`, collect every completion, and fail if they do.
+- **Known issue:** If a command exits with 0 before a write of its own has been answered, that write can land after the next grant, unless the command had connected to one of storage's usual TCP ports, or its `--image` is a network disk on a known array. Have it `fsync`, collect every completion, and fail if they do.
 
 ## How it showed
 
@@ -22,7 +22,9 @@ with an unmapped lease could free it, though it had written nothing. The cluster
 In both tests an array falls silent, and then a command exits with 0. They differ only in what that array has received, which it alone knows. A limit on the wait would bring the late write back.
 
 So the holder's ledger now notes a connection to one of storage's usual TCP ports, and only such a command's image disks drain after its success: `test_a_command_that_has_connected_to_a_storage_port_is_drained`. That covers real arrays' clients in user space.
-The first test's array is behind a Unix socket, which looks like any service's, as in [R100](R100.md). Left to try is to drain after every command whose lease names its image disks.
+The first test's array is behind a Unix socket, which looks like any service's, as in [R100](R100.md).
+
+A command whose image is a network disk on a known array is drained too, whatever its port: `test_so_is_one_whose_image_is_a_network_disk`. To drain for every lease that names its disks was [tried and dropped](R103.md).
 
 ## Cost
 

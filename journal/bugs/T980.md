@@ -1,10 +1,9 @@
-# T980. While an array is down, a command that used any service on a storage port keeps its lease
+# T980. While an array is down, a command that used any service on one of Ceph's ports keeps its lease
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py`
 - **Found by:** a tester of the holders' fixes, who wrote none of the code
-- **Known issue:** While one of its lease's image disks is down, `tenure run` does not end after a command that has connected to any service on a storage port, such as 6800 to 7568. Name the lease's image or its disk, or give `--image-disk none`.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ A command connected to a local service on one of Ceph's ports, and succeeded. Wi
 
 ## Fix
 
-None was tried. The drain stays, since a late write is worse. Left to try is to note the address too, and to drain only the arrays that can have it.
+A client of Ceph must first connect to a monitor. So the ledger now goes by the monitors' two ports, and not by those 769. [R161](R161.md) is the rest.
 
 ## Cost
 
-None.
+A command gets no drain if Ceph's monitors have unusual ports, as with any other server.

@@ -157,6 +157,8 @@ Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, End
                           .written = written_under(places, writes),
                           .origins = origins_of(places),
                           .children = children_under(places, picks, writes)};
+    if (const WriteTally* const oldest = oldest_tally(places))
+      request.has_had_children = oldest->may_have_had_children();
     for (const Place place : places) {
       if (place->second.offered) {
         request.offers.emplace_back(place->first);

@@ -68,7 +68,8 @@ auto fields(OneOf<Children> auto& v) {
   return std::tie(v.of_a_scope, v.other_scopes, v.are_adopted);
 }
 auto fields(OneOf<Release> auto& v) {
-  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins, v.children);
+  return std::tie(v.id, v.leases, v.writes_ended, v.offers, v.written, v.origins, v.children,
+                  v.has_had_children);
 }
 auto fields(OneOf<Offer> auto& v) { return std::tie(v.id, v.leases, v.written, v.origins); }
 auto fields(OneOf<Flush> auto& v) {
@@ -140,7 +141,7 @@ concept Record = requires(T& value) { fields(value); };
 
 // How many of a type's last fields a sender may leave out.
 template <typename T>
-constexpr size_t kOptionalFields = OneOf<T, Release> ? 4 : 0;
+constexpr size_t kOptionalFields = OneOf<T, Release> ? 5 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 6;
 template <>

@@ -96,6 +96,7 @@ struct Release {
   std::optional<Written> written;        // Unset if it has written nothing under these grants.
   std::vector<Origin> origins;           // Of each of `leases`, or empty if none is shared.
   std::optional<Children> children;
+  bool has_had_children = false;  // Under these grants, whatever it says of their writes.
 };
 struct Offer {
   Id id = 0;

@@ -141,7 +141,15 @@ FileDescriptor load_program(const FileDescriptor& map) {
   }));
 }
 
-// if (the port is one of kStoragePorts) map[{0, 0, kConnected}] = 0;
+std::vector<StoragePorts> ports_of_storage_clients() {
+  std::vector<StoragePorts> found(kCephMonitorPorts.begin(), kCephMonitorPorts.end());
+  for (const StoragePorts ports : kStoragePorts) {
+    if (ports.first != kCephPorts.first) found.push_back(ports);
+  }
+  return found;
+}
+
+// if (the port is one of those) map[{0, 0, kConnected}] = 0;
 // return allowed;
 FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_type hook) {
   constexpr int16_t kKeyAt = -16;  // Its first two words serve as the value too.
@@ -149,7 +157,7 @@ FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_typ
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_sock_addr, user_port), 0},
       {BPF_ALU | BPF_END | BPF_TO_BE, BPF_REG_2, 0, 0, 16},
       {kSet, BPF_REG_3, 0, 0, 0}};
-  for (const StoragePorts ports : kStoragePorts) {
+  for (const StoragePorts ports : ports_of_storage_clients()) {
     program.push_back({BPF_JMP | BPF_JLT, BPF_REG_2, 0, 2, ports.first});
     program.push_back({BPF_JMP | BPF_JGT, BPF_REG_2, 0, 1, ports.last});
     program.push_back({kSet, BPF_REG_3, 0, 0, 1});

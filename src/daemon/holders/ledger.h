@@ -30,7 +30,7 @@ struct Entries {
 
   std::map<dev_t, Duration> opened;  // When each last was, for writing.
   std::map<dev_t, Duration> read;    // The same, only for reading.
-  bool has_connected = false;        // To one of kStoragePorts, as a client in user space does.
+  bool has_connected = false;        // To a storage server, as a client in user space does.
 
   Duration looked{};           // At the host's mounts, last.
   std::map<dev_t, Seen> seen;  // Then.

@@ -13,6 +13,8 @@ struct StoragePorts {
 
 inline constexpr uint16_t kNfsPort = 2049;
 inline constexpr StoragePorts kCephPorts{6800, 7568, true};
+// Many services use ports in that range, but a client of Ceph first connects to a monitor.
+inline constexpr std::array<StoragePorts, 2> kCephMonitorPorts{{{3300, 3300}, {6789, 6789}}};
 // The usual ones of iSCSI, NVMe, NBD, Ceph, NFS, and SMB twice.
 inline constexpr std::array<StoragePorts, 7> kStoragePorts{{{3260, 3260, true},
                                                             {4420, 4420, true},

@@ -88,6 +88,7 @@ class Session {
     Offspring offspring;          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
 
+    bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
     bool writes_one_image() const { return !shared && (image.serial != 0 || file.with_name != 0); }
   };
   using Grants = std::multimap<std::string, Grant>;
@@ -208,6 +209,7 @@ class Session {
                          const EndGrant& end, const std::function<void()>& step_done);
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
+  bool may_have_unanswered_writes(const Grant& grant) const;
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);
   void after_other_writers(const std::string& lease, const Grant& grant, ImageWrites writes,

@@ -1,7 +1,7 @@
 // Releases that wait for the processes that the client started under the lease.
 //
-// A plain release is the caller's word that nothing writes any more. The end of a scope is not, and
-// nor is a release after a failure.
+// A plain release is the caller's word that none of them writes any more, unless it has the image
+// open. The end of a scope is not, and nor is a release after a failure.
 
 #include <algorithm>
 #include <ranges>

@@ -55,7 +55,8 @@ void Session::handle(wire::Release& request) {
       grant->ending = true;
       with_children.emplace_back(lease, grant->number);
     } else if (grant->claim) {
-      grant->is_vouched_for = request.writes_ended && !has_run_a_command_;
+      grant->is_vouched_for =
+          request.writes_ended && !request.has_had_children && !has_run_a_command_;
       end(lease, *grant, false, step_done);
     } else {
       release_now(lease, *take_out(lease, grant->number), writes, *reply, step_done);
@@ -264,6 +265,7 @@ void Session::end_grant(const std::string& lease, const Grant& grant, ImageWrite
   const auto all_done = with_closings(grant, done);
   if (grant.offering && !failed && !ended_) return offer_now(lease, grant, reply, all_done);
   if (grant.offering && failed) reply.error = lost_write_error();
+  if (may_have_unanswered_writes(grant)) writes = ImageWrites::kAborted;
   release_now(lease, grant, failed ? ImageWrites::kAborted : writes, reply, all_done);
 }
 

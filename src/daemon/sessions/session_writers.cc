@@ -5,9 +5,20 @@
 
 namespace tenure {
 
-// A command that is its own client of a server may have left without its answers.
+// A program that is its own client of a server may let go without its answers. It keeps its
+// connections from one grant to the next, so to drain an unmapped lease too would stop all its
+// releases while any array is away.
+bool Session::may_have_unanswered_writes(const Grant& grant) const {
+  return !has_run_a_command_ && grant.writes_named_disks() && peer_->has_connected_to_storage();
+}
+
+// So may such a command. The writer of a network disk is one, whatever its port.
 void Session::drain_after_command(DiskSet image_disks, std::function<void()> done) {
-  if (!peer_->has_connected_to_storage()) return done();
+  const auto is_network_disk = [](const auto& held) {
+    return is_address(held.first) && held.second.writes_named_disks();
+  };
+  if (!peer_->has_connected_to_storage() && std::ranges::none_of(held_, is_network_disk))
+    return done();
   for (const auto& [lease, grant] : held_)
     bundles_.keep_until(lease, grant.generation,
                         "its image disks to drain, as its command connected to a storage server");
