@@ -217,6 +217,7 @@ def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool, wrapper):
 
 
 def test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release(hosts, pool, python):
+    hosts[0].hold("another-in-its-session", "--wait", str(PATIENCE))
     holder = start_holder(python, hosts[0], pool / "old", (
         "import subprocess; "
         "worker = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=open(sys.argv[1], 'a')); "

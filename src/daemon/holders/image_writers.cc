@@ -74,9 +74,12 @@ bool descends_from(pid_t pid, pid_t ancestor) {
 }
 
 bool is_beside_another_client(pid_t pid, const std::optional<wire::Mark>& holders) {
+  // The holder's own child is in the holder's session, whoever else is.
+  const bool is_holders = holders && wire::read_mark(pid).value_or(std::nullopt) == holders;
   return std::ranges::any_of(all_processes(), [&, session = getsid(pid)](pid_t other) {
     const std::optional<wire::Mark> mark = wire::read_mark(other).value_or(std::nullopt);
-    return mark && mark != holders && (getsid(other) == session || descends_from(other, pid));
+    return mark && mark != holders &&
+           ((!is_holders && getsid(other) == session) || descends_from(other, pid));
   });
 }
 
