@@ -38,6 +38,12 @@ while os.path.exists(sys.argv[1]):
     time.sleep(0.001)
     if os.fork(): os._exit(0)
 """
+# Under `tenure run`, the keeper would stay for its descendants, and hide whether the daemon does.
+HOLD_AND_RUN = """
+import subprocess
+lease = client.acquire("vm")
+subprocess.run([sys.executable, "-c", *sys.argv[1:]]); signal.pause()
+"""
 OUTLIVE_LEADER = """
 import ctypes, os, threading, time
 os.closerange(3, 1000); threading.Thread(target=time.sleep, args=[600]).start()
@@ -101,6 +107,14 @@ def test_a_descendant_that_drops_its_mark_keeps_the_lease(cluster, hosts):
 
 
 @needs_cgroups
+def test_so_does_one_of_a_program_with_no_keeper(cluster, hosts, python):
+    holder = python(hosts[0], HOLD_AND_RUN, DROP_MARK + ESCAPE[2])
+    orphan = cluster.adopt(holder.stdout.readline())
+    holder.kill()
+    assert_held_until_killed(hosts[1], orphan)
+
+
+@needs_cgroups
 def test_a_new_daemon_removes_the_cgroup_that_a_dead_one_left(hosts):
     run = hosts[0].hold("vm")
     eventually(lambda: enclosed(run.pid, run.pid))
@@ -127,6 +141,14 @@ def test_a_descendant_that_a_manager_has_moved_keeps_the_lease(cluster, hosts, s
     run, hopper = start_hopper(cluster, hosts[0])
     move(hopper, scope)
     assert_held_while_it_hops(cluster, hosts[1], run)
+
+
+@needs_cgroups
+def test_and_a_moved_one_of_a_program_with_no_keeper(cluster, hosts, python, scope):
+    (cluster.folder / "go-on").touch()
+    holder = python(hosts[0], HOLD_AND_RUN, HOP, cluster.folder / "go-on")
+    move(int(holder.stdout.readline()), scope)
+    assert_held_while_it_hops(cluster, hosts[1], holder)
 
 
 @needs_cgroups

@@ -17,6 +17,8 @@ Two of them claimed one ID in the same millisecond. Claims that overlap can both
 
 The three hosts join one at a time. The test asserts what it did.
 
+The whole suite then ran on a build in which one of every group of hosts that start together loses its first claim. The old form of this test failed, and no other.
+
 ## Cost
 
 A few seconds in that test.
