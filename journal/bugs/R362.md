@@ -12,7 +12,8 @@ With R361's fix, such arrays still reset 1 to 3 simulated hosts of 100. Of 12 ho
 
 ## Cause
 
-Not traced. Such an array answers some hosts at once, so those probably send a large read before they have seen the overload.
+In the one run that was traced, the array had just become narrow. A host that had seen no delay over 0.3 s read 135 pulses, which is 34 s of its share, and its own pulse waited behind them.
+Most resets of 12 hosts came minutes into the overload, and were not traced.
 
 ## Fix
 

@@ -409,7 +409,8 @@ Time Pulses::resend_at(size_t place) const {
   const Time now = scheduler_.now();
   const Link& link = disks_[place];
   // On a disk that is working off a queue, more copies would only hold up the next pulse.
-  const bool is_at_work = link.last_answer() > now - link.latency();
+  const bool is_at_work = link.last_answer() > now - link.latency() &&
+                          scheduler_.defends("copies-of-a-pulse-keep-the-disks-pace");
   return now + std::max({kLeastSilence, is_at_work ? link.latency() : 0us,
                          (source_.expiry() - link.latency() - now) / 2});
 }
