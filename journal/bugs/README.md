@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-847 fixed, 102 open, 15 no fix possible.
+868 fixed, 101 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -55,13 +55,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
-| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_an_older_service_that_opens_it_when_asked` in `tests/test_image_writers.py` |
+| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R101](R101.md) | 1 | fixed | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_fork_record.py` |
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
 | [R123](R123.md) | 1 | fixed | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
 | [R140](R140.md) | 1 | open | With no record of forks, a descendant that sheds every link outlasts its lease | `test_a_daemon_without_bpf_follows_such_a_descendant_too` in `tests/test_fork_record.py` |
 | [R143](R143.md) | 1 | fixed | Hosts with different `[image_names]` both hold one image | `test_a_host_with_another_name_for_a_held_image_is_refused`, `test_a_guest_is_refused_too_though_no_daemon_has_read_the_names` in `tests/test_differing_names.py`; `ImageNames.OfTwoHostsThatDifferAndBeginAtOnceAtMostOneGoesOn` in `tools/sim/stories/image_names_test.cc` |
 | [R144](R144.md) | 1 | open | Hosts that give one image different names are not always caught | `test_and_so_is_a_host_that_has_swapped_two_names` in `tests/test_differing_names.py` |
+| [R160](R160.md) | 1 | open | An older service does not keep an image whose opens are not recorded | `test_even_after_a_restart` in `tests/test_image_writers.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [R821](R821.md) | 1 | fixed | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
@@ -118,7 +119,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T895](T895.md) | 1 | fixed | A reload just after a command frees its image under a worker | `test_a_restart_forgets_no_command` in `tests/test_image_writers.py` |
 | [T896](T896.md) | 1 | fixed | A container that has an image under another name does not keep it | `test_so_does_a_container_that_has_it_under_another_name` in `tests/test_image_writers.py` |
 | [T897](T897.md) | 1 | fixed | A worker that has opened a device and dropped root does not keep it | `test_so_does_one_that_has_opened_a_device_and_dropped_root` in `tests/test_image_writers.py` |
-| [T921](T921.md) | 1 | open | After a take-back, an older service does not keep the image | `test_a_take_back_forgets_no_service` in `tests/test_image_writers.py` |
+| [T921](T921.md) | 1 | fixed | After a take-back, an older service does not keep the image | `test_a_take_back_forgets_no_service` in `tests/test_image_writers.py` |
 | [T923](T923.md) | 1 | fixed | A path that may not be followed still passes for a plain name | `test_a_user_learns_nothing_of_a_path_that_it_may_not_follow` in `tests/test_images.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
@@ -244,17 +245,21 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
-| [R120](R120.md) | 2 | open | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder` in `tests/test_aliases.py` |
+| [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
+| [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerThatHasNotHeardOfThemVotes` in `tools/sim/stories/longer_timers_test.cc` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
 | [R443](R443.md) | 2 | open | After a power loss, a restored disk and a disk that is away can give an old list | `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [R500](R500.md) | 2 | open | Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died | `SteppedFloors.AreOutdoneAfterARestoreThoughTheHostsHadDied`, `SteppedFloors.OutdoAWrongClockThatRanOnlyAfterAnOrderlyStop` in `tools/sim/open_bugs/stepped_floors_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
 | [R502](R502.md) | 2 | fixed | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py` |
-| [R520](R520.md) | 2 | open | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredGuests.AreNotKeptIfTheirHostLackedTheLastDiskOnlyAtTheEnd` in `tools/sim/open_bugs/restored_guests_test.cc`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
-| [R521](R521.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc`; `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
+| [R520](R520.md) | 2 | fixed | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.OfRunningHostsNeedAMachineThatRanWithThem`, `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
+| [R521](R521.md) | 2 | fixed | With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address | `RestoredBackups.AreToldFromRetiredLunsThatSawEachOthersRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
 | [R522](R522.md) | 2 | fixed | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do`, `test_or_dies_before_the_others_have_a_path_to_it` in `tests/test_lvm_changes.py` |
 | [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
-| [R540](R540.md) | 2 | open | A new LUN loses its guard if no host with an active volume learns of it | `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py` |
+| [R540](R540.md) | 2 | fixed | A new LUN loses its guard if no host with an active volume learns of it | `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py` |
+| [R560](R560.md) | 2 | open | A young backup that looks like a stop still gives its guests for lost | `RestoredGuests.AreNotKeptIfTheirHostLackedTheLastDiskOnlyAtTheEnd` in `tools/sim/open_bugs/restored_guests_test.cc` |
+| [R561](R561.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
+| [R563](R563.md) | 2 | open | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_and_its_adder_shuts_down` in `tests/test_lvm_changes.py` |
 | [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
@@ -316,7 +321,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T903](T903.md) | 2 | fixed | An upgrade leaves `lvmlockd` on the old library | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T906](T906.md) | 2 | fixed | A mount on a cordoned host never gets its lease | `test_a_cordon_does_not_keep_a_mount_from_its_lease` in `tests/alone/test_shared_mounts.py` |
 | [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
-| [T963](T963.md) | 2 | open | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
+| [T963](T963.md) | 2 | fixed | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
+| [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
+| [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py` |
+| [T1026](T1026.md) | 2 | fixed | A disk that the guest ejects stays in its definition | `test_a_disk_that_the_guest_ejects_leaves_it` in `tests/test_libvirt_definitions.py` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -643,16 +651,22 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T922](T922.md) | 3 | fixed | Once an offer has been relayed, any user can take its image | `test_of_other_presenters_only_the_givers_user_can` in `tests/test_relays.py` |
 | [T924](T924.md) | 3 | fixed | A new file with a replaced image's inode keeps its lease | `test_a_writer_of_a_later_file_with_the_images_inode_keeps_nothing` in `tests/test_image_writers.py` |
 | [T942](T942.md) | 3 | fixed | After `vgcfgrestore`, a LUN that has left its group stays on the list | `test_or_that_a_restore_of_the_metadata_takes_out` in `tests/test_lvm_luns.py` |
-| [T943](T943.md) | 3 | fixed | The manual says that a disk which was repaired in place needs no `--restored` | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
+| [T943](T943.md) | 3 | open | A disk that a new daemon repaired in place needs `--restored` | `RetiredLuns.AreNotSuspectedOfDisksThatANewDaemonRepairedInPlace` in `tools/sim/open_bugs/retired_luns_test.cc` |
 | [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T960](T960.md) | 3 | open | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert` in `tests/test_libvirt_reservations.py` |
 | [T961](T961.md) | 3 | open | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py` |
 | [T962](T962.md) | 3 | open | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
 | [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py` |
 | [T965](T965.md) | 3 | open | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
-| [T966](T966.md) | 3 | open | A rescued libvirt guest that is destroyed while the daemon is away keeps its lease | `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease` in `tests/test_rescue_remainders.py` |
-| [T980](T980.md) | 3 | open | While an array is down, a command that used any service on a storage port keeps its lease | `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py` |
+| [T966](T966.md) | 3 | fixed | A rescued libvirt guest that is destroyed while the daemon is away keeps its lease | `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease`, `test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end` in `tests/test_rescue_remainders.py` |
+| [T980](T980.md) | 3 | fixed | While an array is down, a command that used any service on one of Ceph's ports keeps its lease | `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py` |
 | [T981](T981.md) | 3 | fixed | On slow disks, a host's first named image makes its daemon spin | `ImageNames.AreStatedBetweenRarePulses` in `tools/sim/stories/image_names_test.cc` |
+| [T1020](T1020.md) | 3 | fixed | A suspended guest whose image disk is away is published again, and booted if its host dies | `test_one_that_is_suspended_has_no_definition_though_it_cannot_drain` in `tests/test_libvirt_pauses.py` |
+| [T1024](T1024.md) | 3 | fixed | A dump or a live snapshot that ends while the daemon restarts leaves its guest paused | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py` |
+| [T1025](T1025.md) | 3 | fixed | A withdrawal that times out leaves the resumed guest with no definition | `test_even_if_the_withdrawal_is_answered_too_late` in `tests/test_libvirt_definitions.py` |
+| [T1027](T1027.md) | 3 | fixed | After a block commit, `tenure status --guest` omits the image's leases | `test_the_base_of_a_commit_has_its_guests_name` in `tests/test_libvirt_changes.py` |
+| [T1028](T1028.md) | 3 | open | A guest whose destination dies just as it arrives is not restarted | `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py` |
+| [T1029](T1029.md) | 3 | fixed | A guest never gets a definition if libvirtd hangs for 100 s after its start | `test_it_is_published_however_often_libvirtd_fails_to_answer` in `tests/test_libvirt_definitions.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -779,6 +793,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
 | [R142](R142.md) | 4 | open | A writer of another file system's file can keep an image if neither file shows a time of birth of its own | `test_nor_does_it_if_the_image_shows_no_time_of_birth` in `tests/test_image_writers.py` |
+| [R161](R161.md) | 4 | open | While an array is down, a command that used an unrelated storage server keeps its lease | `test_or_an_unrelated_file_server` in `tests/test_uncovered_writers.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
 | [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
@@ -803,15 +818,19 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R342](R342.md) | 4 | fixed | Pulses stay rare after the arrays have recovered, so hosts ride out 4 s less | `LateReturns.AreInTimeSoonAfterACrowdedSpell` in `tools/sim/stories/late_returns_test.cc` |
 | [R343](R343.md) | 4 | fixed | With an array down, a grant after a second one restarts is a second late half the time | `BlindGrants.ComeAFenceTimeAndADrainAfterARestartWhateverTheDraw` in `tools/sim/stories/blind_grants_test.cc` |
 | [R344](R344.md) | 4 | fixed | Copies of a pulse fill a host's share of a narrow array | `test_copies_of_a_pulse_leave_room_for_the_next` in `tests/test_past_seeds.py` |
-| [R345](R345.md) | 4 | open | In a small, overloaded fleet with an array away, a host can be reset after a takeover | `test_no_host_is_reset_when_the_fleet_stops_giving_way` in `tests/slow/test_ended_takeovers.py` |
+| [R345](R345.md) | 4 | fixed | In a small, overloaded fleet with an array away, a host can be reset after a takeover | `test_no_host_is_reset_when_the_fleet_stops_giving_way` in `tests/slow/test_ended_takeovers.py` |
+| [R361](R361.md) | 4 | fixed | An overload resets most hosts on narrow arrays with sectors of 4 KiB | `WideSectors.LetNoOverloadResetAHost` in `tools/sim/stories/wide_sectors_test.cc` |
+| [R362](R362.md) | 4 | open | With sectors of 4 KiB, a narrow array that serves hosts by turns can reset one | `WideSectors.LetNoOverloadOfAFairArrayResetAHost` in `tools/sim/open_bugs/wide_sectors_test.cc` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
 | [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
-| [R449](R449.md) | 4 | open | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc` |
-| [R541](R541.md) | 4 | open | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
+| [R449](R449.md) | 4 | fixed | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/stories/first_sweeps_test.cc` |
+| [R541](R541.md) | 4 | fixed | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
+| [R562](R562.md) | 4 | open | In a fleet on the slowest arrays, one of two reports at once can fail | `SlowestReports.AreGivenToTwoHostsThatAskAtOnce` in `tools/sim/open_bugs/slowest_reports_test.cc` |
+| [R564](R564.md) | 4 | open | A LUN that leaves unlisted stays shared if no LUN under `lvmlock` has the metadata | `test_or_both_at_once` in `tests/test_lvm_luns.py` |
 | [R600](R600.md) | 4 | fixed | An array that returns late begins the probation again | `LateDisks.RestartNoProbationThatTheOthersHaveOutlasted` in `tools/sim/stories/late_disks_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R601](R601.md) | 4 | fixed | The fleet gives way to a takeover that is long over | `FinishedTakeovers.AreNotAnnouncedAgain` in `tools/sim/stories/finished_takeovers_test.cc`; `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [R602](R602.md) | 4 | open | If every daemon restarts on starved arrays with one away, nothing is granted | `StarvedRestarts.StopGrantsForUnderTwoMinutes` in `tools/sim/open_bugs/starved_restarts_test.cc` |
@@ -822,7 +841,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
 | [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
-| [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
+| [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds`, `ManyOrders.LetEachHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
 | [R822](R822.md) | 4 | fixed | A LUN that leaves its group while `lvmlockd` is down stays shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down`, `test_or_whose_group_has_no_metadata_under_its_lock_volume` in `tests/test_lvm_luns.py` |
 | [R823](R823.md) | 4 | open | A cordoned host cannot change an inactive volume in LVM's shell | `test_also_beside_another_command_or_in_the_shell` in `tests/test_lvm_changes.py` |
 | [R910](R910.md) | 4 | fixed | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc` |
@@ -969,6 +988,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
 | [R722](R722.md) | 5 | fixed | A seed's last checks could begin while a guest was about to move | `test_the_last_checks_wait_for_a_guest_that_is_about_to_move` in `tests/test_past_seeds.py` |
 | [R723](R723.md) | 5 | fixed | A seed did not restart daemons that gave way to a late maintenance | `test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended` in `tests/test_past_seeds.py` |
+| [R950](R950.md) | 5 | fixed | The test of growth fails if two claims of one host ID both lose | `test_a_cluster_grows_past_its_format_while_a_lease_is_held` in `tests/test_growth.py` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [T302](T302.md) | 5 | fixed | A wait for the wills keeps a host's other requests unanswered | `test_crossed_faults_cost_no_more_than_the_manual_says` in `tests/test_crossed_faults.py` |
 | [T303](T303.md) | 5 | fixed | After a restart, the release of an unfinished offer returns while the lease is held | `test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart` in `tests/test_given_up_calls.py` |
