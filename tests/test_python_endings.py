@@ -25,3 +25,19 @@ def test_a_block_frees_the_rest_after_one_of_its_leases_was_released(hosts, pyth
         assert client.who_holds(["target"])[0].free
         """)
     assert program.wait(PATIENCE) == 0
+
+
+def test_nor_is_an_image_held_if_a_signal_comes_with_its_grant(hosts, python):
+    program = python(hosts[0], """
+        import ctypes, functools
+        class Disk:  # As the call reads its number, 0, a signal arrives that wakes no wait.
+            __index__ = staticmethod(
+                functools.partial(ctypes.pythonapi.PyErr_SetInterruptEx, int(signal.SIGUSR1)))
+        signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        try:
+            client.acquire(image="nbd://array/vm", image_disks=[Disk()], wait=60)
+            sys.exit("not interrupted")
+        except KeyboardInterrupt:
+            tenure.Client(sys.argv[1]).acquire(image="nbd://array/vm", image_disks=[0], wait=30)
+        """, hosts[1].socket)
+    assert program.wait(4 * PATIENCE) == 0

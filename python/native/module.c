@@ -94,8 +94,9 @@ static PyObject* to_outcomes(const uint64_t* generations, tenure_error** errors,
 static void give_back(tenure_client* client, const tenure_request* requests,
                       const uint64_t* generations, size_t count) {
   for (size_t i = 0; i < count; ++i) {
+    const char* const name = requests[i].name[0] != '\0' ? requests[i].name : requests[i].image;
     if (generations[i] != 0)
-      tenure_release_grants(client, &requests[i].name, &generations[i], 1, 0, at_once, NULL);
+      tenure_release_grants(client, &name, &generations[i], 1, 0, at_once, NULL);
   }
 }
 
