@@ -635,6 +635,7 @@ The steps that the tests of R500 and R822 had before are each a case again. R822
 ## Late returns
 
 - The guests in the tests of [T882](bugs/T882.md) and [T884](bugs/T884.md) are scripts, as in those bugs. They were a bare `mount`, so they demanded [T965](bugs/T965.md). Their checks are the same.
+- [T962](bugs/T962.md)'s test waits until the daemon has noted the end, before it kills the host.
 - [Z1](bugs/Z1.md)'s expected failure now tries up to 500 seeds, and stops at the first reset, as since [R341](bugs/R341.md) most pass. R341's own story has 2.5 IOPS a host and short holdings, and passes on each seed that was tried.
 - [T89](bugs/T89.md)'s story passes, and its expected failure has arrays of 2 s, not 1.
 - [R911](bugs/R911.md)'s tries up to 1,000 shifts, not 150, as only one in 60 is now late.

@@ -2,10 +2,9 @@
 
 import os
 import signal
-import subprocess
 
 import pytest
-from small_cluster import eventually, running
+from small_cluster import PATIENCE, eventually, running
 from test_ended_guests import lost_after, mount  # noqa: F401
 from test_rescues import START, Start
 from test_users import needs_root
@@ -20,8 +19,7 @@ class Misjudged(Exception):
 @needs_root
 @pytest.mark.parametrize("shell", [
     pytest.param([], id="mount"),
-    pytest.param(["sh", "-c", '"$@"; exit', "-"], id="script",
-                 marks=pytest.mark.xfail(strict=True, raises=Misjudged, reason="T965"))])
+    pytest.param(["sh", "-c", '"$@"; exit', "-"], id="script")])
 def test_a_mount_that_is_the_guest_is_lost_with_its_host(cluster, tmp_path, mount, shell):
     def run(host, definition):
         done = host.tenure("run", "volume", "--wait", "30", "--definition", definition, "--",
@@ -33,7 +31,22 @@ def test_a_mount_that_is_the_guest_is_lost_with_its_host(cluster, tmp_path, moun
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=Misjudged, reason="T962")
+@pytest.mark.xfail(strict=True, raises=Misjudged, reason="R162")
+def test_but_not_one_that_the_script_of_an_ended_guest_has_left(cluster, tmp_path, mount):
+    def run(host, definition):
+        done = host.tenure("run", "vm", "--wait", "30", "--definition", definition, "--",
+                           "sh", "-ec", '"$@"; sleep 1; exit', "-", *mount)
+        assert done.returncode == 0 and "to be unmounted" in done.stderr
+
+    if "vm" in lost_after(cluster, tmp_path, run):
+        raise Misjudged
+
+
+def await_the_keepers_word(host):
+    eventually(lambda: "has left nothing but a mount" in host.log(), 4 * PATIENCE)
+
+
+@needs_root
 def test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost(cluster, tmp_path, mount):
     def stop(host, definition):
         run = host.start_tenure("run", "vm", "--wait", "30", "--definition", definition, "--",
@@ -44,13 +57,13 @@ def test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost(cluster, tmp
         eventually(lambda: run.poll() is not None)
         os.kill(guest, signal.SIGTERM)
         eventually(lambda: not os.path.exists(f"/proc/{guest}"))
+        await_the_keepers_word(host)
 
     if "vm" in lost_after(cluster, tmp_path, stop):
         raise Misjudged
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="T925")
 def test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away(hosts, mount):
     host = hosts[0]
     run = host.start_tenure("run", "vm", "--wait", "30", "--",
@@ -61,6 +74,21 @@ def test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away(hosts, mount):
     run.stdin.close()
     assert any("to be unmounted" in line for line in run.stderr)
     assert run.wait(8) == 0
+
+
+@needs_root
+def test_and_the_next_daemon_learns_that_its_guest_has_ended(cluster, tmp_path, mount):
+    def stop(host, definition):
+        run = host.start_tenure("run", "vm", "--wait", "30", "--definition", definition, "--",
+                                "sh", "-ec", '"$@"; echo mounted; cat; false', "-", *mount)
+        assert run.stdout.readline() == "mounted\n"
+        host.daemon.kill()
+        host.daemon.wait()
+        assert "to be unmounted" in run.communicate(timeout=2 * PATIENCE)[1]
+        host.start_daemon()
+        await_the_keepers_word(host)
+
+    assert lost_after(cluster, tmp_path, stop) == ["witness"]
 
 
 @pytest.mark.xfail(strict=True, raises=Misjudged, reason="R444")

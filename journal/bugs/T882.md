@@ -19,4 +19,4 @@ The keeper waited for the mount, and nobody told the daemon that the command had
 
 ## Cost
 
-That exit waits for a daemon that is away ([T925](T925.md)), and a mount can be the guest ([T965](T965.md)). A guest that outlives `tenure run` is [T962](T962.md).
+It caused [T925](T925.md) and [T965](T965.md), and left [T962](T962.md). Their fixes leave [R162](R162.md).

@@ -1,10 +1,9 @@
 # T925. A `tenure run` that leaves a mount does not exit while its daemon is away
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away` in `tests/test_unreported_ends.py`
 - **Found by:** a tester of holders, who wrote none of the code
-- **Known issue:** While `tenured` is away, a `tenure run` whose script leaves a file system mounted waits for it, and does not exit at once. Start the daemon.
 
 ## How it showed
 
@@ -16,9 +15,8 @@ That fix tells the daemon that the command has ended, and waits for the answer w
 
 ## Fix
 
-None was built. A deadline would drop the report, and so bring back T882 and [T884](T884.md), which are worse, whenever the daemon is away.
-Left to try: the keeper makes the report, as [T962](T962.md) needs too.
+It waits no longer than the daemon is there, and 5 s at most. The next daemon learns of the end from the keeper, as in [T962](T962.md): `test_and_the_next_daemon_learns_that_its_guest_has_ended`.
 
 ## Cost
 
-None.
+A `tenure run` that a rescuer has started still waits, or the rescuer could settle a failed start first ([T884](T884.md)). That rescuer needs the daemon itself.

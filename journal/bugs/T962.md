@@ -1,10 +1,9 @@
 # T962. A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a signal ends `tenure run` before its background guest, and a file system that was mounted meanwhile keeps the lease, the stopped guest is restarted when its host dies. Stop the guest first, or unmount that file system.
 
 ## How it showed
 
@@ -16,9 +15,8 @@ This is the rest of [T882](T882.md). Only `tenure run` reports the end, and it h
 
 ## Fix
 
-None was built. Left to try: the keeper makes the report, for which it needs a connection that may speak for the holder.
-It cannot simply exit, since the daemon's rule for mounts is not the same as its own.
+The keeper changes its process name once only a mount is left. After a holder's exit, the daemon watches that name, and notes the end if no other descendant runs. A name needs no connection, and outlasts a restart of the daemon.
 
 ## Cost
 
-None.
+One more search of a dead holder's descendants, if any is left after 250 ms. The end is noted up to a second late, or 10 s if a process that is not the keeper's was the last.

@@ -1,10 +1,9 @@
 # T965. A file system that a script mounted under `tenure run` is not listed when its host dies
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a script under `tenure run` mounts a file system and exits, `tenure lost` omits its lease when the host dies. End the script with `exec mount`.
 
 ## How it showed
 
@@ -16,9 +15,8 @@ That fix reports an end whenever only mounts are left, even if the mount is what
 
 ## Fix
 
-No end is reported after a command that is `mount`, or became it, and succeeded. That case of the test passes.
-A script that mounts and exits with 0 is left. It looks just like one whose guest has shut down.
+No end is reported after a command that is `mount`, or became it, and succeeded. Nor is it after a script whose processes all succeeded, if the holder's ledger shows that it opened the device as the mount did.
 
 ## Cost
 
-None.
+[R162](R162.md): a script that has run a guest to its end looks the same, if it leaves its own mount. And a rescuer's script must `exec mount`, or its start counts as failed, as [T884](T884.md) demands.

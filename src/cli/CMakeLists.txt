@@ -8,6 +8,6 @@ add_executable(tenure admin.cc adopt.cc follow_mounts.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc
   can_stop.cc events/events.cc events/history.cc serve/api.cc serve/serve.cc)
-target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests http_server image_question inspection libtenure status_view wire)
+target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests holder_ledger http_server image_question inspection libtenure status_view wire)
 
 tenure_test(cli_test SOURCES status/status_view_test.cc LIBRARIES status_view)

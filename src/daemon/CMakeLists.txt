@@ -1,17 +1,20 @@
+add_library(holder_ledger STATIC holders/bpf.cc holders/ledger.cc)
+target_link_libraries(holder_ledger PUBLIC platform)
+
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
-  holders/cgroupfs.cc holders/bpf.cc holders/fork_programs.cc holders/fork_record.cc
+  holders/cgroupfs.cc holders/fork_programs.cc holders/fork_record.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
   holders/image_devices.cc holders/image_opens.cc holders/image_writers.cc holders/kernel_writes.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
-  holders/device_arrays.cc holders/device_calls.cc holders/ledger.cc holders/own_mounts.cc
+  holders/device_arrays.cc holders/device_calls.cc holders/own_mounts.cc
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/shared_wait.cc
   holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc
   wards/open_images.cc wards/write_watch.cc)
-target_link_libraries(clients PUBLIC config images platform protocol wire
+target_link_libraries(clients PUBLIC config holder_ledger images platform protocol wire
   PRIVATE PkgConfig::devmapper PkgConfig::mnl PkgConfig::xxhash)
 
 add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc

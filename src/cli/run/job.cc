@@ -189,8 +189,8 @@ void settle_once_started(const std::stop_token& ended, Client& client, const Job
 Ending run_command(Client& client, const Job& job) {
   const Expected<int> socket = SharedConnection::of(client).use(
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
-  const Command command{job.command, *socket, writes_to_images(job), job.is_election,
-                        mounts_of(job)};
+  const Command command{job.command,     *socket,        writes_to_images(job),
+                        job.is_election, mounts_of(job), job.rescued.has_value()};
   if (!job.notice && !job.rescued) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
@@ -242,6 +242,11 @@ Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
     return turn.core()
         .call(request, [answer](Expected<> done) { *answer = std::move(done); })
         .and_then([&] {
+          // The keeper's name tells the daemon too, but that could come after a rescuer's word.
+          if (request.only_reports && !job.rescued) {
+            return turn.wait([&] { return answered() || turn.core().conversation.socket() < 0; },
+                             std::chrono::seconds(5));
+          }
           Expected<> waited = turn.wait(answered, std::chrono::seconds(5));
           if (!waited) say("the command has ended; waiting for this host's writes");
           while (!waited && waited.error().code == ErrorCode::kTimeout && !signal_pending())
@@ -341,11 +346,8 @@ int carry_out(const std::string& socket, const Job& job) {
   // A leader may well start guests, and its term must not wait for them.
   if (!job.is_election && writes_to_images(job)) guests.await(ending);
   if (ending.left_running) {
-    // A mount that keeps the leases must not pass for a guest that runs, unless it is what the
-    // command was for.
-    const bool mount_is_guest = ending.ran_mount && ending.exit_code == 0;
-    if (ending.left_only_mounts && !mount_is_guest)
-      std::ignore = await_writes(client, job, ending, before);
+    // A mount that keeps the leases must not pass for a guest that runs.
+    if (ending.left_only_mounts) std::ignore = await_writes(client, job, ending, before);
     say("tenured keeps the leases held until then");
     if (!job.offer || ending.exit_code != 0) return ending.exit_code;
     return report(Error{ErrorCode::kTimeout, "no offer is made"});

@@ -12,6 +12,7 @@
 
 #include "platform/processes.h"
 #include "platform/small_files.h"
+#include "wire/keeper_names.h"
 
 namespace tenure::cli {
 namespace {
@@ -49,7 +50,7 @@ Result<Ending> Keeper::run(const std::function<void(Keeper&)>& work, const sigse
   const pid_t child = fork();
   if (child < 0) return refusal();
   if (child == 0) {
-    prctl(PR_SET_NAME, "tenure-keeper");
+    prctl(PR_SET_NAME, wire::kKeeperName);
     Keeper keeper(std::move(to_run), report);
     work(keeper);
     _exit(0);

@@ -8,6 +8,8 @@
 #include <thread>
 
 #include "base/time.h"
+#include "daemon/holders/ledger.h"
+#include "images/location.h"
 #include "images/stacks.h"
 
 namespace tenure::cli {
@@ -33,6 +35,17 @@ bool is_on(dev_t device, const std::string& named) {
 bool is_on_image(dev_t device, const std::string& image) {
   const std::optional<dev_t> base = device_at(image);
   return base && devices_over(*base).contains(device);
+}
+
+ledger::Id own_ledger() {
+  constexpr std::string_view kV2 = "0::";
+  const std::vector<Mount> mounts = all_mounts("/");
+  const auto hierarchy = std::ranges::find(mounts, "cgroup2", &Mount::kind);
+  std::ifstream lines("/proc/self/cgroup");
+  for (std::string line; hierarchy != mounts.end() && std::getline(lines, line);) {
+    if (line.starts_with(kV2)) return ledger::find(hierarchy->folder + line.substr(kV2.size()));
+  }
+  return 0;
 }
 
 }  // namespace
@@ -71,6 +84,16 @@ FileSystems LeftMounts::find(bool may_have_mounted) const {
                      std::bind_front(only_images_ ? is_on_image : is_on, entry.first));
   });
   return found;
+}
+
+bool LeftMounts::has_mounted_any(const FileSystems& left) const try {
+  const ledger::Entries own = ledger::read(own_ledger());
+  return std::ranges::any_of(left, [&](const auto& entry) {
+    const auto& opens = entry.second.writable ? own.opened : own.read;
+    return opens.contains(entry.first) && opens.at(entry.first) > began_;
+  });
+} catch (const std::system_error&) {
+  return false;
 }
 
 void LeftMounts::await_ends(FileSystems left) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
 
 namespace tenure::cli {
@@ -25,6 +26,8 @@ class LeftMounts {
   // Those that may be the command's. `may_have_mounted` is false for a command that was one
   // program, and not `mount`.
   FileSystems find(bool may_have_mounted) const;
+  // Whether the command has opened one's device as its mount did. Only root can tell.
+  bool has_mounted_any(const FileSystems& left) const;
   static void await_ends(FileSystems left);
 
  private:
@@ -33,6 +36,7 @@ class LeftMounts {
   std::set<std::string> named_devices_;
   bool only_images_ = false;
   FileSystems before_;
+  Duration began_ = read_clock(CLOCK_MONOTONIC);
 };
 
 // Of those paths that lead to block devices.

@@ -21,6 +21,7 @@
 #include "platform/disks/mounted_devices.h"
 #include "platform/processes.h"
 #include "platform/small_files.h"
+#include "wire/keeper_names.h"
 
 namespace tenure::cli {
 namespace {
@@ -157,9 +158,19 @@ class Watch {
         fmt::format("the command has ended; waiting for {} to be unmounted (to leave that wait to "
                     "the daemon, kill -9 {})",
                     fmt::join(paths, " and "), getpid()));
-    ending_.left_only_mounts = true;
+    ending_.left_only_mounts = !are_the_guest(left);
+    if (ending_.left_only_mounts) prctl(PR_SET_NAME, wire::kEndedKeeperName);
     let_run_go();
     LeftMounts::await_ends(left);
+  }
+
+  // Whether they are what the command was for. A script that a rescuer runs must show more than a
+  // mount, or a start that failed after it would pass for a success.
+  bool are_the_guest(const FileSystems& left) const {
+    if (ending_.exit_code != 0) return false;
+    if (ending_.ran_mount) return true;
+    const bool was_stopped = ending_.left_running || ending_.writes == Writes::kAborted;
+    return !was_stopped && !command_.is_rescue && command_.mounts.has_mounted_any(left);
   }
 
   // Nothing tells whether such a writer ends well.

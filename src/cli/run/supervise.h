@@ -18,8 +18,8 @@ struct Ending {
   bool had_grandchildren = false;  // If so, Linux may not have counted all their writes.
   bool changed_program = false;    // The command became another, as chroot and nsenter do.
   bool ran_mount = false;
-  bool same_mounts = false;  // No file system has become writable since it began.
-  bool left_only_mounts = false;
+  bool same_mounts = false;       // No file system has become writable since it began.
+  bool left_only_mounts = false;  // And they are not what it was for.
   Time began{};
   Time ended{};  // With its last process.
 };
@@ -30,6 +30,7 @@ struct Command {
   bool writes_to_images = true;
   bool is_election = false;
   LeftMounts mounts;
+  bool is_rescue = false;
 };
 
 // Runs the command and passes signals on to it. It waits for the command, its descendants, whoever

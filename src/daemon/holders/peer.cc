@@ -2,6 +2,8 @@
 
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
+#include "platform/small_files.h"
+#include "wire/keeper_names.h"
 
 namespace tenure {
 namespace {
@@ -10,6 +12,16 @@ namespace {
 constexpr int kKillRounds = 20;
 // Only strangers that keep copying the mark need more.
 constexpr int kTaggingRounds = 5;
+constexpr Duration kBetweenLooksAtAKeeper = 250ms;
+// A search that finds a process keeps a thread for a while.
+constexpr Duration kBetweenSearches = 10s;
+
+std::string name_of(pid_t pid) { return first_line(fmt::format("/proc/{}/comm", pid)); }
+
+bool is_keeper(pid_t pid) {
+  const std::string name = name_of(pid);
+  return name == wire::kKeeperName || name == wire::kEndedKeeperName;
+}
 
 }  // namespace
 
@@ -71,9 +83,9 @@ Peer::Peer(Peers& peers, const HolderId& id, std::unique_ptr<Process> process)
       process_(std::move(process)),
       tag_(peers.forks_.take_tag(id)),
       enclosure_(peers.cgroups_),
-      look_again_(peers.loop_.io(), [this] {
-        peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); }));
-      }) {
+      look_again_(peers.loop_.io(),
+                  [this] { peers_.turns_.add(lifetime_.guard([this] { await_empty_cgroup(); })); }),
+      next_look_at_keeper_(peers.loop_.io(), [this] { look_at_keeper(); }) {
   if (id.mark_high != 0) marks_ = {{id.mark_low, id.mark_high}};
   if (!process_) return;
   process_->on_exit([this] {
@@ -222,7 +234,11 @@ void Peer::note_exit() {
 
 // Two searches at once would drop each other's survivor, so one that is under way serves.
 void Peer::on_all_gone(std::function<void()> gone) {
-  if (std::exchange(gone_, std::move(gone))) return;
+  const auto note = [this, gone = std::move(gone)] {
+    is_all_gone_ = true;
+    gone();
+  };
+  if (std::exchange(gone_, note)) return;
   on_exit([this] { await_empty_cgroup(); });
 }
 
@@ -292,6 +308,26 @@ void Peer::find_strays(std::function<void(bool)> answer) {
     return pid != holder && (!home || procfs::pid_namespace(pid) != home);
   };
   find_descendant(strays, [answer = std::move(answer)](pid_t stray) { answer(stray != 0); });
+}
+
+void Peer::on_guest_ended(std::function<void()> ended) {
+  if (!std::exchange(guest_ended_, std::move(ended)))
+    next_look_at_keeper_.set(host_now() + kBetweenLooksAtAKeeper);
+}
+
+void Peer::look_at_keeper() {
+  if (!is_keeper(keeper_)) {
+    if (is_all_gone_) return;
+    return find_descendant(is_keeper, [this](pid_t found) {
+      keeper_ = found;
+      if (found != 0) next_look_at_keeper_.set(host_now() + kBetweenLooksAtAKeeper);
+    });
+  }
+  const auto runs = [](pid_t pid) { return name_of(pid) != wire::kEndedKeeperName; };
+  if (runs(keeper_)) return next_look_at_keeper_.set(host_now() + kBetweenLooksAtAKeeper);
+  find_descendant(runs, [this](pid_t found) {
+    found == 0 ? guest_ended_() : next_look_at_keeper_.set(host_now() + kBetweenSearches);
+  });
 }
 
 // As with survivors, watching one at a time is enough.

@@ -78,6 +78,9 @@ class Peer {
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that
   // namespace's init, so the process cannot wait for it, even as a subreaper.
   void find_strays(std::function<void(bool any)> answer);
+  // Call it once the process has exited. `ended` runs if the time comes when no descendant is left
+  // but a keeper of `tenure run` that says that its guest has ended.
+  void on_guest_ended(std::function<void()> ended);
   // Runs when none of those is left, but never from inside this call. `found` hears of each one
   // that it has to wait for.
   void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
@@ -123,6 +126,7 @@ class Peer {
   void await_empty_cgroup();
   void look_for_survivors();
   void await_survivor();
+  void look_at_keeper();
   KernelWrites& queue_for(const LateWrites::Scope& scope);
   void with_ledger(const MountWaits::Claim& claim,
                    std::function<void(const MountWaits::Claim&)> use);
@@ -151,7 +155,11 @@ class Peer {
   std::unique_ptr<Process> survivor_;
   std::list<std::unique_ptr<Process>> awaited_;
   std::function<void()> gone_;
+  bool is_all_gone_ = false;
   Alarm look_again_;
+  std::function<void()> guest_ended_;
+  pid_t keeper_ = 0;
+  Alarm next_look_at_keeper_;
   Lifetime lifetime_;
 };
 

@@ -39,7 +39,18 @@ void Session::note_sender(uid_t uid) {
   if (noted_) note_client();
 }
 
-void Session::on_exit() { end_all_undecided(cancelled_error()); }
+void Session::on_exit() {
+  end_all_undecided(cancelled_error());
+  if (!held_.empty()) peer_->on_guest_ended(lifetime_.guard([this] { on_guest_ended(); }));
+}
+
+// A mount that keeps the leases must not pass for a guest that runs.
+void Session::on_guest_ended() {
+  if (held_.empty() || host_.expired()) return;
+  note_takers(Taker::kEnded);
+  for (const auto& [lease, grant] : held_) host_.lost().note_end(bundles_.first_of(lease));
+  loop_.scheduler().log(LogLevel::kInfo, "client {} has left nothing but a mount", peer_->pid());
+}
 
 void Session::on_hung_up() {
   const auto gone = [this] {

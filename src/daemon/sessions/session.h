@@ -113,6 +113,7 @@ class Session {
   void on_request(wire::Request& request);
   void on_ended(const std::string& fault);
   void on_exit();
+  void on_guest_ended();
   void on_hung_up();
   void on_holder_gone();
   void abandon_when_unmounted(const std::string& lease, const Grant& grant);
