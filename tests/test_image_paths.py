@@ -1,6 +1,7 @@
 """Leases that are asked for by an image's path, while another holder has that image."""
 
 import json
+import re
 
 import pytest
 from small_cluster import PATIENCE, Host, eventually
@@ -115,3 +116,21 @@ def test_status_and_watches_show_the_holder_of_a_paths_image(hosts, pool, python
 
 def test_a_name_is_granted_if_its_image_stays_missing(hosts):
     assert hosts[0].tenure("elect", "job", "--image", "missing.img", "--", "true").returncode == 0
+
+
+def test_status_and_refusals_show_the_generation_that_a_files_holder_has(hosts, pool):
+    """The order of a file's two leases goes by a hash, so it takes several files."""
+    alpha, beta = hosts
+    for number in range(8):
+        (image := pool / str(number)).touch()
+        holder = alpha.start_tenure("run", "--image", image, "--wait", "60", "--", "sh", "-c",
+                                    "echo $TENURE_GENERATION; exec cat")
+        granted = holder.stdout.readline().strip()
+
+        def shown_by(*words):
+            done = beta.tenure(*words)
+            lines = [line for line in (done.stdout + done.stderr).split("\n") if str(image) in line]
+            return re.findall(r"generation (\d+)", "".join(lines))
+
+        eventually(lambda: shown_by("status", "--all") == [granted])
+        eventually(lambda: shown_by("run", "--image", image, "--", "true") == [granted])

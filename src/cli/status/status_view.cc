@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 
@@ -245,7 +246,21 @@ std::string holding(const Status::Lease& lease, const StatusStyle& style) {
 // An image goes by its path, on one row. Its marks, its aliases and libvirt's lease of the path say
 // no more.
 std::vector<Status::Lease> by_images(std::vector<Status::Lease> leases) {
-  std::set<std::pair<std::string, uint32_t>> shown;  // Paths, and their holders' hosts.
+  using Use = std::pair<std::string, uint32_t>;  // A path, and its holder's host.
+  // An image is taken after its aliases, so its own generation is the highest.
+  std::map<Use, uint64_t> newest;
+  for (const Status::Lease& lease : leases) {
+    if (!lease.holder || !is_identity(lease.name) || lease.image.empty() ||
+        lease.name.ends_with(gate_of("")))
+      continue;
+    uint64_t& generation = newest[{lease.image, lease.holder->host_id}];
+    generation = std::max(generation, lease.holder->generation);
+  }
+  std::erase_if(leases, [&](const Status::Lease& lease) {
+    return lease.holder && is_identity(lease.name) && lease.state == "held" &&
+           lease.holder->generation < newest[{lease.image, lease.holder->host_id}];
+  });
+  std::set<Use> shown;
   std::erase_if(leases, [&](const Status::Lease& lease) {
     return lease.holder && is_identity(lease.name) && !lease.image.empty() &&
            !shown.emplace(lease.image, lease.holder->host_id).second && lease.state == "held";

@@ -535,7 +535,15 @@ Task<std::vector<LeaseStatus>> BundleTaker::look_at(Shared call, std::vector<std
 
 // The lease in the way has only a hash for a name, so the refusal says what its holder has.
 Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
-  const std::vector<std::string> lease{call->plan.parts[refusal.index].request.lease};
+  const Part& part = call->plan.parts[refusal.index];
+  std::vector<std::string> lease{part.request.lease};
+  // An alias has a generation of its own, which no holder is told. The bundle's first identity
+  // lease has the image's.
+  for (const size_t place : call->plan.bundles[part.wanted_by]) {
+    const std::string& other = call->plan.parts[place].request.lease;
+    if (part.request.is_alias && lease.size() == 1 && is_identity(other) && other != lease[0])
+      lease.push_back(other);
+  }
   AcquireResult& result = refusal.result;
   if (!is_identity(lease[0]) || !result.holder) co_return;
   if (result.holder->shared) {
@@ -545,6 +553,13 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
   const std::vector<LeaseStatus> seen = co_await look_at(call, lease);
   if (seen.empty() || !seen[0].holder || seen[0].holder->generation != result.holder->generation)
     co_return;
+  if (const auto& holder = seen.back().holder;
+      holder && holder->id == result.holder->id && seen.back().value == seen[0].value) {
+    const std::string of_alias =
+        std::to_string(std::exchange(result.holder->generation, holder->generation));
+    if (const size_t at = result.reason.rfind(of_alias); at != std::string::npos)
+      result.reason.replace(at, of_alias.size(), std::to_string(holder->generation));
+  }
   if (const auto label = ImageLabel::in(lease[0], seen[0].value))
     result.reason += ", for " + label->describe();
 }
