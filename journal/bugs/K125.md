@@ -17,21 +17,12 @@
 | With a test on real processes | 262 | 0 |
 | With only seeds | 85 | 0 |
 
-These 11 still survive:
+These two still survive:
 
 | Mutation | Its loss would cost | What is known |
 | --- | --- | --- |
-| `first-auditors-await-a-large-table` | Safety | Not traced. |
-| `joiner-compares-every-pulse` | Safety | No other switch hides it. |
-| `large-read-gets-time-to-cross` | Time | Not traced. |
-| `large-read-is-not-hedged-in-vain` | Time | Not traced. |
-| `last-slot-is-freed-urgently` | A reset | Not traced. |
-| `resends-close-in-near-the-expiry` | A reset | Not traced. |
-| `restart-awaits-the-first-write` | A refusal | No other switch hides it. |
-| `share-deaths-cost-one-turn` | Time | Not traced. |
-| `share-looks-for-verdicts` | Safety | Its readers wait all the same, also with rare renewals. |
+| `share-looks-for-verdicts` | Safety | Its readers wait all the same, also with rare renewals, and if they hang through the verdict and it is then wiped from the board. In a small cluster they judge the dead reader themselves first. |
 | `storm-verdicts-are-staggered` | Time | Not traced. |
-| `voucher-restarts-a-read` | Safety | No other switch hides it. Probably its ballot no longer begins before the voucher. |
 
 ## Cause
 
@@ -40,10 +31,11 @@ Nothing noticed, as the whole set takes hours of builds.
 
 ## Fix
 
-The other 56 are caught again. Some have a new story, or a further check in the old one. Some name another story, and some now remove their backups too.
+The other 65 are caught again. Some have a new story, or a further check in the old one. Some name another story, and some now remove their backups too.
 To find a backup, build the mutant once, and run its story with each switch off in turn.
 
 `offer-is-read-last` now removes both of the reads that do that job, so neither is shown to be needed by itself. The stories of the two upgrades, of `claim-in-session-of-its-look` and of five defences of trust check the step that the defence guards, since others then prevent the harm.
+So do the story of `joiner-compares-every-pulse`, and the unit tests of `voucher-restarts-a-read`, the large reads and the last slot. The comparer was what hid `first-auditors-await-a-large-table`.
 
 What is left is a test for each survivor, and a run of the rest, which will probably find more.
 

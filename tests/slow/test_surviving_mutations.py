@@ -9,17 +9,8 @@ from simulated import open_bug
 
 MUTATE = Path(__file__).resolve().parents[2] / "scripts/mutate"
 SURVIVORS = [
-    "first-auditors-await-a-large-table",
-    "joiner-compares-every-pulse",
-    "large-read-gets-time-to-cross",
-    "large-read-is-not-hedged-in-vain",
-    "last-slot-is-freed-urgently",
-    "resends-close-in-near-the-expiry",
-    "restart-awaits-the-first-write",
-    "share-deaths-cost-one-turn",
     "share-looks-for-verdicts",
     "storm-verdicts-are-staggered",
-    "voucher-restarts-a-read",
 ]
 
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/test_env.h"
+#include "protocol/io/test_disk.h"
 
 namespace tenure {
 namespace {
@@ -19,59 +20,6 @@ MATCHER_P2(says, text, disables, "") {
   *result_listener << arg.text << (arg.disables ? ", which disables it" : "");
   return testing::Matches(HasSubstr(text))(arg.text) && arg.disables == disables;
 }
-
-// Each request takes as long as the test says for its kind. One that takes for ever is lost.
-struct ScriptedDisk final : Disk {
-  struct Behaviour {
-    Duration takes = 1ms;
-    bool fails = false;
-  };
-  static constexpr Duration kLost = 100h;
-
-  explicit ScriptedDisk(Scheduler& scheduler) : scheduler(scheduler) {}
-
-  void read(SectorNo first, uint32_t count, std::function<void(Result<Buffer>)> done) override {
-    const Buffer data = first == Layout::kHeaders.first
-                            ? encode_headers(kCluster, 0).data
-                            : std::make_shared<const Bytes>(count * kSectorBytes);
-    sectors_asked_for += count;
-    Behaviour behaviour = reads;
-    behaviour.fails |= Range{first, count}.overlaps(unreadable) || count > longest_read;
-    tasks.spawn(serve(behaviour, [=](Result<> ok) { done(ok.map([&] { return Buffer(data); })); }));
-  }
-  void write(SectorNo first, Buffer, std::function<void(Result<>)> done) override {
-    written.push_back(first);
-    tasks.spawn(serve(writes, done));
-  }
-  Task<> serve(Behaviour behaviour, std::function<void(Result<>)> done) {
-    const int before = aborts;
-    co_await aborted.wait(scheduler.now() + behaviour.takes);
-    if (aborts != before) co_await scheduler.sleep(1ms);
-    done(behaviour.fails || aborts != before ? failure("I/O error") : Result<>());
-  }
-  void abort() override {
-    ++aborts;
-    aborted.notify();
-  }
-  bool has_orphaned_writes() const override { return orphans; }
-  uint64_t connection() const override { return 1; }
-  void on_connection_change(std::function<void()>) override {}
-  SectorNo size() const override { return 1 << 20; }
-  std::string address() const override { return "scripted"; }
-  std::string connection_error() const override { return ""; }
-
-  Scheduler& scheduler;
-  Behaviour reads;
-  Behaviour writes;
-  Range unreadable{0, 0};
-  uint32_t longest_read = size();
-  std::vector<SectorNo> written;
-  uint32_t sectors_asked_for = 0;
-  int aborts = 0;
-  bool orphans = false;
-  Signal aborted{scheduler};
-  Tasks tasks;
-};
 
 struct LinkTest : testing::Test {
   LinkTest() {
@@ -107,12 +55,22 @@ struct LinkTest : testing::Test {
 
   TestEnv env;
   Signal changed{env.scheduler()};
-  ScriptedDisk disk{env.scheduler()};
+  ScriptedDisk disk{env.scheduler(), kCluster};
   Link link{env.scheduler(), disk, 0, changed};
   std::deque<std::optional<bool>> outcomes;
   std::deque<Buffer> buffers;
   Tasks tasks;
 };
+
+TEST_F(LinkTest, FreesItsLastPulseSlotsAheadOfABacklogOfBallots) {
+  disk.reads.takes = disk.writes.takes = 500ms;
+  for (int count = 0; count < 20000; ++count) read(kRecord);
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
+    link.assume_unended({kCluster.layout.pulse(1, slot)});
+  env.run_for(20s);
+  ASSERT_EQ(buffers.back(), nullptr);
+  EXPECT_TRUE(link.has_ended({kCluster.layout.pulse(1, 0)}));
+}
 
 // The aborted write has not yet failed, so no drain check is due for it, but it may still land.
 TEST_F(LinkTest, SendsNoWriteToASectorDuringItsAbort) {

@@ -96,6 +96,17 @@ TEST(Renewals, FollowAWriteThatWasCaughtInAStallAtOnce) {
   EXPECT_FALSE(cluster.reset_at(kHolder));
 }
 
+TEST(Renewals, AreSentAgainJustBeforeTheExpiry) {
+  for (Duration early = 10ms; early < kDefaultTimers.renew; early += 200ms) {
+    Stage cluster;
+    cluster.wait_for_renewal(kHolder);
+    cluster.wait(kDefaultTimers.renew - early);
+    cluster.hide(kHolder, {kA, kB, kC}, early + 31s);
+    cluster.wait(1min);
+    EXPECT_EQ(cluster.resets(), 0) << to_seconds(early);
+  }
+}
+
 // Only a new probe shows that such a disk is back. A drain check must still fit after it.
 TEST(Renewals, AreInTimeAfterAnswersWereLostForLong) {
   for (const auto& [profile, length] : {std::pair("default", 28500ms), {"fast", 14000ms}}) {

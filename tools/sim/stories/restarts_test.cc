@@ -381,6 +381,14 @@ TEST(Restart, APauseIsRefusedWhileTheDisksAreInTrouble) {
   EXPECT_TRUE(held_back.granted());
 }
 
+TEST(Restart, APauseJustAfterACrashOutlastsADrainThoughTheTimersAreShort) {
+  Restarts cluster({.timers = *Timers::custom(1s, 10s)});
+  cluster.ask(kHolder, "vm", 1min);
+  cluster.wait(200us);
+  cluster.restart(kHolder);
+  EXPECT_TRUE(cluster.pause_holder());
+}
+
 TEST(Restart, APauseJustAfterACrashWaitsForTheDeadDaemonsWriteToDrain) {
   Restarts cluster;
   cluster.ask(kHolder, "vm", 1min);

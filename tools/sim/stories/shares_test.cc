@@ -157,6 +157,17 @@ TEST(Shares, AWriterWaitsForADeadReadersDrainAndSoDoesAReaderThatWrites) {
   EXPECT_THAT(stage.write(kWriter, 2min), granted());
 }
 
+// Each turn takes several round trips, so one for each page of the board would show.
+TEST(Shares, AWriterTakesOneTurnAfterManyDeadReadersOnSlowDisks) {
+  Library stage({.hosts = 400});
+  for (HostNumber host = 2; host < 200; ++host)
+    stage.ask(host, {.lease = stage.lease, .shared = true});
+  stage.wait(1min);
+  stage.slow({kA, kB, kC}, {.latency = 100ms}, kForGood);
+  for (HostNumber host = 2; host < 200; ++host) stage.kill_host(host);
+  EXPECT_THAT(stage.write(kWriter, kFailover + 8s), granted());
+}
+
 // Their verdicts are on many pages of the board, and the writer polls only one.
 TEST(Shares, AWriterFollowsManyDeadReadersAsSoonAsOne) {
   Library stage({.hosts = 400});

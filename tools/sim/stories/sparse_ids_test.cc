@@ -54,6 +54,24 @@ TEST_F(SparseIds, SnapshotsAreNoticedThoughTheLowestLackTheThirdDisk) {
   EXPECT_THAT(story.acquire(kStray, "vm", 30s), Not(granted()));
 }
 
+// Only the highest ID can tell. The joiner must know before it has joined.
+TEST_F(SparseIds, SnapshotsAreNoticedInTheFirstAuditThoughOnlyOneHostHasTheThirdDisk) {
+  constexpr HostNumber kStray = 50;
+  start(kStray, 1);
+  for (HostNumber host = 0; host < kStray - 1; ++host)
+    story.cut({host}, {kC}, Cut::kLoseRequests, kForGood);
+  story.wait(1min);
+  for (const DiskNumber disk : {kA, kB})
+    story.divert({kStray}, disk, world.array(disk).storage(), kForGood);
+  story.wait(1min);
+  ASSERT_THAT(story.acquire(0, "vm"), granted());
+  world.start(kStray);
+  story.wait(100ms);
+  EXPECT_EQ(world.boot(kStray)->daemon().node().vitals().disks.at(kA).status.state,
+            DiskState::kUnshared);
+  EXPECT_THAT(story.acquire(kStray, "vm", 3min), Not(granted()));
+}
+
 TEST_F(SparseIds, ADeathIsNoticedThoughEveryIdIsAMultipleOf16) {
   start(66, 16);
   story.kill_host(65);
