@@ -40,7 +40,7 @@ Task<> Sweeper::keep_sweeping() {
     const Generation since = clock() - kSweepAfter.count() / 2;
     co_await await_turn();
     const DiskSet disks = disks_.answering();
-    const bool done = co_await has_another_swept(since, disks) || co_await try_to_sweep(disks);
+    const bool done = co_await has_another_swept(since, disks) || co_await sweep(disks);
     for (const size_t place : places_in(done ? disks : DiskSet())) covered[place] = found[place];
     if (covered == found) {
       backoff.reset();
@@ -102,22 +102,6 @@ Task<> Sweeper::sweep_once_ended(std::vector<HostId> ids) {
       co_await scheduler_.sleep(backoff.next());
     }
   }
-}
-
-// A host that loses one of the disks takes its note back, so that a peer with all of them goes on.
-Task<bool> Sweeper::try_to_sweep(DiskSet disks) {
-  bool done = false;
-  const auto run = [&]() -> Task<> { done = co_await sweep(disks); };
-  const auto lacks_a_disk = [&] {
-    return (disks & ~disks_.answering()).any() &&
-           scheduler_.defends("a-sweeper-that-loses-a-disk-gives-way");
-  };
-  co_await unless(disks_.changed(), lacks_a_disk, run());
-  if (!done && lacks_a_disk()) {
-    const SweepNote of_no_disks{.began = clock(), .heard = clock(), .losses = reader_.losses()};
-    co_await write(disks & disks_.answering(), {encode_sweep_note(disks_.cluster(), of_no_disks)});
-  }
-  co_return done;
 }
 
 Task<bool> Sweeper::sweep(DiskSet disks) {

@@ -19,7 +19,6 @@ class Sweeper {
   Task<bool> has_another_swept(Generation since, DiskSet disks);
   Task<> keep_noting(SweepNote note);
   // Those that return a bool say whether they succeeded.
-  Task<bool> try_to_sweep(DiskSet disks);
   Task<bool> sweep(DiskSet disks);
   Task<bool> write_note(SweepNote note);
   // Returns the IDs whose live hosts have yet to write to some disk, or nothing if it failed.
