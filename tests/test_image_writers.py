@@ -266,7 +266,7 @@ def test_a_writer_of_another_file_systems_file_keeps_nothing(cluster, hosts, poo
 
 
 def take_with_no_time_of_birth(client, image, inode):
-    file = [0, FILE, str(image), 0, 0, str(image), inode, "", "/", "ext2", ""]
+    file = [0, FILE, str(image), 0, 0, str(image), inode, "", str(image.parent), "ext2", ""]
     client.send("acquire", 1, [["", None, 0, False, "", str(image)]], PATIENCE * 10**6, False, [],
                 [file])
     assert client.receive()[3][0][2] is None
