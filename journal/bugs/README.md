@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-868 fixed, 101 open, 15 no fix possible.
+872 fixed, 101 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -322,6 +322,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T906](T906.md) | 2 | fixed | A mount on a cordoned host never gets its lease | `test_a_cordon_does_not_keep_a_mount_from_its_lease` in `tests/alone/test_shared_mounts.py` |
 | [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
 | [T963](T963.md) | 2 | fixed | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
+| [T1000](T1000.md) | 2 | open | A host that lacks a disk gives an old list, though a member has the true one | `UnsweptWill.IsAwaitedOnceAMemberHasItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py` |
 | [T1026](T1026.md) | 2 | fixed | A disk that the guest ejects stays in its definition | `test_a_disk_that_the_guest_ejects_leaves_it` in `tests/test_libvirt_definitions.py` |
@@ -517,6 +518,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R121](R121.md) | 3 | fixed | A path on a hung file server blocks every thread of its client | `test_a_lookup_holds_up_no_other_thread` in `tests/test_slow_paths.py` |
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
 | [R141](R141.md) | 3 | open | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
+| [R162](R162.md) | 3 | open | A guest that has shut down is restarted if its script left its own mount | `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py` |
 | [R240](R240.md) | 3 | fixed | A host on probation calls a held lease free | `StatusOnProbation.OfARunningHostCallsNoHeldLeaseFree`, `StatusOnProbation.OfANewcomerCallsNoHeldLeaseFree` in `tools/sim/stories/status_on_probation_test.cc` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
@@ -655,18 +657,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T960](T960.md) | 3 | open | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert` in `tests/test_libvirt_reservations.py` |
 | [T961](T961.md) | 3 | open | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py` |
-| [T962](T962.md) | 3 | open | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
+| [T962](T962.md) | 3 | fixed | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
 | [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py` |
-| [T965](T965.md) | 3 | open | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
+| [T965](T965.md) | 3 | fixed | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
 | [T966](T966.md) | 3 | fixed | A rescued libvirt guest that is destroyed while the daemon is away keeps its lease | `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease`, `test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end` in `tests/test_rescue_remainders.py` |
 | [T980](T980.md) | 3 | fixed | While an array is down, a command that used any service on one of Ceph's ports keeps its lease | `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py` |
 | [T981](T981.md) | 3 | fixed | On slow disks, a host's first named image makes its daemon spin | `ImageNames.AreStatedBetweenRarePulses` in `tools/sim/stories/image_names_test.cc` |
 | [T1020](T1020.md) | 3 | fixed | A suspended guest whose image disk is away is published again, and booted if its host dies | `test_one_that_is_suspended_has_no_definition_though_it_cannot_drain` in `tests/test_libvirt_pauses.py` |
+| [T1021](T1021.md) | 3 | fixed | A Python acquire of an image that a signal handler ends leaves the image held | `test_nor_is_an_image_held_if_a_signal_comes_with_its_grant` in `tests/test_python_endings.py` |
 | [T1024](T1024.md) | 3 | fixed | A dump or a live snapshot that ends while the daemon restarts leaves its guest paused | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py` |
 | [T1025](T1025.md) | 3 | fixed | A withdrawal that times out leaves the resumed guest with no definition | `test_even_if_the_withdrawal_is_answered_too_late` in `tests/test_libvirt_definitions.py` |
 | [T1027](T1027.md) | 3 | fixed | After a block commit, `tenure status --guest` omits the image's leases | `test_the_base_of_a_commit_has_its_guests_name` in `tests/test_libvirt_changes.py` |
 | [T1028](T1028.md) | 3 | open | A guest whose destination dies just as it arrives is not restarted | `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py` |
 | [T1029](T1029.md) | 3 | fixed | A guest never gets a definition if libvirtd hangs for 100 s after its start | `test_it_is_published_however_often_libvirtd_fails_to_answer` in `tests/test_libvirt_definitions.py` |
+| [T1040](T1040.md) | 3 | fixed | Status and refusals show a generation that a file's holder was never granted | `test_status_and_refusals_show_the_generation_that_a_files_holder_has` in `tests/test_image_paths.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -827,7 +831,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
-| [R449](R449.md) | 4 | fixed | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/stories/first_sweeps_test.cc` |
+| [R449](R449.md) | 4 | open | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc` |
 | [R541](R541.md) | 4 | fixed | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
 | [R562](R562.md) | 4 | open | In a fleet on the slowest arrays, one of two reports at once can fail | `SlowestReports.AreGivenToTwoHostsThatAskAtOnce` in `tools/sim/open_bugs/slowest_reports_test.cc` |
 | [R564](R564.md) | 4 | open | A LUN that leaves unlisted stays shared if no LUN under `lvmlock` has the metadata | `test_or_both_at_once` in `tests/test_lvm_luns.py` |
@@ -925,7 +929,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T888](T888.md) | 4 | fixed | A guest that is reverted to a paused state stays marked as changing | `test_the_mark_of_a_revert_goes_though_the_guest_stays_paused` in `tests/test_libvirt_definitions.py` |
 | [T902](T902.md) | 4 | fixed | The replacement of a working array resets a host that can only read another | `NeededDisks.NorUnderOneThatCanOnlyReadAnother` in `tools/sim/stories/needed_disks_test.cc` |
 | [T920](T920.md) | 4 | fixed | A presenter that is cancelled during its grant's search of `/proc` spends the offer | `test_a_grant_looks_at_no_other_processes_descriptors` in `tests/test_image_writers.py` |
-| [T925](T925.md) | 4 | open | A `tenure run` that leaves a mount does not exit while its daemon is away | `test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away` in `tests/test_unreported_ends.py` |
+| [T925](T925.md) | 4 | fixed | A `tenure run` that leaves a mount does not exit while its daemon is away | `test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away` in `tests/test_unreported_ends.py` |
 | [T941](T941.md) | 4 | fixed | The replacement of a working array resets a host whose path to another is too slow | `NeededDisks.NorUnderOneWhosePathToAnotherIsTooSlow` in `tools/sim/stories/needed_disks_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
