@@ -17,6 +17,8 @@
 
 The package has an override for that tag, with the reason. The script's own run of lintian is the check, and the tests of the installation follow it.
 
+The run then failed to delete its root, in which the daemon had mounted `/sys/fs/bpf`. The tests now have a mount namespace, and `deb` and `clone` both pass.
+
 ## Cost
 
 None.

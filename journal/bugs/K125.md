@@ -14,8 +14,8 @@
 | --- | --- | --- |
 | Switches with a story | 238 | 238 |
 | Edits with a story or a unit test | 461 | 461 |
-| With a test on real processes | 262 | 0 |
-| With only seeds | 85 | 0 |
+| With a test on real processes | 264 | 187 |
+| With only seeds | 85 | Most |
 
 These two still survive:
 
@@ -23,6 +23,9 @@ These two still survive:
 | --- | --- | --- |
 | `share-looks-for-verdicts` | Safety | Its readers wait all the same, also with rare renewals, and if they hang through the verdict and it is then wiped from the board. In a small cluster they judge the dead reader themselves first. |
 | `storm-verdicts-are-staggered` | Time | Not traced. |
+
+The last two rows of the first table are from a later run. On real processes, `watch-catches-up-before-it-ends-a-term`, `grant-drops-stale-cache` and `libvirt-writers-pass-the-gate` survive, and `user-door` hangs its test. Those in `tests/alone` have not run.
+No seed gave a verdict on `area-as-new-as-record`, `ballot-distrusts-partial-area`, `area-older-needs-every-disk`, `audit-reads-every-disk` or `settled-disks-prove-silence`, and `verdict-clock-restarts` does not compile.
 
 ## Cause
 

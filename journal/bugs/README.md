@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-872 fixed, 101 open, 15 no fix possible.
+872 fixed, 103 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -261,6 +261,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R561](R561.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
 | [R563](R563.md) | 2 | open | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_and_its_adder_shuts_down` in `tests/test_lvm_changes.py` |
 | [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
+| [R951](R951.md) | 2 | open | A far array, a short freeze and a silent rollback can hide a grant | `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -671,6 +672,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1028](T1028.md) | 3 | open | A guest whose destination dies just as it arrives is not restarted | `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py` |
 | [T1029](T1029.md) | 3 | fixed | A guest never gets a definition if libvirtd hangs for 100 s after its start | `test_it_is_published_however_often_libvirtd_fails_to_answer` in `tests/test_libvirt_definitions.py` |
 | [T1040](T1040.md) | 3 | fixed | Status and refusals show a generation that a file's holder was never granted | `test_status_and_refusals_show_the_generation_that_a_files_holder_has` in `tests/test_image_paths.py` |
+| [T1041](T1041.md) | 3 | open | Status leaves out an image if its host holds another by the same path | `test_status_has_a_row_for_each_image_behind_a_link` in `tests/test_relinked_status.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
