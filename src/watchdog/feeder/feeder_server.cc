@@ -55,7 +55,7 @@ void FeederServer::answer(Client client, const Command& command) {
   LineSocket& socket = *clients_.at(client);
   if (command.is("check", 0)) {
     const auto as_number = [](bool real) { return int64_t{real}; };
-    return socket.send(format_answer(device_.check_set_up().map(as_number)));
+    return socket.send(format_answer(check_device().map(as_number)));
   }
   if (command.is("resume", 0)) {
     if (!feeder_.owner()) return socket.send("ok");
@@ -77,6 +77,13 @@ void FeederServer::answer(Client client, const Command& command) {
   lock.unlock();
   socket.send(result && time ? format_answer(Result<int64_t>(time->count()))
                              : format_answer(result));
+}
+
+// A daemon may wait a fence time before it arms, so what would refuse it then is asked now.
+Result<bool> FeederServer::check_device() {
+  Result<bool> real = device_.check_set_up();
+  if (!real.value_or(false) || feeder_.owner()) return real;
+  return device_.running().and_then([&](bool) { return real; });
 }
 
 Result<> FeederServer::pass_on(Client successor) {

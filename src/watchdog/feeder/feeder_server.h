@@ -44,6 +44,7 @@ class FeederServer {
   void on_end(Client client);
   void answer(Client client, const Command& command);
   Result<> serve(Client client, const Command& command);
+  Result<bool> check_device();
   Result<> pass_on(Client successor);
   Result<> complete(std::string_view outcome, const std::function<void(Feeder::Done)>& start);
   void run_steps();
@@ -51,7 +52,7 @@ class FeederServer {
   void stand_by(const std::stop_token& stop);
 
   EventLoop& loop_;
-  const Device& device_;
+  Device& device_;
   // For `feeder_`, but for its owner, which only the loop changes. No socket is used under it.
   mutable std::mutex mutex_;
   Feeder feeder_;
