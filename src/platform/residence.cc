@@ -22,8 +22,9 @@ bool locked = false;
 // little of it that runs does so at start-up.
 bool is_needed(std::string_view object) {
   constexpr std::array kLibraries = {
-      "vdso",       "/ld-",     "/libc.",      "/libm.",   "/libtomlplusplus.", "/libstdc++.",
-      "/libgcc_s.", "/libfmt.", "/libxxhash.", "/libnbd.", "/libmnl.",          "/libzstd."};
+      "vdso",        "/ld-",       "/libc.",   "/libm.",        "/libtomlplusplus.",
+      "/libstdc++.", "/libgcc_s.", "/libfmt.", "/libxxhash.",   "/libnbd.",
+      "/libmnl.",    "/libzstd.",  "/libmd.",  "/libdevmapper."};
   return object.empty() || std::ranges::any_of(kLibraries, [&](std::string_view name) {
            return object.find(name) != std::string_view::npos;
          });

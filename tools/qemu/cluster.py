@@ -208,12 +208,17 @@ class Cluster(Rig):
     def __init__(self, image: Image, deb: Path, folder: Path) -> None:
         super().__init__(image, deb, folder)
         self.share("writer", writer(DISKS[0], IMAGE_SECTOR))
-        for number in range(len(DISKS)):
-            with open(folder / f"disk{number}", "wb") as disk:
-                disk.truncate(DISK_BYTES)
+        self.make_disks(DISK_BYTES)
         self.watch_image(folder / "disk0", IMAGE_SECTOR * 512)
 
-    def boot(self, *watchdogs: Sequence[str], most_hosts: int = 4) -> list[Host]:
+    def make_disks(self, size: int) -> None:
+        """Before any host boots."""
+        for number in range(len(DISKS)):
+            with open(self._folder / f"disk{number}", "ab") as disk:
+                disk.truncate(size)
+
+    def boot(self, *watchdogs: Sequence[str],
+             formatting: str = "--allow-no-wwid --hosts 4") -> list[Host]:
         """Boots a host for each, installs the package, and formats the disks."""
         options = ["-device", "virtio-scsi-pci"]
         for name, (number, device) in DRIVES.items():
@@ -225,7 +230,7 @@ class Cluster(Rig):
                                    [*watchdog, *options]))
         with ThreadPoolExecutor() as pool:
             list(pool.map(Host.install, self.hosts))
-        self.hosts[0].run(f"tenure format --allow-no-wwid --hosts {most_hosts} " + " ".join(DISKS))
+        self.hosts[0].run(f"tenure format {formatting} " + " ".join(DISKS))
         return self.hosts
 
     def contest(self, watchdog: Sequence[str] = tuple(I6300ESB), *leases: str) -> tuple[Host, Host]:

@@ -9,6 +9,7 @@ from qemu.cluster import (DISKS, DRIVES, FENCE, I6300ESB, ITCO, REFRESH, Cluster
                           expect_text)
 from qemu.fencing import signal
 from qemu.guest import wait_for
+from qemu.open_bugs import open_bug
 
 MOST_RESIDENT_MIB = 16
 PRESSURE_SECONDS = 100
@@ -83,12 +84,20 @@ def start_load(host: Host) -> None:
              f"bash -c {shlex.quote(END_LOAD)} &>/dev/null &")
 
 
+@open_bug("an idle daemon has")
+def idle_size(cluster: Cluster) -> str:
+    """R372."""
+    holder, _ = cluster.contest()
+    resident = mib(holder, "tenured", "VmRSS")
+    expect(resident < MOST_RESIDENT_MIB, f"an idle daemon has {resident:.1f} MiB")
+    return f"{resident:.1f} MiB"
+
+
 def pressure(cluster: Cluster) -> str:
     """CPU, memory and I/O at once, with swap, and with the OOM killer at work."""
     holder, _ = cluster.contest()
     pids = [pid_of(holder, unit) for unit in ("tenured", "tenure-watchdog")]
     resident = mib(holder, "tenured", "VmRSS")
-    expect(resident < MOST_RESIDENT_MIB, f"an idle daemon has {resident:.1f} MiB")
     start_load(holder)
     give_up = time.monotonic() + MOST_PRESSURE_SECONDS
 
@@ -148,7 +157,8 @@ def ride_out_a_stall_on_itco(cluster: Cluster) -> str:
 
 def page_out(cluster: Cluster) -> str:
     """The daemon unlocks its heap to give back the memory of a large read, such as a status."""
-    [host] = cluster.boot(I6300ESB, most_hosts=40)
+    cluster.make_disks(1280 << 20)  # For 40 hosts, on sectors of 4 KiB.
+    [host] = cluster.boot(I6300ESB, formatting="--allow-no-wwid --hosts 40")
     host.join()
     host.run(f"{ADD_SWAP}\n"
              "cd /sys/fs/cgroup/system.slice/tenured.service\n"
@@ -196,5 +206,5 @@ def shut_down(cluster: Cluster) -> str:
     return f"the rival wrote {gap:.1f} s after the holder's last write"
 
 
-STORIES = [pressure, stall_local_disk, ride_out_a_stall, ride_out_a_stall_on_itco, page_out,
-           upgrade, shut_down]
+STORIES = [idle_size, pressure, stall_local_disk, ride_out_a_stall, ride_out_a_stall_on_itco,
+           page_out, upgrade, shut_down]

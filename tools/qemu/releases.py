@@ -33,7 +33,7 @@ def installation_of(host: Host) -> str:
 def upgrade_from_the_first_release(cluster: Cluster) -> str:
     cluster.file("tenure.deb").rename(cluster.file("new.deb"))
     shutil.copy(first_package(), cluster.file("tenure.deb"))
-    [host] = cluster.boot(I6300ESB)
+    [host] = cluster.boot(I6300ESB, formatting="--hosts 4")
     host.join()
     host.want_image()
     first = cluster.first_write(host)
