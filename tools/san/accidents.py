@@ -7,12 +7,13 @@ from qemu.guest import wait_for
 from san.paths import NO_PINGS, expect_undisturbed, is_healthy, start_holder
 from san.rig import IMAGE, ISCSI, LOCKS, LUN_SECTORS, NVME, San
 
-# 60 MiB in blocks of 64 KiB, under one volume for each lock LUN and one for a neighbour.
+# 120 MiB in blocks of 64 KiB, under one volume for each lock LUN and one for a neighbour.
+# A format writes 31 MiB of each LUN.
 THIN_POOL = """
 dmsetup create metadata --table '0 8192 linear /dev/mapper/files 0'
-dmsetup create data --table '0 122880 linear /dev/mapper/files 8192'
+dmsetup create data --table '0 245760 linear /dev/mapper/files 8192'
 dmsetup create pool --table \
-  '0 122880 thin-pool /dev/mapper/metadata /dev/mapper/data 128 0 1 error_if_no_space'
+  '0 245760 thin-pool /dev/mapper/metadata /dev/mapper/data 128 0 1 error_if_no_space'
 for volume in 0 1 2 3; do dmsetup message pool 0 create_thin $volume; done
 dmsetup create neighbour --table '0 262144 thin /dev/mapper/pool 3'
 """

@@ -96,8 +96,10 @@ def refused_query(san: San) -> str:
     host.join()
     time.sleep(REFRESH)
     expect(NOTICED not in host.log(), f"it reconnected for nothing:\n{host.log()}")
-    host.run(f"for path in $(ls /sys/block/$(basename $(realpath {san.disks[1]}))/slaves); do\n"
-             "  sg_logs --temperature /dev/$path || true\ndone")
+    # Both paths must refuse between two renewals, however slowly a program starts.
+    host.run(f"paths=$(ls /sys/block/$(basename $(realpath {san.disks[1]}))/slaves)\n"
+             "for _ in $(seq 10); do\n"
+             "  for path in $paths; do sg_logs --temperature /dev/$path & done; wait\ndone")
     time.sleep(2 * REFRESH)
     expect(NOTICED not in host.log(), "a refused query was a reconnection")
     return "no reconnection"

@@ -44,7 +44,8 @@ class Guest:
         self.source, self._destination = self._destination, self.source
 
     def switch(self) -> None:
-        self._signal(self.source, "USR2")
+        for host in self._destination, self.source:
+            self._signal(host, "USR2")
 
     def last_pause(self) -> float:
         """Between the last writes of the source and the first of the destination."""

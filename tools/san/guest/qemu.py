@@ -2,7 +2,7 @@
 
 Stands in for a guest's QEMU and for its libvirtd, with the tenure-libvirt package that is unpacked
 in FOLDER. It starts, or arrives with the STATE of a migration, and then tags the image.
-SIGUSR1 begins a migration, and leaves its state in /run/state. SIGUSR2 is the switch.
+SIGUSR1 begins a migration, and leaves its state in /run/state. SIGUSR2 is the switch, at each end.
 """
 
 import ctypes
@@ -45,6 +45,8 @@ class Guest:
             self._call("state_to_args", state, ctypes.byref(ctypes.c_int()),
                        ctypes.byref(ctypes.c_void_p()))
         Path("/run/launched").touch()
+        if state:  # libvirt asks only at the switch, and the wait has a limit.
+            signal.sigwait([signal.SIGUSR2])
         self._call("acquire", -1, os.getpid(), 0, 1, self._leases, None)
         self._save("running", "none")
         self._lock(fcntl.F_RDLCK)
