@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+import home_cgroup
 import msgpack
 import pytest
 
@@ -76,7 +77,10 @@ class Cluster:
         self.disks = [self.add_disk(f"disk{n}") for n in range(3)]
 
     def start(self, *command, **options):
-        process = subprocess.Popen([str(word) for word in command], text=True, **options)
+        words = [str(word) for word in command]
+        if any(word.endswith("/tenured") for word in words) and home_cgroup.is_away():
+            options.setdefault("preexec_fn", home_cgroup.go_home)
+        process = subprocess.Popen(words, text=True, **options)
         self.processes.append(process)
         return process
 
