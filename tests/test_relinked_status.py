@@ -6,8 +6,7 @@ from test_image_paths import hosts, pool  # noqa: F401
 # flake8: noqa: F811
 
 
-@pytest.mark.parametrize("second", ["other", pytest.param("current", marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="T1041"))])
+@pytest.mark.parametrize("second", ["other", "current"])
 def test_status_has_a_row_for_each_image_behind_a_link(hosts, pool, second):
     def hold(link):
         holder = hosts[0].start_tenure("run", "--image", pool / link, "--wait", "30", "--", "sh",
@@ -19,6 +18,21 @@ def test_status_has_a_row_for_each_image_behind_a_link(hosts, pool, second):
     (pool / second).symlink_to("new")
     generations.append(hold(second))
     status = hosts[0].tenure("status", "--all")
-    assert status.stdout
-    if not all(str(generation) in status.stdout for generation in generations):
-        pytest.fail(status.stdout)
+    assert all(str(generation) in status.stdout for generation in generations)
+    assert status.stdout.count(str(pool)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R171")
+def test_even_if_one_process_has_both(hosts, pool, python):
+    holder = python(hosts[0], """
+        first = client.acquire(image=sys.argv[1], wait=30)
+        os.unlink(sys.argv[1])
+        os.symlink("new", sys.argv[1])
+        other = tenure.Client()
+        print(first.generation, other.acquire(image=sys.argv[1], wait=30).generation); input()
+        """, pool / "current")
+    first, second = holder.stdout.readline().split()
+    status = hosts[0].tenure("status", "--all").stdout
+    assert first in status or second in status
+    if first not in status or second not in status:
+        pytest.fail(status)

@@ -243,32 +243,53 @@ std::string holding(const Status::Lease& lease, const StatusStyle& style) {
   return lease.is_free() ? "free" : fmt::to_string(fmt::join(parts, "; "));
 }
 
+// The holders of images' leases. One path may lead two processes to different images, as a link can
+// be changed.
+class ImageHolders {
+ public:
+  void add(const Status::Lease& lease) { holders_[use_of(lease)].push_back(*lease.holder); }
+  bool has_path_of(const Status::Lease& lease) const { return holders_.contains(use_of(lease)); }
+
+  // Whether its process has that path with a generation above `least`. A process ID is hidden for a
+  // moment after a handover.
+  bool has_image_of(const Status::Lease& lease, uint64_t least = 0) const {
+    const auto is_same = [&, pid = lease.holder->pid](const LeaseHolder& other) {
+      return other.generation > least && (other.pid == pid || other.pid == 0 || pid == 0);
+    };
+    return has_path_of(lease) && std::ranges::any_of(holders_.at(use_of(lease)), is_same);
+  }
+
+ private:
+  using Use = std::pair<std::string, uint32_t>;  // A path, and its holder's host.
+  static Use use_of(const Status::Lease& lease) { return {lease.image, lease.holder->host_id}; }
+
+  std::map<Use, std::vector<LeaseHolder>> holders_;
+};
+
 // An image goes by its path, on one row. Its marks, its aliases and libvirt's lease of the path say
 // no more.
 std::vector<Status::Lease> by_images(std::vector<Status::Lease> leases) {
-  using Use = std::pair<std::string, uint32_t>;  // A path, and its holder's host.
-  // An image is taken after its aliases, so its own generation is the highest.
-  std::map<Use, uint64_t> newest;
+  const auto is_an_images = [](const Status::Lease& lease) {
+    return lease.holder && is_identity(lease.name) && !lease.image.empty();
+  };
+  ImageHolders all;
   for (const Status::Lease& lease : leases) {
-    if (!lease.holder || !is_identity(lease.name) || lease.image.empty() ||
-        lease.name.ends_with(gate_of("")))
-      continue;
-    uint64_t& generation = newest[{lease.image, lease.holder->host_id}];
-    generation = std::max(generation, lease.holder->generation);
+    if (is_an_images(lease) && !lease.name.ends_with(gate_of(""))) all.add(lease);
   }
+  ImageHolders shown;
   std::erase_if(leases, [&](const Status::Lease& lease) {
-    return lease.holder && is_identity(lease.name) && lease.state == "held" &&
-           lease.holder->generation < newest[{lease.image, lease.holder->host_id}];
-  });
-  std::set<Use> shown;
-  std::erase_if(leases, [&](const Status::Lease& lease) {
-    return lease.holder && is_identity(lease.name) && !lease.image.empty() &&
-           !shown.emplace(lease.image, lease.holder->host_id).second && lease.state == "held";
+    if (!is_an_images(lease)) return false;
+    // An image is taken after its aliases, so its own generation is the highest.
+    if (lease.state == "held" &&
+        (all.has_image_of(lease, lease.holder->generation) || shown.has_image_of(lease)))
+      return true;
+    shown.add(lease);
+    return false;
   });
   std::erase_if(leases, [&](const Status::Lease& lease) {
     if (is_mark(lease.name)) return lease.state == "shared";
     return !is_identity(lease.name) && !lease.image.empty() && lease.state == "held" &&
-           shown.contains({lease.image, lease.holder->host_id});
+           shown.has_path_of(lease);
   });
   for (Status::Lease& lease : leases) {
     if (!lease.image.empty()) lease.name = lease.image;
