@@ -133,12 +133,12 @@ def test_a_holders_door_lets_no_other_process_in(cluster, python):
         client.acquire("vm")
         print()
         input()
-        import socket
+        import select, socket
         [door] = [row.split()[-1] for row in open("/proc/self/net/unix") if "@tenure-door" in row]
         if not os.fork():
             with socket.socket(socket.AF_UNIX) as link:
                 link.connect("\\0" + door[1:])
-                print(link.recv(100))
+                print(link.recv(100) if select.select([link], [], [], {PATIENCE})[0] else "let in")
             os._exit(0)
         input()
         """)

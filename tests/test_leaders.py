@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, RawClient, eventually
 from stand_in_disk import disk_fixture  # noqa: F401
 
 STALL = 2
@@ -107,3 +107,15 @@ def test_only_a_leader_that_says_so_is_replaced_while_an_array_is_down(cluster, 
     assert elected("unset", 1) != 0 and elected("same", 1) != 0
     server.send_signal(signal.SIGCONT)
     assert [elected("unset", PATIENCE), elected("same", PATIENCE)] == [0, 0]
+
+
+def test_a_watch_that_lags_does_not_end_a_term_that_its_client_has_seen(hosts):
+    """Beta keeps its view from the first watch, which hears of the election only later."""
+    leader, watcher = (RawClient(host.socket) for host in hosts)
+    for lease in map(str, range(10)):
+        watcher.send("watch", 1, lease, 0, "", True)
+        assert watcher.receive()[:2] == ["done", 1]
+        leader.ask(1, [lease], wait=PATIENCE)
+        [[_, generation, _]] = leader.receive()[3]
+        watcher.send("watch", 2, lease, generation, "", True)
+        assert watcher.receive()[:2] == ["done", 2]

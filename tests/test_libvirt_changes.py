@@ -6,13 +6,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from libvirtd_files import Guard, Libvirtd, automatic, disk, lease
+from libvirtd_files import Guard, Libvirtd, automatic, disk, disk_leases, lease
 from sanlock_driver import Guest, Refused, resource
-from small_cluster import WRONG_RELEASE_SHOWS, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guards import network_disk
 from test_libvirt_guests import AUTOMATIC, driver, findings, image, libvirtd  # noqa: F401
 from test_libvirt_handovers import image_array_stalled, is_offered
-from test_libvirt_images import READ_ONLY, backed_by, filer, key, path  # noqa: F401
+from test_libvirt_images import READ_ONLY, await_free, backed_by, filer, key, path  # noqa: F401
 from test_libvirt_library import expect, library, library_path  # noqa: F401
 
 
@@ -73,6 +73,16 @@ def test_no_writer_comes_between_a_guests_share_and_its_exclusive_lease(
     qemu.devices = [disk(path, READ_ONLY)]
     qemu.save()
     assert findings(hosts[0]) == []
+
+
+def test_nor_does_one_start_in_the_moment_when_only_the_gate_is_held(
+        hosts, filer, path):  # noqa: F811
+    first = filer.start("first", disk(path), key("first"))
+    images = [held["name"] for held in disk_leases(hosts[0]) if "__IMAGES__" in held["name"]]
+    first.process.kill()
+    await_free(hosts[0], "first")
+    hosts[1].hold(*(f"{name}-gate" for name in images), "--wait", str(PATIENCE))
+    assert "held by host beta" in filer.launch("writer", disk(path), key("writer")).outcome
 
 
 def test_a_commit_does_not_move_a_guests_writes_to_an_array_that_nothing_drains(

@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from small_cluster import PATIENCE
 from test_users import needs_root
 
 pytestmark = needs_root
@@ -43,3 +44,12 @@ with client.acquire(sys.argv[1], image_disks=[]), open(sys.argv[1]) as image:
     print(image.read(3))
 """, stale)
     assert program.stdout.readline() == "new\n"
+
+
+def test_the_client_drops_it_itself(cluster, hosts, stale):
+    """Any daemon on this machine may drop it too, which would hide a client that does not."""
+    traced = subprocess.run(
+        ["strace", "-fy", "--trace=/fadvise", cluster.bin_dir / "tenure", "run", stale,
+         "--image-disk=none", "--wait", str(PATIENCE), "--", "true"],
+        env=hosts[0].environment, capture_output=True, text=True, check=True)
+    assert f"<{stale}>, 0, 0, POSIX_FADV_DONTNEED" in traced.stderr

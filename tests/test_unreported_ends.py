@@ -73,7 +73,7 @@ def test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away(hosts, mount):
     host.daemon.wait()
     run.stdin.close()
     assert any("to be unmounted" in line for line in run.stderr)
-    assert run.wait(8) == 0
+    assert run.wait(PATIENCE) == 0
 
 
 @needs_root

@@ -146,6 +146,25 @@ TEST(ReadersPastAWriterInAFleet, WaitForAReaderWhoseVerdictHasNotReachedThem) {
     EXPECT_THAT(stage.await(*call), has_outcome(Outcome::kUnavailable));
 }
 
+// A ballot reads the board, but a late write can put an older page back.
+TEST(ReadersPastAWriterInAFleet, WaitForAReaderWhoseVerdictHasLeftTheBoard) {
+  Stage stage({.hosts = 100});
+  stage.wait(2min);
+  const std::string lease = image_on(kA);
+  const Ask reader{.lease = lease, .write_every = 500ms, .shared = true};
+  ASSERT_THAT(stage.await(stage.ask(kHolder, reader)), granted());
+  const SectorNo page = stage.layout().notice_page(stage.id_of(kHolder).value());
+  const Buffer older = stage.contents(kB).read(page, 1);
+  stage.stall({kA}, 2min, Traffic::kWrites);
+  stage.wait(1s);
+  stage.kill_host(kHolder);
+  let_a_writer_come_and_go(stage, lease);
+  for (const DiskNumber disk : {kB, kC}) stage.contents(disk).write(page, *older);
+  std::vector<const Story::Call*> calls;
+  for (HostNumber host = 2; host < 12; ++host) calls.push_back(&stage.ask(host, reader));
+  for (const Story::Call* call : calls) EXPECT_THAT(stage.await(*call), testing::Not(granted()));
+}
+
 // The ID's filter still shows its last holder's share, as C has yet to drain.
 TEST_F(ReadersPastAWriter, AwaitNoVerdictOnASilentHostThatHasNoShare) {
   const std::optional<HostId> id = stage.id_of(kHolder);
