@@ -152,3 +152,26 @@ def test_an_active_clone_keeps_no_lock(machines, name, keeps):
     alpha.put("sys/block/dm-7/dm/name", name)
     assert alpha.unlock(LV) == 0
     assert beta.host.gets(f"lvm/vg/{LV}", wait=3 if keeps else PATIENCE) != keeps
+
+
+@pytest.mark.parametrize("stops", [True, False], ids=["stopped", "started"])
+def test_an_adder_awaits_no_host_that_shares_a_lun_but_has_no_volume(machines, stops):
+    """It may have another partition, and would never share the new LUN."""
+    alpha, beta = machines
+    for machine in machines:
+        show_luns(machine)
+        set_luns(machine, "pv1")
+    new = lease_of_the_new_lun(alpha)
+    alpha.activate("ex")
+    others = eventually(lambda: wholes(alpha)) - {new}
+    alpha.host.hold(*(word for lease in others for word in ("--shared", lease)), "--wait", "30")
+    alpha.remove_device()
+    assert alpha.unlock(LV) == 0
+    set_luns(beta, "pv1")
+    assert beta.lock("VGLK", "ex") == 0
+    set_luns(beta, "pv1", "pv2")
+    assert beta.unlock("VGLK") == 0
+    if stops:
+        assert beta.stop() == 0
+        eventually(lambda: beta.host.tenure("leave").returncode == 0, 4 * PATIENCE)
+    eventually(lambda: alpha.host.gets(new, wait=5), 4 * PATIENCE)

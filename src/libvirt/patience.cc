@@ -82,11 +82,15 @@ bool outlast_readers(const std::string& lease, Clock::time_point deadline) {
 
 // A Client would mark this process, which may be libvirtd, and every QEMU would inherit the mark.
 std::optional<Status> look_up(const std::string& lease, const std::string& socket) {
+  return status_of({lease}, socket);
+}
+
+std::optional<Status> status_of(const std::vector<std::string>& leases, const std::string& socket) {
   std::optional<Expected<wire::StatusReply>> reply;
   Conversation conversation;
   const auto keep = [&](auto given) { reply = std::move(given); };
   if (!conversation.open_unmarked(socket) ||
-      !conversation.ask<wire::StatusReply>(wire::AskStatus{0, {lease}}, keep))
+      !conversation.ask<wire::StatusReply>(wire::AskStatus{0, leases}, keep))
     return std::nullopt;
   for (const auto end = Clock::now() + kWaitForStart; !reply && Clock::now() < end;) {
     pollfd readable{.fd = conversation.fd(), .events = POLLIN};

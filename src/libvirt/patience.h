@@ -11,6 +11,8 @@ namespace tenure::libvirt {
 
 // Unset if the daemon does not answer in a few seconds.
 std::optional<Status> look_up(const std::string& lease, const std::string& socket);
+// The same for several, or for every lease if none is named.
+std::optional<Status> status_of(const std::vector<std::string>& leases, const std::string& socket);
 // For work that takes its leases only once it is too late to refuse it. That is then `admitted`.
 Result<> check_not_cordoned(const Status& status);
 // Unset if all the image disks of its leases answer, or need no drain.

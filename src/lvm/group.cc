@@ -20,6 +20,8 @@ constexpr auto kWaitForDaemon = 10s;
 constexpr auto kWaitForLun = 3s;
 // At boot, tenured is ready before it has joined.
 constexpr auto kWaitForJoin = 120s;
+constexpr auto kTimeToFollow = 2 * Group::kFollowLunsEvery;
+constexpr auto kListLeasesEvery = 30s;
 
 tl::unexpected<Error> refusal(std::string why) {
   return tl::make_unexpected(Error{ErrorCode::kRefused, std::move(why)});
@@ -93,12 +95,12 @@ Expected<> Group::start(const std::string& lock_volume, const std::string& clust
 
 Expected<> Group::stop() {
   const std::scoped_lock alone(mutex_);
-  const auto end = std::chrono::steady_clock::now() + 2 * kFollowLunsEvery;
   // If they take longer, `follow_luns` gives those shares back.
-  for (; std::chrono::steady_clock::now() < end; std::this_thread::sleep_for(500ms)) {
-    if (!have_others_followed(storage_.leases, added_)) continue;
-    added_.clear();
-    break;
+  for (const auto end = std::chrono::steady_clock::now() + kTimeToFollow;;) {
+    const bool is_last_look = std::chrono::steady_clock::now() >= end;
+    if (have_others_followed(storage_.leases, added_, is_last_look)) added_.clear();
+    if (added_.empty() || is_last_look) break;
+    std::this_thread::sleep_for(500ms);
   }
   lock_volume_.clear();
   if (!wanted_.empty()) robbed_.add_running();
@@ -215,9 +217,26 @@ bool Group::has_volumes() const {
   });
 }
 
-// Whether each host that shares one of those LUNs' leases shares all that were added.
+// A host may share a LUN for another reason, such as a guest on its other partition. Only a list of
+// every lease tells, which is costly in a large cluster.
+bool Group::may_have_volumes(const std::set<uint32_t>& hosts) const {
+  const std::optional<Status> seen = libvirt::status_of({}, account_.socket_path());
+  if (!seen || !seen->problem.empty()) return true;
+  const auto is_one = [&](const LeaseHolder& host) { return hosts.contains(host.host_id); };
+  return std::ranges::any_of(seen->leases, [&](const Status::Lease& lease) {
+    const std::optional<std::string> name = Lock::name_in(lease.name);
+    if (!name) return false;
+    const Lock lock(name_, *name);
+    return lock.kind == Kind::kVolume && (lease.name == lock.lease || lease.name == lock.gate) &&
+           ((lease.holder && is_one(*lease.holder)) || std::ranges::any_of(lease.readers, is_one) ||
+            std::ranges::any_of(lease.claimants, is_one));
+  });
+}
+
+// Whether each host that shares one of those LUNs' leases shares all that were added, or is seen to
+// have no volume.
 bool Group::have_others_followed(const std::set<std::string>& luns,
-                                 const std::set<std::string>& added) const {
+                                 const std::set<std::string>& added, bool may_list_leases) const {
   if (added.empty()) return true;
   size_t due = 0;                       // Another host may have taken one out again.
   std::map<uint32_t, size_t> followed;  // By host ID.
@@ -229,17 +248,24 @@ bool Group::have_others_followed(const std::set<std::string>& luns,
       if (reader.host_id != seen->host_id) followed[reader.host_id] += added.count(lease);
     }
   }
-  return std::ranges::all_of(followed, [&](auto host) { return host.second >= due; });
+  std::set<uint32_t> behind;
+  for (const auto& [host, count] : followed) {
+    if (count < due) behind.insert(host);
+  }
+  return behind.empty() || (may_list_leases && !may_have_volumes(behind));
 }
 
 void Group::follow_luns() {
   std::unique_lock alone(mutex_);
   if (added_.empty() && (lock_volume_.empty() || !has_volumes())) return;
   const auto [lock_volume, recent, added] = std::tuple(lock_volume_, storage_, added_);
+  const auto now = std::chrono::steady_clock::now();
+  const bool may_list_leases = now >= next_listing_;
+  if (may_list_leases) next_listing_ = now + kListLeasesEvery;
   alone.unlock();
   const PhysicalVolumes luns =
       lock_volume.empty() ? recent : PhysicalVolumes::of(name_, lock_volume, recent);
-  const bool are_followed = have_others_followed(luns.leases, added);
+  const bool are_followed = have_others_followed(luns.leases, added, may_list_leases);
   const Expected<Held> held = list();
   alone.lock();
   if (!added.empty() && added == added_ && are_followed) {
@@ -351,6 +377,7 @@ Expected<> Group::unlock(const std::string& name) {
     read_storage();
     if (storage_.publish(lock_volume_)) read_storage();
     std::ranges::set_difference(storage_.leases, luns_before_, std::inserter(added_, added_.end()));
+    next_listing_ = std::chrono::steady_clock::now() + kTimeToFollow;
     if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
       settled_ = false;
     (void)follow_growth(Mode::kShared);

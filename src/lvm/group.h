@@ -65,8 +65,9 @@ class Group {
   Expected<> share_luns(const Held& held);
   Expected<> follow_growth(Mode metadata);
   bool has_volumes() const;
-  bool have_others_followed(const std::set<std::string>& luns,
-                            const std::set<std::string>& added) const;
+  bool have_others_followed(const std::set<std::string>& luns, const std::set<std::string>& added,
+                            bool may_list_leases) const;
+  bool may_have_volumes(const std::set<uint32_t>& hosts) const;
   Expected<> become(const Lock& lock, Mode mode, const Held& held);
   Expected<> become(const Lock& lock, Mode mode);
   bool has_written_cleanly(const Lock& lock, const Wanted& wanted) const;
@@ -88,6 +89,7 @@ class Group {
   // with no volume or after a stop.
   std::set<std::string> luns_before_;
   std::set<std::string> added_;
+  std::chrono::steady_clock::time_point next_listing_;  // See `may_have_volumes`.
   std::set<std::string> unrivalled_;  // The marks that it has, and whose rivals it has seen free.
   std::map<std::string, Wanted> wanted_;
   Commands robbed_;       // Those that ran when lvmlockd dropped a lock that was in use.
