@@ -134,3 +134,22 @@ def test_status_and_refusals_show_the_generation_that_a_files_holder_has(hosts, 
 
         eventually(lambda: shown_by("status", "--all") == [granted])
         eventually(lambda: shown_by("run", "--image", image, "--", "true") == [granted])
+
+
+def test_so_does_a_refusal_by_its_sharer(hosts, pool):
+    alpha, beta = hosts
+    holder = alpha.start_tenure("run", "--shared-image", pool / "old", "--wait", "60", "--",
+                                "sh", "-c", "echo $TENURE_GENERATION; exec cat")
+    granted = holder.stdout.readline().strip()
+    eventually(lambda: f"generation {granted})"
+               in beta.tenure("run", "--image", pool / "old", "--", "true").stderr)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R570")
+def test_and_the_status_of_a_file_that_is_on_offer(hosts, pool):
+    giver = hosts[0].start_tenure("run", "--image", pool / "old", "--wait", "60", "--offer",
+                                  "forever", "--", "true")
+    assert any("--take" in line for line in giver.stderr)
+    status = eventually(lambda: "on offer" in (seen := hosts[1].tenure("status").stdout) and seen)
+    if len(re.findall(r"generation \d+", status)) != 1:
+        pytest.fail(status)

@@ -546,7 +546,18 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
   }
   AcquireResult& result = refusal.result;
   if (!is_identity(lease[0]) || !result.holder) co_return;
+  const auto show_generation_of = [&](const Holder& holder) {
+    const std::string of_alias =
+        std::to_string(std::exchange(result.holder->generation, holder.generation));
+    if (const size_t at = result.reason.rfind(of_alias); at != std::string::npos)
+      result.reason.replace(at, of_alias.size(), std::to_string(holder.generation));
+  };
   if (result.holder->shared) {
+    lease.erase(lease.begin());
+    const std::vector<LeaseStatus> own = co_await look_at(call, lease);
+    for (const Holder& reader : own.empty() ? std::span<const Holder>() : own[0].readers) {
+      if (reader.id == result.holder->id) show_generation_of(reader);
+    }
     result.reason += ", for this image or one that overlaps it";
     co_return;
   }
@@ -554,12 +565,8 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
   if (seen.empty() || !seen[0].holder || seen[0].holder->generation != result.holder->generation)
     co_return;
   if (const auto& holder = seen.back().holder;
-      holder && holder->id == result.holder->id && seen.back().value == seen[0].value) {
-    const std::string of_alias =
-        std::to_string(std::exchange(result.holder->generation, holder->generation));
-    if (const size_t at = result.reason.rfind(of_alias); at != std::string::npos)
-      result.reason.replace(at, of_alias.size(), std::to_string(holder->generation));
-  }
+      holder && holder->id == result.holder->id && seen.back().value == seen[0].value)
+    show_generation_of(*holder);
   if (const auto label = ImageLabel::in(lease[0], seen[0].value))
     result.reason += ", for " + label->describe();
 }
