@@ -5,13 +5,12 @@ import os
 import socket
 import socketserver
 import struct
-import subprocess
 import threading
 from types import SimpleNamespace
 
 import msgpack
 import pytest
-from libvirtd_files import Guard, disk, guest_lease
+from libvirtd_files import Guard, Libvirtd, disk, guest_lease, lease
 from sanlock_driver import resource
 from small_cluster import PATIENCE, RawClient, eventually
 from test_libvirt_definitions import vm  # noqa: F401
@@ -21,7 +20,8 @@ from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_writes import begin_revert, snapshot
 from test_lost import lost
 from test_relays import BugShows, open_bug
-from test_restart import crash_and_resume, kill_daemon
+from test_restart import crash_and_resume, kill_daemon, resume
+from test_upgrade import SECOND, unpack
 
 # flake8: noqa: F811
 
@@ -76,38 +76,86 @@ def test_a_daemon_that_knows_no_reservations_stops_no_call(filer, older_host, pa
     call.end()
 
 
-def expect_kept_from_a_job_on(host, filer, path):
-    old = filer.start("vm", disk(path), key("vm"))
-    waiter = host.start_tenure("run", "guests/vm", "--wait", "600", "--", "true")
-    assert "waiting" in waiter.stderr.readline()
-    begin_revert(filer.host, disk(path))
-    old.process.kill()
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        assert waiter.wait(PATIENCE) == 0
-        raise BugShows
+def generation_on(host):
+    seen = host.status("guests/vm")["leases"][0]
+    return seen["holder"]["generation"] if seen["state"] == "held" else 0
 
 
-@open_bug("T960: a kept lease passes to the first privileged request")
-def test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert(hosts, filer, path):
-    expect_kept_from_a_job_on(hosts[0], filer, path)
-
-
-@open_bug("R445: reservations are not in the daemon's notes")
-def test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon(hosts, filer, path):
-    def seen():
-        return hosts[0].status("guests/vm")["leases"][0]
-
-    old = filer.start("vm", disk(path), key("vm"))
-    before = seen()["holder"]["generation"]
-    begin_revert(hosts[0], disk(path))
+def end_for_a_revert(filer, old):
+    """Returns the revert's call, and the generation that is kept for its next QEMU."""
+    before = generation_on(filer.host)
+    call = Guard(filer.host, "revert", "vm", xml=snapshot(*old.devices, state="running"))
+    assert call.refusal is None
     old.process.kill()
     old.process.wait()
-    eventually(lambda: (now := seen())["state"] == "held" and now["holder"]["generation"] > before)
-    crash_and_resume(hosts[0])
-    rival = hosts[1].start_tenure("run", "guests/vm", "--wait", "600", "--", "true")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        assert rival.wait(PATIENCE) == 0
-        raise BugShows
+    return call, eventually(lambda: (now := generation_on(filer.host)) > before and now)
+
+
+def start_waiter(host):
+    waiter = host.start_tenure("run", "guests/vm", "--wait", "600", "--", "sleep", "600")
+    assert "waiting" in waiter.stderr.readline()
+
+
+def test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert(hosts, filer, path):
+    old = filer.start("vm", disk(path), key("vm"))
+    start_waiter(hosts[0])
+    call, kept = end_for_a_revert(filer, old)
+    new = filer.start("vm", *old.devices)
+    call.end()
+    assert generation_on(hosts[0]) == kept
+    new.process.kill()
+    eventually(lambda: generation_on(hosts[0]) > kept)
+
+
+def test_nor_does_another_guest(hosts, filer):
+    old = filer.start("vm", key("vm"))
+    _, kept = end_for_a_revert(filer, old)
+    assert filer.launch("other", key("vm")).outcome != "started"
+    filer.start("vm", key("vm"))
+    assert generation_on(hosts[0]) == kept
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_nor_a_command_that_wipes_its_volume(hosts, filer, path, runs):
+    if runs:
+        end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
+    else:
+        filer.define("vm", disk(path), key("vm"))
+        begin_revert(hosts[0], disk(path))
+    assert Guard(hosts[0], "volume", str(path)).refusal
+    filer.start("vm", disk(path), key("vm"))
+
+
+def test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon(hosts, filer, path):
+    old = filer.start("vm", disk(path), key("vm"))
+    _, kept = end_for_a_revert(filer, old)
+    for _ in range(2):
+        crash_and_resume(hosts[0])
+    assert generation_on(hosts[0]) == kept
+    for host in hosts:
+        start_waiter(host)
+    filer.start("vm", *old.devices)
+    assert generation_on(hosts[0]) == kept
+
+
+def test_but_not_if_it_has_ended_meanwhile(hosts, filer, path):
+    call, _ = end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
+    kill_daemon(hosts[0])
+    call.end()
+    resume(hosts[0])
+    eventually(lambda: not hosts[0].status()["leases"])
+
+
+def test_it_needs_no_wills(cluster, library_path):
+    cluster.disks = [unpack(SECOND, cluster.folder / "hundred")]
+    assert cluster.tenure("maintain", *cluster.disks, "--timers", "fast").returncode == 0
+    [host] = cluster.join("alpha")
+    assert "no room" in host.tenure("lost").stderr
+    libvirtd = Libvirtd(host, library_path)
+    call, kept = end_for_a_revert(libvirtd, libvirtd.start("vm", lease("vm"), lease("dropped")))
+    libvirtd.start("vm", lease("vm"))
+    call.end()
+    assert generation_on(host) == kept and host.gets("guests/dropped", wait=PATIENCE)
 
 
 def hold_witness(host, folder):
@@ -122,7 +170,6 @@ def lost_after_death(alpha, beta):
     return lost(beta)
 
 
-@open_bug("T961: the will keeps the image disks of the guard's request")
 def test_a_guest_that_a_revert_started_is_lost_with_its_image_disks(hosts, filer, path, tmp_path):
     filer.define("vm", disk(path), key("vm"))
     call = begin_revert(hosts[0], disk(path))
@@ -130,8 +177,7 @@ def test_a_guest_that_a_revert_started_is_lost_with_its_image_disks(hosts, filer
     call.end()
     hold_witness(hosts[0], tmp_path)
     assert hosts[0].status("guests/vm")["leases"][0]["image_disks"] == [1]
-    if lost_after_death(*hosts)["guests/vm"]["image_disks"] != [1]:
-        raise BugShows
+    assert lost_after_death(*hosts)["guests/vm"]["image_disks"] == [1]
 
 
 @open_bug("R446: the watcher first gives the offer 12 s to open")

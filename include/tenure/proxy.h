@@ -29,6 +29,8 @@ class Proxy {
   // For work that has begun, and would do harm if it stopped now: no cordon refuses its holds.
   Proxy admitted() const;
   bool is_admitted() const { return is_admitted_; }
+  // For work on the guest that has that lease. It takes nothing that is reserved for another.
+  Proxy for_guest(std::string lease) const;
 
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;
@@ -75,6 +77,7 @@ class Proxy {
   pid_t pid_;
   std::string socket_path_;
   bool is_admitted_ = false;
+  std::string guest_;
 };
 
 }  // namespace tenure

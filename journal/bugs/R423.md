@@ -20,4 +20,4 @@ The guard first takes what the guest lacks, and turns the shares of what it will
 
 ## Cost
 
-One more ballot for each lease. A base stays exclusive if libvirt then refuses the revert. A restart of the daemon during a revert releases what it kept, and disks with no wills keep nothing: see [R445](R445.md). [T960](T960.md), [T961](T961.md) and [T964](T964.md) were found after this fix.
+One more ballot for each lease. A base stays exclusive if libvirt then refuses the revert. [R445](R445.md), [T960](T960.md), [T961](T961.md) and [T964](T964.md) were found after this fix.

@@ -1,10 +1,9 @@
 # T960. A job that waits on a guest's own host is given its lease in the middle of a revert
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert` in `tests/test_libvirt_reservations.py`
+- **Test:** `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert`, `test_nor_does_another_guest`, `test_nor_a_command_that_wipes_its_volume` in `tests/test_libvirt_reservations.py`; `ReservedGrants.PassOnlyToTheInvited` in `tools/sim/stories/reserved_grants_test.cc`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a job of root's on a guest's own host waits for one of its leases, a revert ends the guest and then fails. End such jobs first, or revert again when they have ended.
 
 ## How it showed
 
@@ -14,6 +13,10 @@ With `tenure run --wait` queued on the same host, `virsh snapshot-revert` killed
 
 A [kept grant](R423.md) passes on as a rescue does: `Leases::taker_of` picks the first privileged request in the queue.
 
-## Left to try
+## Fix
 
-No fix has been tried. Mark the requests of the revert's own processes, and let `taker_of` pass such a grant only to those.
+A grant that is kept for a revert passes only to an invited request. The daemon invites only wards, and none that is another guest's or a command's on a volume or a pool: those now say whose they are.
+
+## Cost
+
+One more field in a request for a process.

@@ -1,10 +1,9 @@
 # T961. A guest that a revert started is listed as lost with no image disks
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py`
+- **Test:** `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py`; `ReservedGrants.AreLostWithTheirTakersImageDisks` in `tools/sim/stories/reserved_grants_test.cc`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a revert started a guest that was shut off, and its host dies, `tenure lost` gives its images' leases no image disks. Take them from the guest's definition.
 
 ## How it showed
 
@@ -14,6 +13,10 @@
 
 The guard takes the leases with no image disks, and the grant is widened when it passes to QEMU. `LostLeases::note_taken` rewrites the will only for an open rescue.
 
-## Left to try
+## Fix
 
-No fix has been tried. Rewrite the will whenever a reserved grant gains disks.
+The item gets its taker's image disks in place, so it keeps any definition. A new daemon does the same, in case the last had no time.
+
+## Cost
+
+One more version of the will after such a start.

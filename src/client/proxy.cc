@@ -113,12 +113,19 @@ Proxy Proxy::admitted() const {
   return copy;
 }
 
+Proxy Proxy::for_guest(std::string lease) const {
+  Proxy copy = *this;
+  copy.guest_ = std::move(lease);
+  return copy;
+}
+
 Expected<> Proxy::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kHold,
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
-                               .is_admitted = is_admitted_});
+                               .is_admitted = is_admitted_,
+                               .guest = guest_});
 }
 
 Expected<> Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
@@ -142,7 +149,9 @@ Expected<> Proxy::unlist_offers() const {
 }
 
 Expected<> Proxy::reserve(const std::vector<std::string>& leases) const {
-  return change(socket_path_, {.pid = pid_, .action = Action::kReserve, .leases = named(leases)});
+  return change(
+      socket_path_,
+      {.pid = pid_, .action = Action::kReserve, .leases = named(leases), .guest = guest_});
 }
 
 Expected<> Proxy::prepare_to_leave(const std::vector<std::string>& images,

@@ -113,6 +113,7 @@ class Host {
   Notebook& notebook() { return notebook_; }
   // A holder that was restored has this grant or offer of the last daemon's.
   void claim(const Kept& kept) { unclaimed_.extract(kept); }
+  const std::multiset<Kept>& unclaimed() const { return unclaimed_; }
   void release_unclaimed();
   void await_written(const std::string& lease, std::function<void()> done) {
     node_.await_written(lease, std::move(done));

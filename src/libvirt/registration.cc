@@ -22,6 +22,7 @@
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
 #include "libvirt/releases.h"
 #include "libvirt/sanlock_api.h"
@@ -108,9 +109,10 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
   // A late start would keep the guest's next rescuer waiting for its leases.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
+  const Proxy self = Proxy(getpid()).for_guest(guest_lease(*guest));
   const Result<int> taken = vet_launch(libvirtd, *guest, [&] {
     const Expected<> held =
-        patiently([&] { return hold_through_gates(*leases, Proxy(getpid()), kWaitForStart); });
+        patiently([&] { return hold_through_gates(*leases, self, kWaitForStart); });
     return held ? 0 : fail(held.error(), kDriversRefusal);
   });
   if (!taken) return cannot_start(taken.error());

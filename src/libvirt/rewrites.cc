@@ -104,6 +104,32 @@ Result<> check_not_lost_or_rescued(const GuestStatus& guest) {
   });
 }
 
+Result<> hold_as(const Proxy& self, const std::vector<LeaseRequest>& leases) {
+  const auto take = [&] { return hold_through_gates(leases, self, kWaitForStart); };
+  return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
+}
+
+Result<> hold_images(const Proxy& self, const std::vector<std::string>& images,
+                     const std::function<void(std::vector<LeaseRequest>&)>& amend) {
+  const Libvirtd libvirtd;
+  const Settings settings = libvirtd.settings();
+  if (!settings.locking) return {};
+  return writer_of(images, libvirtd, settings)
+      .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
+      .and_then([&](std::vector<LeaseRequest> leases) {
+        if (amend) amend(leases);
+        return hold_as(self, leases);
+      })
+      .and_then([&] {
+        Result<> unused;
+        for (const std::string& image : images) {
+          if (unused) unused = check_other_paths(image, libvirtd);
+        }
+        return unused;
+      })
+      .map([&] { std::ranges::for_each(images, drop_page_cache); });
+}
+
 }  // namespace
 
 // An image's other sharers have one of its marks.
@@ -124,8 +150,7 @@ Result<> check_unwritten(std::vector<LeaseRequest> leases) {
 }
 
 Result<> hold_here(const std::vector<LeaseRequest>& leases) {
-  const auto take = [&] { return hold_through_gates(leases, Proxy(getpid()), kWaitForStart); };
-  return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
+  return hold_as(Proxy(getpid()), leases);
 }
 
 Result<> check_has_identity(const std::string& image, const Settings& settings) {
@@ -135,23 +160,11 @@ Result<> check_has_identity(const std::string& image, const Settings& settings) 
 
 Result<> hold_for_rewrite(const std::vector<std::string>& images,
                           const std::function<void(std::vector<LeaseRequest>&)>& amend) {
-  const Libvirtd libvirtd;
-  const Settings settings = libvirtd.settings();
-  if (!settings.locking) return {};
-  return writer_of(images, libvirtd, settings)
-      .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
-      .and_then([&](std::vector<LeaseRequest> leases) {
-        if (amend) amend(leases);
-        return hold_here(leases);
-      })
-      .and_then([&] {
-        Result<> unused;
-        for (const std::string& image : images) {
-          if (unused) unused = check_other_paths(image, libvirtd);
-        }
-        return unused;
-      })
-      .map([&] { std::ranges::for_each(images, drop_page_cache); });
+  return hold_images(Proxy(getpid()), images, amend);
+}
+
+Result<> hold_for_command(const std::vector<std::string>& images) {
+  return hold_images(Proxy(getpid()).for_guest("no guest"), images, {});
 }
 
 Result<> check_not_in_use(const std::vector<std::string>& paths) {

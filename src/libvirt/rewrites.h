@@ -23,6 +23,8 @@ Result<> hold_here(const std::vector<LeaseRequest>& leases);
 // makes that check first. `amend` may change the list.
 Result<> hold_for_rewrite(const std::vector<std::string>& images,
                           const std::function<void(std::vector<LeaseRequest>&)>& amend = {});
+// The same for a command on a volume or a pool. It gets nothing that is kept for a guest's revert.
+Result<> hold_for_command(const std::vector<std::string>& images);
 
 // Fails if one of those leases is held, but for the shares of an image's readers.
 Result<> check_unwritten(std::vector<LeaseRequest> leases);

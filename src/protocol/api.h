@@ -64,6 +64,8 @@ struct AcquireRequest {
   // It only guards another spelling of an image. The next holder may not ask for it, so it is never
   // listed as lost.
   bool is_alias = false;
+  // What such a request reserves passes only to another that is invited.
+  bool is_invited = false;
   uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
   // Its generation must be above those of the images that its caller has just won. So a reserved
   // grant gets a new one as it passes to this request. The rescuer goes on using the old.

@@ -130,10 +130,9 @@ void LostCalls::settle_as_of(std::string lease, Generation generation, Time up_a
                              Done<> done) {
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
     if (up_at != Time()) lost.note_start(lease, generation, up_at, was_held);
-    const auto is_untaken = [&] { return leases_.is_reserved(lease, generation) == true; };
-    if (was_held && is_untaken() && lost.was_taken(lease))
+    if (was_held && is_untaken(lease, generation) && lost.was_taken(lease))
       std::ignore = leases_.release(lease, ImageWrites::kEnded, [] {});
-    for (const Time end = scheduler_.now() + kPatience; is_untaken();) {
+    for (const Time end = scheduler_.now() + kPatience; is_untaken(lease, generation);) {
       if (scheduler_.now() >= end) co_return refuse("nothing has taken that lease");
       co_await scheduler_.sleep(kLookEvery);
     }
@@ -233,6 +232,10 @@ void LostCalls::reserve_again(const std::string& lease) { leases_.reserve_again(
 bool LostCalls::is_open(const std::string& lease, Generation generation) const {
   const std::optional<bool> reserved = leases_.is_reserved(lease, generation);
   return reserved && (*reserved || leases_.lost()->is_rescuing(lease));
+}
+
+bool LostCalls::is_untaken(const std::string& lease, Generation generation) const {
+  return leases_.is_reserved(lease, generation) == true;
 }
 
 std::vector<LostLease> LostCalls::guests() const {

@@ -73,8 +73,9 @@ class LostCalls {
   void reserve_again(const std::string& lease);
   // Whether that rescue has yet to be taken or settled.
   bool is_open(const std::string& lease, Generation generation) const;
+  // Whether that grant is still reserved. This needs no wills.
+  bool is_untaken(const std::string& lease, Generation generation) const;
 
-  bool has_wills() const { return !refusal(); }
   std::vector<LostLease> guests() const;
   std::vector<OpenRescue> rescues() const;
 

@@ -40,6 +40,7 @@ class Notebook {
     kBundle = 'i',     // By client and lease: the leases that stand for its image.
     kWard = 'w',       // By ward and lease: either, for a process that has a proxy.
     kReleased = 'x',   // By ward and lease: the last grant that it has released.
+    kReserved = 'W',   // By lease: one that stays on this host between two wards.
     kRoute = 'r',      // By disk: its address, and where that led.
     kReported = 'n',   // By lease: the newest term that a status has shown.
     kWill = 'l',       // Its head, its index, and the writes in flight.

@@ -96,7 +96,7 @@ auto fields(OneOf<Watch> auto& v) {
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account,
-                  v.is_admitted, v.stays_listed);
+                  v.is_admitted, v.stays_listed, v.guest);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }

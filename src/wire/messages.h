@@ -216,6 +216,7 @@ struct ForProcess {
   std::optional<std::string> account;  // If set, it stands in for the process.
   bool is_admitted = false;            // See Proxy::admitted.
   bool stays_listed = false;           // See Proxy::offer_all_listed.
+  std::string guest;                   // See Proxy::for_guest.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.

@@ -34,6 +34,7 @@ class Ward {
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
     bool believes_clean_offers = false;  // See Proxy::take_over.
     bool is_admitted = false;            // See Proxy::admitted.
+    std::string guest;                   // See Proxy::for_guest.
   };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
@@ -119,6 +120,7 @@ class Ward {
     std::map<std::string, Guarded> guarded;
     bool believes_clean_offers = false;
     bool is_admitted = false;
+    std::set<std::string> invited;  // Those among `names` that are reserved for this ward.
     std::map<std::string, Winner> winners;
   };
 
@@ -169,6 +171,7 @@ class Ward {
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
   void release_held(const std::string& name, ImageWrites writes, const std::function<void()>& done);
+  bool is_invited_to(const std::string& name, const Use& use) const;
   void leave_reserved(const std::string& name, ImageWrites writes,
                       const std::function<void()>& done);
   void forget(const std::string& name);

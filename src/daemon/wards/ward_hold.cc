@@ -45,13 +45,24 @@ bool Ward::has_other_use(const std::string& name, const Use& use) const {
   return found != leases_.end() && (use.token == 0 || found->second.first_use != use.token);
 }
 
+bool Ward::is_invited_to(const std::string& name, const Use& use) const {
+  if (!account_.empty() || !reservations_.names(name)) return false;
+  std::string guest = use.guest;
+  for (const auto& [held, lease] : leases_) {
+    if (wire::is_guest_lease(held)) guest = held;
+  }
+  return reservations_.is_for(name, guest);
+}
+
 void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duration wait,
                 Answer answer) {
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   hold.believes_clean_offers = use.believes_clean_offers;
-  const auto is_reserved = [this](const auto& lease) { return reservations_.names(lease.name); };
-  hold.is_admitted = use.is_admitted || std::ranges::any_of(leases, is_reserved);
+  for (const LeaseRequest& lease : leases) {
+    if (is_invited_to(lease.name, use)) hold.invited.insert(lease.name);
+  }
+  hold.is_admitted = use.is_admitted || !hold.invited.empty();
   const auto fail = [&](const Expected<>& refusal) {
     undo_earlier_attempt(use.token);
     answer(refusal);
@@ -98,7 +109,9 @@ void Ward::begin_hold(Duration wait) {
     host_.lost().keep_listed(name, true);
     offer(name);
   }
-  for (const AcquireRequest& request : hold_->fresh) reservations_.stop_keeping(request.lease);
+  for (const AcquireRequest& request : hold_->fresh) {
+    if (request.is_invited) reservations_.stop_keeping(request.lease);
+  }
   hold_->fresh.empty() ? take_presented() : take_fresh(wait);
 }
 
@@ -119,6 +132,7 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
   Result<AcquireRequest> request = host_.request_for(lease, wait, peer_->pid());
   if (!request) return refuse(lease.name, request.error());
   request->is_admitted = hold.is_admitted;
+  request->is_invited = hold.invited.contains(lease.name);
   request->is_alias = lease.is_alias;
   request->starts_guest = wire::is_guest_lease(lease.name);
   if (lease.shared && lease.presents != 0)
@@ -144,8 +158,8 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
   }
   if (request->presents != 0) request->wait = hold.wait;
   // A call for all or none would release a reserved grant while it waited for another lease.
-  const bool comes_last =
-      request->presents != 0 || (!lease.shared && reservations_.keeps(lease.name));
+  const bool comes_last = request->presents != 0 ||
+                          (!lease.shared && request->is_invited && reservations_.keeps(lease.name));
   (comes_last ? hold.presented : hold.fresh).push_back(std::move(*request));
   return {};
 }

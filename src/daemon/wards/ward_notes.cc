@@ -84,6 +84,7 @@ Result<> Wards::restore() {
       kind == Notebook::Kind::kWard ? ward->restore(name, note) : ward->restore_release(name, note);
     }
   }
+  reservations_.restore();
   for (const auto& [holder, ward] : restored) ward->resume_releases();
   return {};
 }

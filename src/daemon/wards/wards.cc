@@ -40,7 +40,8 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
                         .devices = devices_in(request),
                         .token = token,
                         .believes_clean_offers = request.action == Action::kTakeOver,
-                        .is_admitted = request.is_admitted},
+                        .is_admitted = request.is_admitted,
+                        .guest = request.guest},
                        wait, answer);
     case Action::kPrepareToLeave:
       return ward.prepare_to_leave(images_in(request), wait, answer);
@@ -78,7 +79,7 @@ void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
   if (!ward) return answer(refusal(ward.error()));
   sweep(request.pid);
   if (request.action == Action::kReserve) {
-    const Result<> added = reservations_.add(request.asker, request.leases);
+    const Result<> added = reservations_.add(request.asker, request.guest, request.leases);
     return answer(added ? Expected<>() : refusal(added.error()));
   }
 

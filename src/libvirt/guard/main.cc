@@ -47,7 +47,7 @@ Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
   const auto& [kind, subject, text, call, guest] = request;
   if (kind == kOpen || kind == kChange) return hold_for_write(request, libvirtd);
   if (Result<> tested = check_release(libvirtd); !tested) return tested;
-  if (kind == "volume") return hold_for_rewrite({image_of_volume(subject)});
+  if (kind == "volume") return hold_for_command({image_of_volume(subject)});
   if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text);
   if (kind == "pool") return hold_for_pool(subject, text);
   return failure("there is no permit of kind {}", in_quotes(kind));

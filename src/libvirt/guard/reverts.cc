@@ -89,7 +89,7 @@ Expected<> excuse_older_daemon(const Error& error) {
 
 // Has tenured keep those leases for the revert. One that it must share is free for a moment, so
 // the gates are kept too.
-Result<> reserve(const std::vector<Holding>& holdings, Leases written) {
+Result<> reserve(const GuestStatus& guest, const std::vector<Holding>& holdings, Leases written) {
   // That would end the rescue of a guest that is lost.
   std::erase_if(written, [](const auto& lease) { return wire::is_guest_lease(lease.name); });
   Leases alone = written;
@@ -102,7 +102,7 @@ Result<> reserve(const std::vector<Holding>& holdings, Leases written) {
   std::erase_if(written,
                 [&](const LeaseRequest& lease) { return find(holdings, lease) != nullptr; });
   for (LeaseRequest& lease : written) lease.image_disks = ImageDisks::none();
-  const Proxy self(getpid());
+  const Proxy self = Proxy(getpid()).for_guest(guest.uuid.empty() ? "" : guest_lease(guest));
   return self.reserve(names)
       .or_else(excuse_older_daemon)
       .and_then([&] {
@@ -127,7 +127,7 @@ Result<> revert_running(const Libvirtd& libvirtd, const GuestStatus& now, const 
             return stop_sharing(written, libvirtd.settings(), qemu).map_error(sentence_for);
           })
           .and_then(list)
-          .and_then([&](const auto& holdings) { return reserve(holdings, written); });
+          .and_then([&](const auto& holdings) { return reserve(now, holdings, written); });
   return ready.map([] { let_it_run(); });
 }
 
@@ -140,8 +140,8 @@ GuestStatus guest_in(const std::string& snapshot, const std::string& name,
 }
 
 // qemu-img changes the images one by one, and libvirt goes on past one that is refused.
-Result<> change_shut_off(const std::string& guest, const Leases& written) {
-  return check_runs_nowhere(guest).and_then([&] { return reserve({}, written); }).map([] {
+Result<> change_shut_off(const GuestStatus& then, const Leases& written) {
+  return check_runs_nowhere(then.name).and_then([&] { return reserve(then, {}, written); }).map([] {
     let_it_run();
   });
 }
@@ -168,7 +168,7 @@ Result<> guard_revert(const std::string& guest, const std::string& snapshot, boo
   }
   return leases_to_write(then, target, starts, settings).and_then([&](const Leases& written) {
     const std::optional<GuestStatus> now = libvirtd.status(guest);
-    if (!now) return change_shut_off(guest, written);
+    if (!now) return change_shut_off(then, written);
     return leases_of(then, settings).and_then([&](const Leases& all) {
       return revert_running(libvirtd, *now, all, written);
     });
@@ -179,9 +179,9 @@ Result<> guard_deletion(const std::string& guest, const std::string& snapshot) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
   if (!settings.locking || libvirtd.status(guest)) return Result<>().map([] { let_it_run(); });
-  return leases_to_write(guest_in(snapshot, guest, libvirtd), read_snapshot(snapshot), false,
-                         settings)
-      .and_then([&](const Leases& written) { return change_shut_off(guest, written); });
+  const GuestStatus then = guest_in(snapshot, guest, libvirtd);
+  return leases_to_write(then, read_snapshot(snapshot), false, settings)
+      .and_then([&](const Leases& written) { return change_shut_off(then, written); });
 }
 
 }  // namespace tenure::libvirt

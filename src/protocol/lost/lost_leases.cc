@@ -558,6 +558,7 @@ void LostLeases::note_renewal(const std::string& lease, Generation generation,
 void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
   Holding& holding = holdings_.at(lease);
   holding.image_disks = image_disks;
+  if (scheduler_.defends("will-has-the-takers-disks")) will_.set_image_disks(lease, image_disks);
   if (!is_at(lease, Rescue::Stage::kOpen)) return;
   will_.add(lease, holding);
   rescues_.at(lease).was_taken = true;

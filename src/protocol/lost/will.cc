@@ -73,6 +73,8 @@ void Will::start(const Holdings& kept) {
       drop(lease);
     } else if (holding->second.rests) {
       rest(lease);
+    } else {
+      set_image_disks(lease, holding->second.image_disks);
     }
   }
   for (const auto& [lease, holding] : kept) {
@@ -351,6 +353,14 @@ void Will::add(const std::string& lease, const Holding& holding) {
   item->place.reset();
   needs_index_ = true;
   item->listed_by = hurry() + 1;  // The version after its first confirms an item.
+}
+
+void Will::set_image_disks(const std::string& lease, DiskSet image_disks) {
+  if (waiting_.contains(lease)) waiting_.at(lease).image_disks = image_disks;
+  Own* const item = find(lease);
+  if (item == nullptr || std::exchange(item->image_disks, image_disks) == image_disks) return;
+  needs_index_ = true;
+  list_soon();
 }
 
 // Returns a copy of the item, or the item itself if there is no room or no need for one.

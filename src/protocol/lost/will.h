@@ -55,7 +55,8 @@ class Will {
   // A lease is listed a moment later, so a brief grant costs nothing. One that took back its own
   // offer keeps the definition.
   void add(const std::string& lease, const Holding& holding);
-  // Whether such a one would not be listed yet.
+  void set_image_disks(const std::string& lease, DiskSet image_disks);
+  // Whether one that took back its offer would not be listed yet.
   bool is_relisting(const std::string& lease) const {
     return held_.contains(lease) && items_.at(held_.at(lease)).listed_by > durable_;
   }

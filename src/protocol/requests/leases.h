@@ -132,6 +132,7 @@ class Leases {
     uint32_t user = 0;         // The same, as in AcquireRequest.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
+    bool is_for_the_invited = false;
     bool is_alias = false;
     Generation took_back = 0;    // The offer that its holder took, if it had made that itself.
     Generation reserved_as = 0;  // As in wills::Holding.

@@ -18,6 +18,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.reserved_as = 0;
   move(bid.lease, lease, State::kHeld);
   lease.is_reserved = requests_.at(id).asked.reserves;
+  lease.is_for_the_invited = lease.is_reserved && requests_.at(id).asked.is_invited;
   if (lease.is_reserved) note(bid.lease, lease);
   if (lost_)
     lost_->note_grant(requests_.at(id).asked,

@@ -91,6 +91,9 @@ Leases::RequestId Leases::taker_of(const Lease& lease) const {
   if (!lease.is_reserved || shut_ || !member_->live()) return 0;
   const auto taker = std::ranges::find_if(lease.queue, [&](RequestId id) {
     const AcquireRequest& asked = requests_.at(id).asked;
+    if (lease.is_for_the_invited && !asked.is_invited &&
+        scheduler_.defends("only-the-invited-take"))
+      return false;
     return asked.user == 0 && !asked.shared && asked.if_lost == 0 && check_cordon_for(asked) &&
            lease.goes_by(asked.presents);
   });
@@ -166,9 +169,9 @@ void Leases::pass_on(const std::string& name, Lease& lease, RequestId id) {
   const AcquireRequest& asked = requests_.at(id).asked;
   const Result<> published = asked.value.empty() ? Result<>() : publish(name, asked.value, [] {});
   if (!published) return withdraw(id)(refused(published.error()));
-  lost_->note_taken(name, lease.image_disks);
+  if (lost_) lost_->note_taken(name, lease.image_disks);
   scheduler_.reached("lost: passed a rescue on");
-  lease.is_reserved = false;
+  lease.is_reserved = lease.is_for_the_invited = false;
   Entry entry = *member_->ledger().find(name);
   lease.holder.pid = entry.pid = asked.pid;
   member_->write(entry);
