@@ -19,7 +19,6 @@ from test_libvirt_images import filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_libvirt_writes import begin_revert, snapshot
 from test_lost import lost
-from test_relays import BugShows, open_bug
 from test_restart import crash_and_resume, kill_daemon, resume
 from test_upgrade import SECOND, unpack
 
@@ -180,14 +179,26 @@ def test_a_guest_that_a_revert_started_is_lost_with_its_image_disks(hosts, filer
     assert lost_after_death(*hosts)["guests/vm"]["image_disks"] == [1]
 
 
-@open_bug("R446: the watcher first gives the offer 12 s to open")
-def test_a_suspend_that_cannot_drain_counts_at_once(cluster, hosts, vm, driver, tmp_path):
+def suspend_without_its_array(cluster, vm, driver):
     guest = driver(vm.qemu, resource("vm"))
     guest.resume()
-    hold_witness(hosts[0], tmp_path)
     cluster.stop_disk(0)
     guest.pause()
     vm.qemu.save("paused")
+    Guard(vm.host, "suspended", "vm").end()  # As the preloaded library does, within that call.
+    return guest
+
+
+def test_a_suspend_that_cannot_drain_counts_at_once(cluster, hosts, vm, driver, tmp_path):
+    hold_witness(hosts[0], tmp_path)
+    suspend_without_its_array(cluster, vm, driver)
     vm.qemu.toggle("park")
-    if lost_after_death(*hosts).get(guest_lease("vm"), {}).get("definition") == "ready":
-        raise BugShows
+    assert lost_after_death(*hosts).get(guest_lease("vm"), {}).get("definition") != "ready"
+
+
+def test_and_its_resume_brings_the_definition_back(cluster, vm, driver):
+    guest = suspend_without_its_array(cluster, vm, driver)
+    assert vm.state() is None
+    guest.resume()
+    vm.qemu.save()
+    vm.await_published("first")

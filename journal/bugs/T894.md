@@ -19,4 +19,4 @@ The hook's watcher withdraws the definition of a suspended guest whose offer has
 
 ## Cost
 
-Such a pause takes 12 s to count: see [R446](R446.md).
+Such a pause took 12 s to count, until [R446](R446.md) was fixed.

@@ -237,6 +237,24 @@ def test_guests_that_were_stopped_saved_or_moved_are_not_lost(defined_site):
 
 
 @with_leases
+def test_a_suspend_counts_once_it_has_returned(defined_site):
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    await_definition(alpha, "ready")
+    alpha.virsh("suspend", "vm")
+    assert "vm" not in alpha.definitions() or beta.lease(own_lease("vm"))["offered"]
+    alpha.virsh("resume", "vm")
+    await_definition(alpha, "ready")
+
+    site.lab.do("stall", disks=[0], for_=25)
+    alpha.virsh("suspend", "vm")
+    assert "vm" not in alpha.definitions()
+    wait_until(lambda: alpha.attempt("resume", "vm").returncode == 0, "the resume")
+    await_definition(alpha, "ready")
+
+
+@with_leases
 def test_nor_is_one_that_powered_off_while_libvirtd_was_down(defined_site):
     site = defined_site
     alpha, beta, _ = site.hosts

@@ -1,12 +1,18 @@
 #include "libvirt/guard/changes.h"
 
+#include <thread>
+
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/comeback/xml.h"
 #include "libvirt/guard/caller.h"
 #include "libvirt/programs.h"
+#include "platform/clock.h"
 
 namespace tenure::libvirt {
 namespace {
+
+// A little longer than a sound array takes to drain.
+constexpr Duration kTimeToOpenOffer = 3s;
 
 // Empty unless the call unplugs one of those disks.
 std::string unplugged_by(std::string_view kind, const std::string& text,
@@ -55,6 +61,24 @@ Result<> guard_change(const std::string& guest, const std::string& call) {
   }
   changes.end();
   in_the_background(guest, kCannotComeBack, [&] { return publish_definition(libvirtd, guest); });
+  return {};
+}
+
+// To withdraw the definition at once would leave a guest without one just after a brief pause.
+Result<> guard_suspend(const std::string& guest) {
+  const Libvirtd libvirtd;
+  const auto is_listed = [&] {
+    const std::optional<GuestStatus> now = libvirtd.status(guest);
+    return now && may_have_definition(libvirtd, guest) && cannot_open_offer(*now);
+  };
+  const Time deadline = host_now() + kTimeToOpenOffer;
+  bool listed = is_listed();
+  for (; listed && host_now() < deadline; listed = is_listed()) std::this_thread::sleep_for(100ms);
+  // If this fails, the hook's watcher tries again.
+  if (listed) std::ignore = note_power_off(libvirtd, guest);
+  let_it_run();
+  if (listed)
+    in_the_background(guest, kCannotComeBack, [&] { return publish_definition(libvirtd, guest); });
   return {};
 }
 

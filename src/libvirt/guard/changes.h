@@ -11,4 +11,7 @@ namespace tenure::libvirt {
 // "unplug-alias ALIAS". Once the call has returned, only a copy of this process does.
 Result<> guard_change(const std::string& guest, const std::string& call);
 
+// After a call that has suspended the guest. It answers once the guest would not be restarted.
+Result<> guard_suspend(const std::string& guest);
+
 }  // namespace tenure::libvirt

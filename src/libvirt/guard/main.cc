@@ -30,7 +30,7 @@ namespace {
 constexpr std::string_view kUsage =
     R"(Usage: tenure-libvirt-guard permits PID | pool start|adopt | arrive DISKS | listen URI
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|backup|pull|leave|stay|change GUEST
-       tenure-libvirt-guard save|managedsave|revert|revert-and-start|forget|undefine GUEST
+       tenure-libvirt-guard save|managedsave|revert|revert-and-start|forget|undefine|suspended GUEST
 Only libvirtd runs this.
 )";
 
@@ -64,6 +64,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   if (kind == "managedsave") return guard_save(subject, Libvirtd().managed_save(subject));
   if (kind == "undefine") return Libvirtd().remember_definition(subject).map(run);
   if (kind == "change") return guard_change(subject, text);
+  if (kind == "suspended") return guard_suspend(subject);
   if (kind == "stay") {
     run();
     in_the_background(subject, "runs on an offer",

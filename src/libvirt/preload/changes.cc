@@ -38,6 +38,14 @@ int virDomainBlockCommit(void* domain, const char* disk, const char* base, const
   return change("disks", "", __func__, domain, disk, base, top, speed, flags);
 }
 
+// Once it has returned, the guest must not be restarted. No guard may refuse it.
+int virDomainSuspend(void* domain) {
+  const char* const name = call<const char*>("virDomainGetName", domain);
+  const int outcome = call(__func__, domain);
+  if (outcome == 0) const Guard guard("suspended", name, "");
+  return outcome;
+}
+
 // A pivot is one too.
 int virDomainBlockJobAbort(void* domain, const char* disk, unsigned flags) {
   return change("disks", "", __func__, domain, disk, flags);
