@@ -91,7 +91,6 @@ def test_and_the_next_daemon_learns_that_its_guest_has_ended(cluster, tmp_path, 
     assert lost_after(cluster, tmp_path, stop) == ["witness"]
 
 
-@pytest.mark.xfail(strict=True, raises=Misjudged, reason="R444")
 def test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped(cluster, tmp_path):
     elsewhere = 'ln "$TENURE_SOCKET" "$TENURE_SOCKET-2"\nTENURE_SOCKET="$TENURE_SOCKET-2" "$1" run'
     start = Start(cluster, tmp_path, script=START.replace('"$1" run', elsewhere))

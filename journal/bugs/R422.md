@@ -22,4 +22,4 @@ A list of the processes that live would have cost a walk of `/proc` for each sta
 
 ## Cost
 
-Any guest that fails to start is lost again 2 s later, and not only one under `tenure run`. A holder that cannot open that file, as in a container that has only the socket, is tried again as before: [R444](R444.md).
+Any guest that fails to start is lost again 2 s later, and not only one under `tenure run`. A holder that cannot open that file, as in a container that has only the socket, was still tried again until [R444](R444.md) was fixed.

@@ -1,10 +1,9 @@
 # R444. A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py`
 - **Found by:** a review of the fix of [R422](R422.md)
-- **Known issue:** If `tenured` is away while a rescue's start succeeds and its holder is then killed, the guest is started again, unless that holder could open `SOCKET.rescues`. One in a container, or of another user than `tenure-ha`, may be unable to. Stop the guest again.
 
 ## How it showed
 
@@ -16,8 +15,9 @@ The holder shows that it runs by locking a byte of that file, whose mode is 0400
 
 ## Fix
 
-None was built. Left to try: the daemon passes the open file with the grant. A wider mode would not help a container, and would let any user pass a failed start off as a good one.
+The daemon makes that file when a rescue begins, and passes it, open, with the grant. A holder that cannot open the file locks the one that it was passed. Only a privileged client gets it.
+A wider mode would not help a container, and would let any user pass a failed start off as a good one.
 
 ## Cost
 
-None.
+One more descriptor in a client that has taken a rescue. If a security policy forbids passing it, the grant goes without, and the holder needs the file's path as before.

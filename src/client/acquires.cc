@@ -256,7 +256,8 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
         ended.offers.emplace_back(leases.name(index));
       const size_t rescue = std::ranges::find(reply.rescues, index) - reply.rescues.begin();
       if (rescue < std::min(reply.rescues.size(), reply.marks.size()))
-        holdings_.mark_as_running(leases.name(index), reply.marks[rescue], conversation_.path());
+        holdings_.mark_as_running(leases.name(index), reply.marks[rescue], conversation_.path(),
+                                  conversation_.marks());
     }
     if (error && error->lease.empty()) error->lease = leases.name(index);
     if (!open->places.empty()) index = open->places[index];

@@ -23,6 +23,7 @@ class Conversation {
   int fd() const { return link_.fd(); }
   int socket() const { return link_.socket(); }
   const std::string& path() const { return link_.path(); }
+  int marks() const { return link_.marks(); }
   Expected<> dispatch();
   bool has_leftovers() const { return link_.unanswered().frees_leases(); }
 

@@ -16,6 +16,7 @@
 
 #include "client/lease_time.h"
 #include "client/socket_calls.h"
+#include "platform/passed_file.h"
 #include "wire/commands.h"
 #include "wire/door.h"
 
@@ -151,7 +152,7 @@ Result<std::optional<wire::Reply>> DaemonLink::receive() {
     if (!reply || *reply) return reply;
 
     std::array<char, 32 << 10> bytes;
-    const ssize_t count = recv(socket_.get(), bytes.data(), bytes.size(), 0);
+    const ssize_t count = receive_with_file(socket_.get(), bytes, marks_);
     if (count > 0) {
       input_.feed({bytes.data(), static_cast<size_t>(count)});
     } else if (count < 0 && errno == EAGAIN) {

@@ -29,6 +29,8 @@ class DaemonLink {
   // The descriptor that children inherit, or -1 while the daemon is away.
   int socket() const { return socket_.get(); }
   const std::string& path() const { return path_; }
+  // The file for a wire::RunningMark, or -1 if the daemon has passed none.
+  int marks() const { return marks_.get(); }
 
   // Fails only if the request is too large.
   Result<> send(const wire::Request& request);
@@ -55,6 +57,7 @@ class DaemonLink {
 
   FileDescriptor socket_;  // None while the daemon is away.
   FileDescriptor epoll_;
+  FileDescriptor marks_;
   std::string output_;
   size_t sent_ = 0;
   bool watching_output_ = false;

@@ -40,8 +40,9 @@ class Holdings {
   Expected<> check_held(std::string_view name, uint64_t generation);
 
   // For the grant of a rescue. Its mark lasts until it is given up, or the guests have ended.
-  void mark_as_running(std::string_view name, uint64_t generation, const std::string& socket) {
-    running_.try_emplace(std::string(name), socket, generation).first->second.raise();
+  void mark_as_running(std::string_view name, uint64_t generation, const std::string& socket,
+                       int passed_file) {
+    running_.try_emplace(std::string(name), socket, generation).first->second.raise(passed_file);
   }
   void note_end_of_guests() { running_.clear(); }
 

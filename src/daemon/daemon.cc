@@ -20,7 +20,9 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
            .ended = [this](Result<> outcome) { end(std::move(outcome)); },
            .restart = std::bind_front(&Daemon::restart, this),
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
-      server_(loop, host_, std::move(acceptor), addresses_of(disks.pointers())) {}
+      server_(loop, host_, std::move(acceptor), addresses_of(disks.pointers())) {
+  host_.rescuers().set_socket(restarting_.heritage.socket);
+}
 
 void Daemon::explain_resets(const std::string& state_dir) {
   witness_.emplace(loop_, Notes(state_dir), Author::kDaemon, [this] {

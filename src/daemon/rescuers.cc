@@ -1,6 +1,7 @@
 #include "daemon/rescuers.h"
 
 #include "base/in_quotes.h"
+#include "wire/running_mark.h"
 
 namespace tenure {
 namespace {
@@ -31,7 +32,11 @@ void Rescuers::note(const std::string& lease) {
   if (rescuer.attends) lost_.note_attendance(lease, rescuer.generation);
 }
 
+FileDescriptor Rescuers::open_marks() const { return wire::open_running_marks(socket_, O_CREAT); }
+
 void Rescuers::add(const std::string& lease, Rescuer rescuer) {
+  // If the rescuer made that file, a daemon that is not root might be unable to open it.
+  if (!socket_.empty()) open_marks();
   by_lease_[lease] = {rescuer};
   note(lease);
   if (!std::exchange(is_looking_, true)) tasks_.spawn(keep_looking());

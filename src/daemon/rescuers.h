@@ -4,6 +4,7 @@
 
 #include "daemon/holders/process.h"
 #include "platform/event_loop.h"
+#include "platform/file_descriptor.h"
 #include "protocol/lost_calls.h"
 #include "protocol/notebook.h"
 #include "wire/messages.h"
@@ -27,6 +28,9 @@ class Rescuers {
       : loop_(loop), lost_(lost), notebook_(notebook) {}
   // Takes up what the last daemon left.
   void restore();
+  void set_socket(std::string path) { socket_ = std::move(path); }
+  // The file for a taker's wire::RunningMark. Whoever has it could pass a failed start off as good.
+  FileDescriptor open_marks() const;
 
   void add(const std::string& lease, Rescuer rescuer);
   // Null if it has none.
@@ -55,6 +59,7 @@ class Rescuers {
   EventLoop& loop_;
   LostCalls& lost_;
   Notebook& notebook_;
+  std::string socket_;
   std::map<std::string, Watched> by_lease_;
   bool is_looking_ = false;
   Tasks tasks_;

@@ -3,25 +3,10 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
+
+#include "platform/passed_file.h"
 
 namespace tenure {
-namespace {
-
-// Text, and room for exactly one descriptor: the kernel closes any more that come.
-struct Message {
-  explicit Message(std::string& text) : data{text.data(), text.size()} {}
-
-  iovec data;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr header{.msg_iov = &data,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = CMSG_LEN(sizeof(int))};
-};
-
-}  // namespace
 
 LineSocket::LineSocket(UnixSocket socket, std::function<void(std::string_view)> on_line,
                        std::function<void()> on_end)
@@ -34,15 +19,7 @@ void LineSocket::send(std::string_view line, int file) {
   std::string text(line.substr(0, kMostBytes - 1));
   std::ranges::replace(text, '\n', ' ');
   text += '\n';
-  Message message(text);
-  if (file >= 0) {
-    cmsghdr* const control = CMSG_FIRSTHDR(&message.header);
-    *control = {CMSG_LEN(sizeof file), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(control), &file, sizeof file);
-  } else {
-    message.header.msg_controllen = 0;
-  }
-  if (sendmsg(fd(), &message.header, MSG_NOSIGNAL) == std::ssize(text)) return;
+  if (send_with_file(fd(), text, file, MSG_NOSIGNAL) == std::ssize(text)) return;
   // The pending read then reports the end, after the lines that the peer had already sent.
   shutdown(fd(), SHUT_RDWR);
 }
@@ -58,15 +35,9 @@ void LineSocket::read() {
 
 bool LineSocket::receive() {
   std::string chunk(kMostBytes - input_.size(), '\0');
-  Message message(chunk);
-  const ssize_t count = recvmsg(fd(), &message.header, MSG_CMSG_CLOEXEC);
+  const ssize_t count = receive_with_file(fd(), chunk, file_);
   if (count <= 0) return count < 0 && errno == EAGAIN;
   input_.append(chunk, 0, count);
-  if (const cmsghdr* const control = CMSG_FIRSTHDR(&message.header)) {
-    int file = -1;
-    std::memcpy(&file, CMSG_DATA(control), sizeof file);
-    file_.reset(file);
-  }
   return true;
 }
 

@@ -7,6 +7,7 @@
 
 #include "daemon/sessions/client_socket.h"
 #include "platform/clock.h"
+#include "platform/passed_file.h"
 
 namespace tenure {
 namespace {
@@ -133,8 +134,14 @@ void Connection::take_in(std::string_view bytes, const ucred& sender) {
 }
 
 void Connection::write() {
-  const ssize_t count = ::send(socket_.native_handle(), &output_[sent_], output_.size() - sent_,
-                               MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t count =
+      send_with_file(socket_.native_handle(), std::string_view(output_).substr(sent_),
+                     unsent_file_.get(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  // If the kernel refuses to pass the file, the bytes go without it.
+  if (unsent_file_ && (count > 0 || errno != EAGAIN)) {
+    unsent_file_.reset();
+    if (count < 0) return write();
+  }
   if (count > 0) sent_ += count;
   if (sent_ == output_.size() || (count < 0 && errno == EPIPE) || !socket_.is_open()) {
     std::string().swap(output_);

@@ -5,6 +5,7 @@
 
 #include "daemon/holders/users.h"
 #include "daemon/turns.h"
+#include "platform/file_descriptor.h"
 #include "platform/lifetime.h"
 #include "platform/unix_socket.h"
 #include "wire/codec.h"
@@ -38,6 +39,8 @@ class Connection {
 
   // Never runs a handler.
   void send(const wire::Reply& reply);
+  // It goes with the next bytes, so no later than the next reply.
+  void pass(FileDescriptor file) { unsent_file_ = std::move(file); }
   // Says goodbye, and ignores the client from now on. The socket stays open, so that it still
   // shows when the client has hung up.
   void dismiss(const std::string& why, std::optional<wire::Id> up_to = {});  // As in Goodbye.
@@ -64,6 +67,7 @@ class Connection {
   Handlers handlers_;
   wire::Decoder<wire::Request> input_;
   std::string output_;
+  FileDescriptor unsent_file_;
   size_t sent_ = 0;
   size_t unread_lists_ = 0;  // At most so many of the unsent bytes are long lists'.
   bool ended_ = false;

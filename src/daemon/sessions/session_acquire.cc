@@ -362,6 +362,8 @@ void Session::send_decisions(wire::Id id, size_t most) {
   } else if (open->second.undecided.empty() && !open->second.together) {
     acquires_.erase(open);
   }
+  if (!reply.rescues.empty() && peer_->privileged())
+    connection_.pass(host_.rescuers().open_marks());
   connection_.send(std::move(reply));
 }
 
