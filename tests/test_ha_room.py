@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sys
+import time
 
 import pytest
 from libvirtd_files import LostClient
@@ -14,6 +15,7 @@ DEFAULT_POOL = f"HugePages_Free: 240\nHugepagesize: {1 << 20} kB\n"
 MAP_MEMORY = """
 import mmap, os, sys, time
 memory = mmap.mmap(-1, 235 << 30, mmap.MAP_PRIVATE, 0)
+print("mapped", flush=True)
 while not os.path.exists(sys.argv[1] + "/ha.log") and os.path.exists(sys.argv[1]):
     time.sleep(0.1)
 """
@@ -47,17 +49,42 @@ def test_free_huge_pages_are_room(cluster, default_pool):
     assert is_started(cluster, default_pool)
 
 
-def test_but_not_for_a_guest_that_used_none(cluster):
-    def is_known(host):
-        with contextlib.closing(LostClient(host.socket)) as client:
-            guests, _ = client.ask_about(client.LIST_GUESTS)[2]
-        return any(facts[5] for _, _, _, _, _, _, _, facts, *_ in guests)
+def is_known(host):
+    with contextlib.closing(LostClient(host.socket)) as client:
+        guests, _ = client.ask_about(client.LIST_GUESTS)[2]
+    return any(facts[5] for _, _, _, _, _, _, _, facts, *_ in guests)
 
+
+def map_ordinary_memory(host, words):
+    run = host.start_tenure("run", *words, "--", sys.executable, "-c", MAP_MEMORY,
+                            host.cluster.folder)
+    assert run.stdout.readline() == "mapped\n"
+
+
+def await_next_will(host, config):
+    assert host.tenure("run", "x", "--definition", config, "--", "true").returncode == 0
+
+
+def test_but_not_for_a_guest_that_used_none(cluster):
     def start_guest(host, words, config):
-        host.start_tenure("run", *words, "--", sys.executable, "-c", MAP_MEMORY, cluster.folder)
+        map_ordinary_memory(host, words)
         cluster.start(cluster.bin_dir / "tenure-ha", "--config", config, env=host.environment)
         eventually(lambda: is_known(host))
-        # This waits for a version of the will that has that fact.
-        assert host.tenure("run", "x", "--definition", config, "--", "true").returncode == 0
+        await_next_will(host, config)
 
     assert not is_started(cluster, DEFAULT_POOL, start_guest)
+
+
+class Started(Exception):
+    """The bug itself, and no failure of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=Started, reason="R447")
+def test_even_if_its_own_host_runs_no_service(cluster):
+    def start_guest(host, words, config):
+        map_ordinary_memory(host, words)
+        time.sleep(12)  # The service would have looked by then.
+        await_next_will(host, config)
+
+    if is_started(cluster, DEFAULT_POOL, start_guest):
+        raise Started

@@ -251,6 +251,28 @@ def test_a_disk_that_the_guest_ejects_leaves_it(vm):
     vm.await_published("third")
 
 
+class Stale(Exception):
+    """The bug itself, and no failure of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="R471")
+def test_it_does_so_at_once(vm):
+    data = "<disk><source protocol='rbd' name='a/b'/><target dev='vdb'/></disk>"
+    vm.becomes("second", devices=data)
+    vm.qemu.devices.append(data)
+    vm.qemu.save()
+    vm.change("disks ").end()
+    vm.await_published("second")
+    # This stands for the time before the hook next sees this guest.
+    folder = vm.libvirtd.root / "run/libvirt/qemu"
+    (folder / "vm.pid").rename(folder / "hidden")
+    time.sleep(WRONG_RELEASE_SHOWS)
+    vm.qemu.devices.remove(data)
+    vm.qemu.save()
+    if vm.state() == "ready":
+        raise Stale
+
+
 def test_an_unguarded_libvirtd_waits_for_as_long_as_the_disks_stall(cluster, library_path):
     cluster.format("--timers", "patient")
     host, _ = cluster.join("alpha", "beta")

@@ -12,26 +12,13 @@ import msgpack
 import pytest
 from libvirtd_files import Guard, Libvirtd, LostClient, guest_lease
 from small_cluster import eventually
-from test_ha_room import DEFAULT_POOL, is_started
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import lose, lost
 from test_rescues import START, Start
-from test_users import needs_root
 
 # flake8: noqa: F811
 
 LEASE = guest_lease("vm")
-
-
-class Shown(Exception):
-    """The bug itself, and no failure of the set-up."""
-
-
-@needs_root
-@pytest.mark.xfail(strict=True, raises=Shown, reason="R447")
-def test_huge_pages_are_no_room_for_an_unseen_guest_that_used_none(cluster):
-    if is_started(cluster, DEFAULT_POOL):
-        raise Shown
 
 
 def as_our_own(body, client):

@@ -1,9 +1,12 @@
 """Whether a guest has ended, where a mount or an absent daemon makes that hard to tell."""
 
+import contextlib
 import os
 import signal
+import subprocess
 
 import pytest
+from libvirtd_files import LostClient
 from small_cluster import PATIENCE, eventually, running
 from test_ended_guests import lost_after, mount  # noqa: F401
 from test_rescues import START, Start
@@ -89,6 +92,24 @@ def test_and_the_next_daemon_learns_that_its_guest_has_ended(cluster, tmp_path, 
         await_the_keepers_word(host)
 
     assert lost_after(cluster, tmp_path, stop) == ["witness"]
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="R470")
+def test_a_rescuers_run_that_leaves_a_mount_exits_too(cluster, tmp_path, mount):
+    start = Start(cluster, tmp_path)
+    host = start.host
+    with contextlib.closing(LostClient(host.socket)) as client:
+        [(_, generation, *_)] = client.ask_about(client.LIST_RESCUES)[4]
+    host.environment = {**host.environment, "TENURE_LEASE": "vm", "TENURE_RESCUE": str(generation)}
+    run = host.start_tenure("run", "vm", "--wait", "30", "--",
+                            "sh", "-ec", '"$@"; echo mounted; cat', "-", *mount)
+    assert run.stdout.readline() == "mounted\n"
+    host.daemon.kill()
+    host.daemon.wait()
+    run.stdin.close()
+    assert any("to be unmounted" in line for line in run.stderr)
+    run.wait(8)
 
 
 def test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped(cluster, tmp_path):

@@ -2,13 +2,15 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_huge_pages_are_no_room_for_an_unseen_guest_that_used_none` in `tests/test_rescue_remainders.py`
+- **Test:** `test_even_if_its_own_host_runs_no_service` in `tests/test_ha_room.py`
 - **Found by:** a second reader of the changed tests
 - **Known issue:** Such a guest can be started on a host whose free memory is all in huge pages. Run `tenure-ha` on every host.
 
 ## How it showed
 
-The first steps of [R426](R426.md)'s test still fail.
+[R426](R426.md)'s test fails if no `tenure-ha` runs on the guest's own host.
+
+Its first expected failure was wrong: it had the very steps of `test_free_huge_pages_are_room`, whose guest has mapped no memory, and so may use either kind. That test is right. A start on the wrong host can fail and be tried on another, while a guest that is refused huge pages may wait for ever.
 
 ## Cause
 

@@ -19,4 +19,4 @@ The publisher notes which disks it has published. Whenever libvirtd saves a gues
 
 ## Cost
 
-One `stat` for each guest, twice a second. A host that dies in the half second after the eject brings the guest back as it was just before.
+One `stat` for each guest, twice a second. A host that dies in the half second after the eject brings the guest back as it was just before: see [R471](R471.md).

@@ -19,4 +19,4 @@ It waits no longer than the daemon is there, and 5 s at most. The next daemon le
 
 ## Cost
 
-A `tenure run` that a rescuer has started still waits, or the rescuer could settle a failed start first ([T884](T884.md)). That rescuer needs the daemon itself.
+A `tenure run` that a rescuer has started still waits, or the rescuer could settle a failed start first ([T884](T884.md)). That rescuer needs the daemon itself. See [R470](R470.md).
