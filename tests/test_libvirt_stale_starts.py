@@ -50,3 +50,12 @@ def test_autostart_brings_it_back_on_the_images_that_it_had(lose_with, tmp_path)
     libvirtd = lose_with(disk(tmp_path / "new.img"))
     libvirtd.set_autostart("vm")
     libvirtd.start("vm", disk(tmp_path / "new.img"), lease("vm"))
+
+
+@pytest.mark.parametrize("kept", [["old.img"], []], ids=["one", "all"])
+def test_but_not_without_one_of_them(lose_with, tmp_path, kept):
+    libvirtd = lose_with(disk(tmp_path / "old.img") + disk(tmp_path / "new.img"))
+    libvirtd.set_autostart("vm")
+    start = libvirtd.launch("vm", *(disk(tmp_path / image) for image in kept), lease("vm"))
+    assert "lost --forget" in start.outcome
+    assert eventually(lambda: lost(libvirtd.host))[LEASE]["definition"] == "ready"

@@ -46,10 +46,10 @@ NodeEvents Host::node_events() {
 void Host::release_unclaimed() {
   for (const Kept& relayed : relays_.resume()) claim(relayed);
   rescuers_.restore();
-  for (const OpenRescue& rescue : lost().rescues()) {
-    if (!rescue.taken && rescuers_.of(rescue.name) != nullptr)
-      std::erase_if(unclaimed_, [&](const Kept& kept) { return kept.lease == rescue.name; });
-  }
+  std::erase_if(unclaimed_, [this](const Kept& kept) {
+    const Rescuers::Rescuer* const rescuer = rescuers_.of(kept.lease);
+    return rescuer != nullptr && lost().is_untaken(kept.lease, rescuer->generation);
+  });
   for (const auto& [lease, generation, offered] : std::exchange(unclaimed_, {})) {
     if (!offered) lost().note_taker(lease, Taker::kUnanswered);
     if (offered) {

@@ -397,13 +397,10 @@ Task<BundleTaker::Refused> BundleTaker::follow_offer(Shared call) {
   }
   if (parts.size() == 1) co_return std::nullopt;
 
-  const auto is_presented = [&](const OpenRescue& rescue) {
-    return rescue.name == first.lease && rescue.generation == first.presents && !rescue.taken;
-  };
+  const bool is_rescue = node_.lost().is_untaken(first.lease, first.presents);
   // An offer that has been taken has lost its companions.
   const bool is_own_offer = first.takes_back && node_.offers(first.lease, first.presents);
-  if (!first.shared && !is_own_offer &&
-      std::ranges::none_of(node_.lost().rescues(), is_presented)) {
+  if (!first.shared && !is_own_offer && !is_rescue) {
     if (Refused refusal = co_await find_companions_offers(call)) co_return refusal;
   }
   bool giver_has_image = is_identity(first.lease) || parts[1].request.presents != 0;

@@ -272,6 +272,10 @@ Result<> check_same_images(const GuestStatus& guest, const GuestStatus& lost, bo
     if (is_unattended && !has_image_of(lost.disks, disk))
       return failure("{} was not its disk then", in_quotes(disk.image()));
   }
+  for (const GuestStatus::Disk& disk : lost.disks) {
+    if (is_unattended && !has_image_of(guest.disks, disk))
+      return failure("{} was its disk too", in_quotes(disk.image()));
+  }
   return {};
 }
 
@@ -320,13 +324,14 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
 }
 
 Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest) {
-  if (guest.rescue != 0 || guest.is_arriving() || guest.disks.empty()) return {};
+  const bool is_unattended = libvirtd.has_autostart(guest.name);
+  if (guest.rescue != 0 || guest.is_arriving() || (guest.disks.empty() && !is_unattended))
+    return {};
   await_daemon(Proxy(guest.pid));
   const Result<uint64_t> open = open_rescue_of(guest);
   if (open.value_or(0) == 0) return open.map([](uint64_t) {});
   const Expected<Definition> lost = Client::connect().and_then(
       [&](Client client) { return client.definition(guest_lease(guest), *open); });
-  const bool is_unattended = libvirtd.has_autostart(guest.name);
   // A definition that is marked as changing cannot be read. Only an operator can judge then.
   if (!lost && lost.error().code == ErrorCode::kRefused && !is_unattended) return {};
   const Result<> same =
