@@ -19,4 +19,4 @@ The item gets its taker's image disks in place, so it keeps any definition. A ne
 
 ## Cost
 
-One more version of the will after such a start.
+One more version of the will after such a start. As for any grant, the start does not wait for that: see [R401](R401.md).
