@@ -165,6 +165,20 @@ def test_it_has_a_transient_disks_base_in_the_place_of_its_overlay(vm):
                 in str(client.ask_about(client.READ, guest_lease("vm"))))
 
 
+def test_the_tag_of_a_rescue_is_removed_though_libvirtd_fails_at_first(vm, tmp_path):
+    virsh = vm.libvirtd.root / "usr/bin/virsh"
+    virsh.write_text(virsh.read_text().replace("\n", f"""
+        case "$*" in *--remove*) mkdir {tmp_path}/failed && exit 1; touch {tmp_path}/removed; esac
+        """, 1))
+    vm.qemu.devices.append(
+        "<metadata><rescue xmlns='urn:tenure:rescue:1' generation='1'/></metadata>")
+    vm.qemu.save()
+    vm.becomes("second")
+    vm.change("settings ").end()
+    vm.await_published("second")
+    eventually((tmp_path / "removed").exists)
+
+
 def test_it_is_published_while_memory_still_arrives(vm):
     vm.qemu.save("running", "migration in", reason="post-copy")
     vm.becomes("second")
@@ -202,6 +216,19 @@ def test_a_pause_that_made_no_offer_withdraws_it_until_the_guest_runs(vm):
     vm.qemu.save("paused")
     eventually(lambda: vm.state() is None)
     start_libvirtd(vm)
+    vm.qemu.tell("")
+    vm.qemu.save()
+    vm.await_published("first")
+
+
+@pytest.mark.parametrize("state, reason", [("paused", "watchdog"), ("crashed", "panicked")])
+def test_so_does_one_that_the_guest_has_caused(vm, state, reason):
+    vm.qemu.toggle("park")
+    vm.qemu.save(state, reason=reason)
+    eventually(lambda: vm.state() is None)
+    vm.change("settings ").end()
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert vm.state() is None
     vm.qemu.tell("")
     vm.qemu.save()
     vm.await_published("first")

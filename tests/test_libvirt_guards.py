@@ -186,7 +186,7 @@ def test_tenure_run_keeps_its_lease_for_its_guest_under_the_lock_manager_too(hos
     assert beta.gets("vm", wait=PATIENCE)
 
 
-@pytest.mark.parametrize("step", ["reboot", "leave", "dump", "snapshot"])
+@pytest.mark.parametrize("step", ["reboot", "leave", "dump", "snapshot", "panic"])
 def test_a_call_that_would_cost_the_guest_waits_for_the_daemon(hosts, libvirtd, driver, step):
     alpha, beta = hosts
     qemu = libvirtd.start("vm", lease("vm"))
@@ -195,6 +195,8 @@ def test_a_call_that_would_cost_the_guest_waits_for_the_daemon(hosts, libvirtd, 
         qemu.save("paused", "migration out")
     if step in ("dump", "snapshot"):
         qemu.save("paused", step, reason=step)
+    if step == "panic":
+        qemu.save("crashed", reason="panicked")
     kill_daemon(alpha)
     restart = threading.Timer(1, resume, [alpha])
     restart.start()

@@ -79,6 +79,8 @@ struct GuestStatus {
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {
+    // After a dump, these two run again.
+    if (state == "crashed" || (state == "paused" && reason == "watchdog")) return has_no_job();
     return state == "paused" && (reason == "user" || reason == "ioerror");
   }
   bool has_no_job() const { return job.empty() || job == "none"; }

@@ -146,7 +146,9 @@ void await_daemon(const GuestStatus& guest) {
   const bool moves = guest.is_arriving() || guest.is_leaving() || guest.is_being_saved();
   // libvirt resumes it only once after these, and just logs a failure.
   const bool is_stopped_for_a_job = guest.is_being_dumped() || guest.job == "snapshot";
-  if (guest.state == "running" || moves || is_stopped_for_a_job) await_daemon(Proxy(guest.pid));
+  // It kills a guest that it cannot reboot, as after a panic.
+  const bool may_reboot = guest.state == "running" || guest.state == "crashed";
+  if (may_reboot || moves || is_stopped_for_a_job) await_daemon(Proxy(guest.pid));
 }
 
 void await_daemon(const Proxy& proxy) {

@@ -127,6 +127,9 @@ class Publisher {
     for (Duration rest = kQuickestTry;; rest = std::min(rest * 5 / 4, kSlowestTry)) {
       const std::optional<Result<>> outcome = attempt();
       changes_.let_in();
+      // The definition must not wait for this.
+      while (outcome && is_still_tagged_ && !remove_tag_of_rescue())
+        std::this_thread::sleep_for(kRetryLibvirtdAfter);
       if (outcome) return *outcome;
       std::this_thread::sleep_for(rest);
     }
@@ -164,23 +167,17 @@ class Publisher {
     if (own == holdings->end()) return failure("it lacks its own lease. See tenure doctor");
     // A pause offers the lease, which keeps it off the list. A guest that came paused has made
     // none, and may still have the mark of a revert.
-    if (guest->state == "paused" && !own->offered) {
+    if ((guest->state == "paused" || guest->stays_paused()) && !own->offered) {
       if (guest->has_no_job() && !is_unmarked_) is_unmarked_ = unmark(*guest);
       return std::nullopt;
     }
     if (cannot_open_offer(*guest)) return std::nullopt;
-    const std::string virsh = system_root() / "usr/bin/virsh";
-    // A later start from a saved image or a copy of the XML is no rescue.
-    if (guest->rescue != 0) {
-      std::ignore =
-          output_of({virsh, "--connect", "qemu:///system", "metadata", "--live", "--remove",
-                     "--uri", std::string(kRescueNamespace), "--domain", guest->uuid});
-    }
+    is_still_tagged_ = !remove_tag_of_rescue();
     Result<std::string> xml =
-        output_of({virsh, "--connect", "qemu:///system", "dumpxml", "--migratable",
+        output_of({virsh_, "--connect", "qemu:///system", "dumpxml", "--migratable",
                    "--security-info", "--domain", guest->uuid});
     if (xml) return publish(*guest, std::move(*xml));
-    if (access(virsh.c_str(), X_OK) != 0) return failure("{}", xml.error());
+    if (access(virsh_.c_str(), X_OK) != 0) return failure("{}", xml.error());
     // Nothing else would publish it once a libvirtd that hangs has recovered.
     if (++failures_ == 3) report(name_, kCannotComeBack, xml.error());
     std::this_thread::sleep_for(kRetryLibvirtdAfter);
@@ -208,6 +205,14 @@ class Publisher {
     return std::nullopt;
   }
 
+  // A later start from a saved image or a copy of the XML is no rescue. False if that is yet to do.
+  bool remove_tag_of_rescue() const {
+    const std::optional<GuestStatus> guest = libvirtd_.status(name_);
+    return !guest || guest->rescue == 0 || is_superseded(*guest) ||
+           output_of({virsh_, "--connect", "qemu:///system", "metadata", "--live", "--remove",
+                      "--uri", std::string(kRescueNamespace), "--domain", guest->uuid});
+  }
+
   bool unmark(const GuestStatus& guest) {
     changes_.hold_back();
     return is_superseded(guest) || undefine(guest_lease(guest), changes_.rescue()).has_value();
@@ -229,12 +234,14 @@ class Publisher {
 
   const Libvirtd& libvirtd_;
   const std::string& name_;
+  const std::string virsh_ = system_root() / "usr/bin/virsh";
   Changes changes_;
   uint64_t last_change_ = 0;
   std::set<std::string>
       targets_;  // From before libvirtd is asked, so they lack none of its answer.
   int failures_ = 0;
   bool is_unmarked_ = false;
+  bool is_still_tagged_ = false;
 };
 
 std::filesystem::path note_of_revert(const GuestStatus& guest) {
