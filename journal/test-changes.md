@@ -643,3 +643,24 @@ The steps that the tests of R500 and R822 had before are each a case again. R822
 ## Backups of running hosts
 
 Since [R520](bugs/R520.md), a maintenance on a machine with no notes is refused such disks. `test_a_backups_guests_are_not_taken_for_lost` and `test_but_those_of_a_power_loss_are` give that run `--keep-lost`. Their checks are the same.
+
+## A second reading of those changes
+
+A reader who wrote none of them went through each test that was changed with the fixes above.
+
+| Test | Verdict |
+| --- | --- |
+| The growth test ([R950](bugs/R950.md)) | As strict for growth. It no longer starts its first hosts together, which it never meant to test, and which most other tests do. |
+| `test_nor_does_a_worker_after_a_call_of_release` | Rightly reversed, as it demanded two writers. Its reason, a worker that keeps its image open between grants, has the new test. |
+| The other tests of image writers | Stricter. R142's client names a narrower mount, so that no other test's file can match. It still shows that bug. |
+| A rescue's taker with an image ([R120](bugs/R120.md)) | As strict: the list shows that the grant was that very rescue. |
+| T963's and T966's | Stricter. T966's first test also passed with its kill aimed at 0, 0.7, 2, 2.3 and 4 s, so a miss does not fail it. |
+| T962's | Looser, by its wait for the daemon. A host that dies before that still has the guest restarted, which is in T962's cost. No fix could make that time zero. |
+| Restored backups | As strict. The refusal without `--keep-lost` has a story, and is in the changelog. |
+| Mutations with another test, or a backup removed | As strict. Every old story stays. |
+| Sickly seeds with sectors of 4 KiB | As many sectors a second as before, so no easier. Narrower arrays are [R362](bugs/R362.md). Of the past seeds only 12825 changed, and it had already stopped noticing its fix: see [K125](bugs/K125.md). |
+
+The 69 new and changed cases on real processes ran four times on a loaded machine, with the same results.
+
+- [T925](bugs/T925.md)'s test gave `tenure run` 8 s to exit. That was how long its expected failure waited, and became an upper bound with the fix. It now has the usual 30 s. The daemon never returns there, so the bug fails either.
+- `test_a_holders_door_lets_no_other_process_in` hung if the stranger was let in. It now fails.

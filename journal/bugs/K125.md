@@ -17,15 +17,12 @@
 | With a test on real processes | 264 | 187 |
 | With only seeds | 85 | Most |
 
-These two still survive:
+The last two rows are from a later run, which found ten more that survived, hung or did not compile. Those in `tests/alone` have not run. Two defences still have no test:
 
-| Mutation | Its loss would cost | What is known |
+| Defence | Its loss would cost | What is known |
 | --- | --- | --- |
-| `share-looks-for-verdicts` | Safety | Its readers wait all the same, also with rare renewals, and if they hang through the verdict and it is then wiped from the board. In a small cluster they judge the dead reader themselves first. |
-| `storm-verdicts-are-staggered` | Time | Not traced. |
-
-The last two rows of the first table are from a later run. On real processes, `watch-catches-up-before-it-ends-a-term`, `grant-drops-stale-cache` and `libvirt-writers-pass-the-gate` survive, and `user-door` hangs its test. Those in `tests/alone` have not run.
-No seed gave a verdict on `area-as-new-as-record`, `ballot-distrusts-partial-area`, `area-older-needs-every-disk`, `audit-reads-every-disk` or `settled-disks-prove-silence`, and `verdict-clock-restarts` does not compile.
+| `area-older-needs-every-disk` | Probably only time | A ballot now clears no host by an area that is behind its record, whether or not every disk was read. |
+| [Z96](Z96.md)'s answer to a request that has had no turn | Time | Its seeds pass without it. So did four stories with a row of requests, in which the list of lost leases stalled or failed. |
 
 ## Cause
 
@@ -39,6 +36,17 @@ To find a backup, build the mutant once, and run its story with each switch off 
 
 `offer-is-read-last` now removes both of the reads that do that job, so neither is shown to be needed by itself. The stories of the two upgrades, of `claim-in-session-of-its-look` and of five defences of trust check the step that the defence guards, since others then prevent the harm.
 So do the story of `joiner-compares-every-pulse`, and the unit tests of `voucher-restarts-a-read`, the large reads and the last slot. The comparer was what hid `first-auditors-await-a-large-table`.
+
+Of the later ones:
+
+| Mutation | What hid its loss | It is now caught by |
+| --- | --- | --- |
+| `share-looks-for-verdicts` | Each ballot reads the board. | A story that puts an older page of the board back |
+| `storm-verdicts-are-staggered` | Its story's draw | Another story of overload, whose failure depends on the draw too |
+| `watch-catches-up-before-it-ends-a-term`, `libvirt-writers-pass-the-gate` | Their tests had to win a race. | A watch that is left behind, and a gate that is held |
+| `grant-drops-stale-cache` | Probably another test's daemon, which drops every device's cache | A trace of the client's own call |
+| `audit-reads-every-disk` | A disk that does not answer also counts as damaged. | A story, with that backup removed |
+| `area-as-new-as-record`, `ballot-distrusts-partial-area`, `settled-disks-prove-silence` | They named no test, and no seed met them in half an hour. | Stories that were there already |
 
 What is left is a test for each survivor, and a run of the rest, which will probably find more.
 

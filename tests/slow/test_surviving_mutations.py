@@ -8,10 +8,7 @@ import pytest
 from simulated import open_bug
 
 MUTATE = Path(__file__).resolve().parents[2] / "scripts/mutate"
-SURVIVORS = [
-    "share-looks-for-verdicts",
-    "storm-verdicts-are-staggered",
-]
+SURVIVORS = ["area-older-needs-every-disk"]
 
 
 @open_bug("K125: its test passes without the defence")
