@@ -16,4 +16,7 @@ Such machines read exactly what they would after a stop or a power loss at the t
 
 ## Fix
 
-R520's two rules were built, and leave this. Always demanding `--keep-lost` or `--forget-lost` would end it, and the brief allows that. But the released runbook's plain maintenance would then fail with the cluster stopped, as in [K214](K214.md).
+R520's two rules were built, and leave this.
+
+A maintenance that always demands `--keep-lost` or `--forget-lost` for a lost guest was built too, and passes this test. But it refused the released runbook's plain maintenance, with the cluster stopped, so [K214](K214.md)'s reproducer could not get past its first step.
+It was dropped. The brief does not force that choice.

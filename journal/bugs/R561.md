@@ -16,4 +16,7 @@ Every machine reads just what it would if the backup had been restored onto the 
 
 ## Fix
 
-R521's evidence was built, and leaves this. Always demanding `--restored` would end it, and the brief allows that. But it would break the released runbook's restore of disks that were only blanked, which was [K431](K431.md).
+R521's evidence was built, and leaves this.
+
+A maintenance that always demands `--restored` of such disks was built too, and passes this test. But [K431](K431.md)'s reproducer then failed again: the runbook's plain maintenance was refused after a restore of disks that were only blanked.
+It was dropped, as that restore is the ordinary one, and this bug takes a backup that is restored onto retired LUNs. The brief does not force that choice.
