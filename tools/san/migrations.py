@@ -14,6 +14,13 @@ HELD = 8
 NO_DRAIN = "has arrived with no drain"
 # dm-multipath tries again for as long as a path passes its check, and only the log shows it.
 HAS_FAILED = "test -e /run/failed || dmesg | grep 'error, dev sd.*WRITE'"
+# Linux's NVMe target keeps a new connection waiting for the old one's writes. If that outlasts the
+# keep-alive, it never answers, and the host tries again only after a minute.
+REFUSE_WHILE_HELD = f"""
+nft 'add table ip cut; add chain ip cut in {{ type filter hook input priority 0; }}
+     add rule ip cut in tcp flags syn reject with tcp reset'
+(sleep {HELD}; nft delete table ip cut) &>/dev/null &
+"""
 A_VOLUME = f"dmsetup create vg-vm --uuid LVM-vm --table '0 {LUN_SECTORS} linear {IMAGE} 0'"
 
 
@@ -33,7 +40,7 @@ class Guest:
 
     @contextlib.contextmanager
     def migrating(self) -> Iterator[None]:
-        """The block runs once the source has drained, and must call switch()."""
+        """The block runs once the source has drained, and must call ask() and switch()."""
         self._signal(self.source, "USR1")
         state = wait_for("the state", lambda: self.source.attempt("cat /run/state 2>&-").output)
         self._launch(self._destination, state)
@@ -43,9 +50,12 @@ class Guest:
         self.source.run("systemctl stop qemu")
         self.source, self._destination = self._destination, self.source
 
+    def ask(self) -> None:
+        """The destination begins its wait for the leases, which lasts 66 s with this drain."""
+        self._signal(self._destination, "USR2")
+
     def switch(self) -> None:
-        for host in self._destination, self.source:
-            self._signal(host, "USR2")
+        self._signal(self.source, "USR2")
 
     def last_pause(self) -> float:
         """Between the last writes of the source and the first of the destination."""
@@ -89,10 +99,12 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
     pauses = {}
 
     with guest.migrating():
+        guest.ask()
         guest.switch()
     pauses["no fault"] = guest.last_pause()
 
     with guest.migrating():
+        guest.ask()
         hold_a_write(san, lun)
         guest.switch()
     pauses["a held write"] = guest.last_pause()
@@ -103,6 +115,7 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
         expect_text(NO_DRAIN, host.log())
 
     with guest.migrating():
+        guest.ask()
         set_failing(san, nfs, True)
         wait_for("a failed write", lambda: guest.source.attempt(HAS_FAILED).status == 0)
         set_failing(san, nfs, False)
@@ -112,9 +125,11 @@ def migrations(san: San, transport: Transport, port: int, nfs: bool = False,
     with guest.migrating():
         hold_a_write(san, lun)
         broke = time.time()
-        for link in LINKS[guest.source.name]:
-            san.array.run(f"ss --kill src 10.0.{link}.1 sport = :{port}")
+        kills = [f"ss --kill src 10.0.{link}.1 sport = :{port}"
+                 for link in LINKS[guest.source.name]]
+        san.array.run("\n".join([REFUSE_WHILE_HELD if transport is NVME else "", *kills]))
         guest.switch()
+        guest.ask()  # No sooner than libvirt would: this fault and both drains fill its wait.
     pauses["a resent write"] = guest.last_pause()
     arrived = next(write for write in san.writes_of(guest.source) if write.after > broke)
     expect(pauses["a failed write"] >= DRAIN and arrived.before - broke >= DRAIN,

@@ -2,7 +2,8 @@
 
 Stands in for a guest's QEMU and for its libvirtd, with the tenure-libvirt package that is unpacked
 in FOLDER. It starts, or arrives with the STATE of a migration, and then tags the image.
-SIGUSR1 begins a migration, and leaves its state in /run/state. SIGUSR2 is the switch, at each end.
+SIGUSR1 begins a migration, and leaves its state in /run/state. SIGUSR2 is the switch.
+One that arrives asks for its leases only at its first SIGUSR2.
 """
 
 import ctypes
@@ -45,7 +46,7 @@ class Guest:
             self._call("state_to_args", state, ctypes.byref(ctypes.c_int()),
                        ctypes.byref(ctypes.c_void_p()))
         Path("/run/launched").touch()
-        if state:  # libvirt asks only at the switch, and the wait has a limit.
+        if state:
             signal.sigwait([signal.SIGUSR2])
         self._call("acquire", -1, os.getpid(), 0, 1, self._leases, None)
         self._save("running", "none")
