@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cstdlib>
 #include <map>
 #include <regex>
@@ -13,6 +12,7 @@
 
 #include "base/in_quotes.h"
 #include "images/renames.h"
+#include "libvirt/pid_files.h"
 #include "platform/small_files.h"
 #include "tenure/async_client.h"
 
@@ -129,13 +129,7 @@ bool Libvirtd::lacks_preload() const {
 
 std::vector<Libvirtd::Qemu> Libvirtd::pid_files() const {
   std::vector<Qemu> found;
-  for (const fs::path& file : entries_of(run_ / "qemu")) {
-    if (file.extension() != ".pid") continue;
-    const std::string number = first_line(file);
-    pid_t pid = 0;
-    std::from_chars(number.data(), number.data() + number.size(), pid);
-    if (pid > 0) found.push_back({unescaped(file.stem()), pid});
-  }
+  for (const auto& [stem, pid] : read_pid_files(root_)) found.push_back({unescaped(stem), pid});
   return found;
 }
 

@@ -16,6 +16,8 @@
 #include <sstream>
 #include <vector>
 
+#include "platform/parents.h"
+
 namespace tenure::wire {
 namespace {
 
@@ -60,17 +62,6 @@ Result<std::optional<Mark>> read_mark_from_proc(pid_t pid) {
     }
   }
   return std::nullopt;
-}
-
-// 0 if it has gone.
-pid_t parent_of(pid_t pid) {
-  constexpr std::string_view kLabel = "PPid:";
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  pid_t parent = 0;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kLabel)) std::istringstream(line.substr(kLabel.size())) >> parent;
-  }
-  return parent;
 }
 
 std::multimap<pid_t, pid_t> children_by_parent() {

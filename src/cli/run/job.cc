@@ -186,11 +186,12 @@ void settle_once_started(const std::stop_token& ended, Client& client, const Job
     say("the rescue is not settled: " + settled.error().message);
 }
 
-Ending run_command(Client& client, const Job& job) {
+Ending run_command(Client& client, const Job& job, const StartedGuests* guests) {
   const Expected<int> socket = SharedConnection::of(client).use(
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
   const Command command{job.command,     *socket,        writes_to_images(job),
-                        job.is_election, mounts_of(job), job.rescued.has_value()};
+                        job.is_election, mounts_of(job), job.rescued.has_value(),
+                        guests};
   if (!job.notice && !job.rescued) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
@@ -342,9 +343,10 @@ int carry_out(const std::string& socket, const Job& job) {
   const std::vector<FileDescriptor> images = keep_inodes_of(job);
   const WriteTally before = WriteTally::now();
   const StartedGuests guests(job);
-  Ending ending = run_command(client, job);
   // A leader may well start guests, and its term must not wait for them.
-  if (!job.is_election && writes_to_images(job)) guests.await(ending);
+  const bool awaits_guests = !job.is_election && writes_to_images(job);
+  Ending ending = run_command(client, job, awaits_guests ? &guests : nullptr);
+  if (awaits_guests) guests.await(ending);
   if (ending.left_running) {
     // A mount that keeps the leases must not pass for a guest that runs.
     if (ending.left_only_mounts) std::ignore = await_writes(client, job, ending, before);

@@ -9,13 +9,20 @@
 #include "base/in_quotes.h"
 #include "base/time.h"
 #include "cli/messages.h"
+#include "libvirt/programs.h"
+#include "platform/clock.h"
+#include "platform/parents.h"
+#include "platform/small_files.h"
 #include "wire/mark.h"
 
 namespace tenure::cli {
 namespace {
 
-// A QEMU with a mark has leases through the lock manager, or belongs to another `tenure run`.
-bool is_marked(pid_t pid) { return wire::has_a_clients_mark(pid); }
+// A QEMU with another's mark has leases through the lock manager, or belongs to another `tenure
+// run`.
+bool is_marked(pid_t pid) {
+  return wire::has_a_clients_mark(pid) && wire::read_mark(pid) != wire::read_mark(getpid());
+}
 
 // The daemon then takes it for our descendant, even if we are killed. Only root can do this.
 bool give_our_mark(pid_t pid) {
@@ -32,9 +39,29 @@ bool script_names(const std::string& word, const std::string& guest) {
   return false;
 }
 
+// One that runs us from a hook could not answer until we had ended.
+bool may_ask(const std::vector<pid_t>& daemons) {
+  if (daemons.empty()) return false;
+  for (pid_t ancestor = getppid(); ancestor > 1; ancestor = parent_of(ancestor)) {
+    if (std::ranges::count(daemons, ancestor) != 0) return false;
+  }
+  return true;
+}
+
+// No file shows the first steps of a start, during which libvirtd may not answer.
+bool may_be_active(const std::string& guest) {
+  constexpr Duration kPatience = 10s;
+  const Time deadline = host_now() + kPatience;
+  const Result<std::string> id = libvirt::output_of(
+      {system_root() / "usr/bin/virsh", "-rc", "qemu:///system", "domid", "--domain", guest},
+      kPatience);
+  return id ? id->find_first_of("0123456789") != std::string::npos : host_now() >= deadline;
+}
+
 }  // namespace
 
-StartedGuests::StartedGuests(const Job& job) : job_(job), before_(libvirtd_.pid_files()) {
+StartedGuests::StartedGuests(const Job& job)
+    : job_(job), before_(libvirtd_.pid_files()), may_ask_libvirtd_(may_ask(libvirtd_.daemons())) {
   std::ranges::copy_if(before_, std::back_inserter(paused_before_),
                        [this](const Qemu& qemu) { return is_named(qemu) && is_paused(qemu); });
 }
@@ -57,7 +84,36 @@ bool StartedGuests::is_named(const Qemu& qemu) const {
          std::ranges::any_of(job_.command, names_it);
 }
 
-void StartedGuests::await(Ending& ending) const {
+// A guest that has no definition can be known only by its lease.
+std::set<std::string> StartedGuests::yet_to_start() const {
+  std::set<std::string> names;
+  for (const std::filesystem::path& file : entries_of(system_root() / "etc/libvirt/qemu")) {
+    if (file.extension() == ".xml" && is_named({file.stem()})) names.insert(file.stem());
+  }
+  const auto has_virsh = [](const std::string& word) { return word.find("virsh") != word.npos; };
+  if (std::ranges::any_of(job_.command, has_virsh)) {
+    for (const LeaseRequest& lease : job_.leases)
+      names.insert(std::filesystem::path(lease.name).filename());
+  }
+  for (const Qemu& qemu : libvirtd_.pid_files()) {
+    if (std::ranges::count(before_, qemu) != 0 || qemu.runs()) names.erase(qemu.guest);
+  }
+  names.erase("");
+  return names;
+}
+
+bool StartedGuests::may_be_starting() const {
+  return may_ask_libvirtd_ && std::ranges::any_of(yet_to_start(), may_be_active);
+}
+
+std::vector<StartedGuests::Qemu> StartedGuests::claim() const {
+  const Awaited found = awaited();
+  if (!found.named) return {};
+  for (const Qemu& qemu : found.guests) give_our_mark(qemu.pid);
+  return found.guests;
+}
+
+StartedGuests::Awaited StartedGuests::awaited() const {
   std::vector<Qemu> guests = libvirtd_.pid_files();
   std::erase_if(guests, [&](const Qemu& qemu) { return !is_new(qemu) || !qemu.runs(); });
   const bool named = std::ranges::any_of(guests, [&](const Qemu& qemu) { return is_named(qemu); });
@@ -66,6 +122,13 @@ void StartedGuests::await(Ending& ending) const {
   std::erase_if(guests, [&](const Qemu& qemu) {
     return named != is_named(qemu) || (is_marked(qemu.pid) && !takes_over_marks);
   });
+  return {std::move(guests), named};
+}
+
+void StartedGuests::await(Ending& ending) const {
+  Awaited found = awaited();
+  std::vector<Qemu>& guests = found.guests;
+  const bool named = found.named;
   if (guests.empty()) return;
 
   bool daemon_follows = named;

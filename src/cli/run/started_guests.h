@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "cli/run/job.h"
@@ -15,15 +17,29 @@ namespace tenure::cli {
 // to be the command's. If it names none, any might be that has no lease of its own.
 class StartedGuests {
  public:
+  using Qemu = libvirt::Libvirtd::Qemu;
+
   // Make it just before the command starts.
   explicit StartedGuests(const Job& job);
+
+  // These two are for the keeper, as `tenure run` may be killed at any time.
+  //
+  // Whether libvirtd may be starting a named one. It goes on with that when virsh is killed.
+  bool may_be_starting() const;
+  // Has the daemon follow the named ones, if it can, and returns them.
+  std::vector<Qemu> claim() const;
 
   // Returns once they have ended, or a signal has come.
   void await(Ending& ending) const;
 
  private:
-  using Qemu = libvirt::Libvirtd::Qemu;
+  struct Awaited {
+    std::vector<Qemu> guests;
+    bool named = false;
+  };
 
+  Awaited awaited() const;
+  std::set<std::string> yet_to_start() const;
   bool is_named(const Qemu& qemu) const;
   bool is_paused(const Qemu& qemu) const;
   bool is_new(const Qemu& qemu) const;
@@ -32,6 +48,7 @@ class StartedGuests {
   libvirt::Libvirtd libvirtd_;
   std::vector<Qemu> before_;
   std::vector<Qemu> paused_before_;  // Only those that are named.
+  bool may_ask_libvirtd_;
 };
 
 }  // namespace tenure::cli

@@ -17,6 +17,7 @@
 #include "cli/messages.h"
 #include "cli/run/keeper.h"
 #include "cli/run/lent_socket.h"
+#include "cli/run/started_guests.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
 #include "platform/processes.h"
@@ -124,6 +125,7 @@ class Watch {
     keeper_.detach(lent->get());
     await_descendants(child);
     await_socket(*lent);
+    if (command_.guests != nullptr) await_guests(*command_.guests);
     if (command_.writes_to_images) await_mounts();
     ending_.same_mounts = !command_.mounts.any_writable();
     return ending_;
@@ -178,11 +180,24 @@ class Watch {
     if (has_hung_up(lent)) return;
     say("the command has ended; waiting for the processes that have its socket");
     ending_.writes = Writes::kAborted;
-    constexpr timespec kPause{.tv_nsec = 100'000'000};
-    while (!has_hung_up(lent)) {
-      const int signal = sigtimedwait(&awaited_, nullptr, &kPause);
-      if (signal > 0 && signal != SIGCHLD && is_heeded(signal)) let_run_go();
+    while (!has_hung_up(lent)) pause();
+  }
+
+  // If `tenure run` is still there, it waits for those that have started.
+  void await_guests(const StartedGuests& guests) {
+    if (ending_.writes == Writes::kAborted && guests.may_be_starting()) {
+      if (!keeper_.is_alone())
+        say("the command has ended; waiting for libvirtd to start its guest");
+      while (guests.may_be_starting()) pause();
     }
+    const std::vector<StartedGuests::Qemu> named = guests.claim();
+    while (keeper_.is_alone() && std::ranges::any_of(named, &StartedGuests::Qemu::runs)) pause();
+  }
+
+  void pause() {
+    constexpr timespec kPause{.tv_nsec = 100'000'000};
+    const int signal = sigtimedwait(&awaited_, nullptr, &kPause);
+    if (signal > 0 && signal != SIGCHLD && is_heeded(signal)) let_run_go();
   }
 
   void let_run_go() {

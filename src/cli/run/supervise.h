@@ -11,6 +11,8 @@
 
 namespace tenure::cli {
 
+class StartedGuests;
+
 struct Ending {
   int exit_code = 0;  // The command's, or 128 plus the signal that killed it.
   Writes writes = Writes::kEnded;
@@ -31,6 +33,7 @@ struct Command {
   bool is_election = false;
   LeftMounts mounts;
   bool is_rescue = false;
+  const StartedGuests* guests = nullptr;  // Null if none keeps its leases.
 };
 
 // Runs the command and passes signals on to it. It waits for the command, its descendants, whoever

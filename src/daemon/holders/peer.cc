@@ -1,6 +1,7 @@
 #include "daemon/holders/peer.h"
 
 #include "daemon/holders/procfs.h"
+#include "libvirt/pid_files.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 #include "wire/keeper_names.h"
@@ -21,6 +22,11 @@ std::string name_of(pid_t pid) { return first_line(fmt::format("/proc/{}/comm", 
 bool is_keeper(pid_t pid) {
   const std::string name = name_of(pid);
   return name == wire::kKeeperName || name == wire::kEndedKeeperName;
+}
+
+bool is_libvirts(pid_t pid) {
+  return std::ranges::any_of(libvirt::read_pid_files(system_root()),
+                             [pid](const auto& file) { return file.second == pid; });
 }
 
 }  // namespace
@@ -248,11 +254,12 @@ void Peer::await_empty_cgroup() {
   can_be_searched_for() ? look_for_survivors() : std::exchange(gone_, {})();
 }
 
-// Root and the holder's user could stop the holder itself, so their marks are never doubted.
+// Root and the holder's user could stop the holder itself, so their marks are never doubted. Nor is
+// a guest's: `tenure run` gives its own to the QEMU that its command has had started.
 bool Peer::has_copied_the_mark(pid_t pid) const {
   const uid_t user = procfs::effective_user(pid).value_or(0);
   return user != 0 && user != uid() && tag_is_whole_ && marks_.size() == 1 &&
-         !peers_.forks_.has_lost_forks_of(id_);
+         !peers_.forks_.has_lost_forks_of(id_) && !is_libvirts(pid);
 }
 
 void Peer::search(std::function<void(std::unique_ptr<Process>)> found, std::function<void()> done) {

@@ -1,0 +1,125 @@
+"""`tenure run vm -- virsh start vm` keeps its lease for that guest, however it is interrupted."""
+
+import os
+import resource
+import signal
+import subprocess
+import sys
+
+import pytest
+from libvirtd_files import QEMUS_USER, Libvirtd, Qemu
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually, running
+from test_users import needs_root
+
+# Its guest is active while the file `starting` is there, and it hangs while `hung` is.
+VIRSH = """#!/bin/sh
+cd "$(dirname "$0")/../.."
+echo "$@" >>asked
+[ -e hung ] && exec sleep 600
+[ -e starting ] && echo 7 || echo -
+"""
+
+
+@pytest.fixture
+def libvirtd(cluster):
+    cluster.format()
+    libvirtd = Libvirtd(Host(cluster, "alpha"), "")
+    libvirtd.configure(locking=False)
+    libvirtd.define("vm")
+    (virsh := libvirtd.root / "usr/bin/virsh").parent.mkdir(parents=True)
+    virsh.write_text(VIRSH)
+    virsh.chmod(0o755)
+    (libvirtd.root / "run/libvirtd.pid").write_text(str(cluster.start("sleep", "600").pid))
+    libvirtd.host.start_daemon(under=["env", f"TENURE_LIBVIRT_ROOT={libvirtd.root}"])
+    libvirtd.host.await_event()
+    return libvirtd
+
+
+def hold(host):
+    return host.hold("vm", "--wait", str(PATIENCE))
+
+
+def check_kept_for(qemu, host):
+    assert not host.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    qemu.process.kill()
+    assert host.gets("vm", wait=PATIENCE)
+
+
+@needs_root
+def test_the_daemon_follows_a_qemu_of_another_user(cluster, libvirtd):
+    """It changes its user last, as root may lack the right to mark another user's process."""
+    run = hold(libvirtd.host)
+    code = f"import os; print(); input(); os.setuid({QEMUS_USER}); print(); input()"
+    process = cluster.start(sys.executable, "-uc", code, "-name", "guest=vm,",
+                            stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout.readline()
+    qemu = Qemu(libvirtd.root / "run/libvirt/qemu", "vm", process, [])
+    run.stdin.close()
+    assert 'waiting for guest "vm"' in run.stderr.readline()
+    assert resource.prlimit(process.pid, 10) == resource.prlimit(run.pid, 10)
+    qemu.tell("")
+    assert process.stdout.readline()
+    run.kill()
+    check_kept_for(qemu, libvirtd.host)
+
+
+def test_the_guest_keeps_the_lease_of_a_run_that_was_killed_before_its_command_ended(libvirtd):
+    run = hold(libvirtd.host)
+    qemu = libvirtd.start("vm")
+    libvirtd.start("unrelated")
+    run.kill()
+    run.wait()
+    run.stdin.close()
+    eventually(lambda: not running(run.command))
+    check_kept_for(qemu, libvirtd.host)
+
+
+def test_so_does_one_that_a_background_process_starts_after_its_run_has_gone(cluster, libvirtd):
+    run = libvirtd.host.start_tenure("run", "vm", "--wait", str(PATIENCE), "--",
+                                     "sh", "-c", "sleep 600 & echo $!")
+    starter = cluster.adopt(run.stdout.readline())
+    assert any("that it left running" in line for line in run.stderr)
+    run.terminate()
+    run.wait(PATIENCE)
+    qemu = libvirtd.start("vm")
+    os.kill(starter, signal.SIGKILL)
+    check_kept_for(qemu, libvirtd.host)
+
+
+@pytest.mark.parametrize("state", ["starting", "hung"])
+def test_and_one_that_libvirtd_was_starting_when_the_command_was_stopped(libvirtd, state):
+    run = hold(libvirtd.host)
+    (libvirtd.root / state).touch()
+    run.terminate()
+    assert "waiting for libvirtd" in run.stderr.readline()
+    qemu = libvirtd.start("vm")
+    assert 'waiting for guest "vm"' in run.stderr.readline()
+    check_kept_for(qemu, libvirtd.host)
+    assert run.wait(PATIENCE) == 128 + signal.SIGTERM
+
+
+def test_a_start_that_fails_frees_the_lease_even_after_a_second_signal(libvirtd):
+    run = hold(libvirtd.host)
+    (libvirtd.root / "starting").touch()
+    run.terminate()
+    assert "waiting for libvirtd" in run.stderr.readline()
+    run.terminate()
+    run.wait(PATIENCE)
+    assert not libvirtd.host.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    (libvirtd.root / "starting").unlink()
+    assert libvirtd.host.gets("vm", wait=PATIENCE)
+
+
+def test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start(cluster, libvirtd):
+    """One that runs the command as its hook could not answer."""
+    host, wait = libvirtd.host, ["--wait", str(PATIENCE)]
+    libvirtd.define("older")
+    libvirtd.start("older")
+    for lease, command, status in ("vm", "true", 0), ("backup", "false", 1), ("older", "false", 1):
+        assert host.tenure("run", lease, *wait, "--", command).returncode == status
+    hook = ["sh", "-c", 'echo $$ >"$0"; "$@"; exit', libvirtd.root / "run/virtqemud.pid"]
+    assert subprocess.call([*hook, cluster.bin_dir / "tenure", "run", "vm", *wait, "--", "false"],
+                           env=host.environment) == 1
+    assert not (libvirtd.root / "asked").exists()
+    assert host.tenure("run", "transient", *wait, "--", "false", "virsh").returncode == 1
+    assert (libvirtd.root / "asked").read_text().endswith(" transient\n")
