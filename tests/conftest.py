@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-pytest_plugins = ["home_cgroup", "interfaces", "pauses", "scheduling", "small_cluster"]
+pytest_plugins = ["interfaces", "pauses", "scheduling", "small_cluster"]
 
 ROOT = Path(__file__).resolve().parent.parent
 

@@ -12,7 +12,6 @@ import threading
 import time
 from pathlib import Path
 
-import home_cgroup
 import msgpack
 import pytest
 
@@ -67,6 +66,26 @@ def serve_device(listener, state):
                 feeder.sendall(line.replace("timeout", "ok").encode() if " " in line else b"ok\n")
 
 
+def own_cgroup():
+    lines = Path("/proc/self/cgroup").read_text().splitlines()
+    return next((line.removeprefix("0::/") for line in lines if line.startswith("0::/")), "")
+
+
+FIRST_CGROUP = own_cgroup()
+
+
+def is_a_holder():
+    return own_cgroup() != FIRST_CGROUP
+
+
+def leave_holders_cgroup():
+    """A holder's ledger has every block device that its cgroup has opened, and a daemon opens them
+    all at each grant. From inside, it would make any other test's mount keep the holder's lease."""
+    unified = Path("/sys/fs/cgroup/unified")
+    hierarchy = unified if unified.exists() else unified.parent
+    (hierarchy / FIRST_CGROUP / "cgroup.procs").write_text("0")
+
+
 class Cluster:
     def __init__(self, bin_dir, folder):
         self.bin_dir = bin_dir
@@ -78,8 +97,8 @@ class Cluster:
 
     def start(self, *command, **options):
         words = [str(word) for word in command]
-        if any(word.endswith("/tenured") for word in words) and home_cgroup.is_away():
-            options.setdefault("preexec_fn", home_cgroup.go_home)
+        if any(word.endswith("/tenured") for word in words) and is_a_holder():
+            options.setdefault("preexec_fn", leave_holders_cgroup)
         process = subprocess.Popen(words, text=True, **options)
         self.processes.append(process)
         return process
@@ -282,6 +301,12 @@ class RawClient:
     def close(self):
         self.input.close()
         self.socket.close()
+
+
+@pytest.fixture(autouse=True)
+def start_as_no_holder():
+    if is_a_holder():
+        leave_holders_cgroup()
 
 
 @pytest.fixture

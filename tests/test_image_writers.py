@@ -226,6 +226,18 @@ def test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release(hosts,
     check_kept_until(lambda: ask(holder), hosts, pool / "old")
 
 
+@needs_root
+def test_even_one_that_has_lost_its_mark_as_under_su(hosts, pool, python):
+    hosts[0].hold("another-in-its-session", "--wait", str(PATIENCE))
+    holder = start_holder(python, hosts[0], pool / "old", (
+        "from subprocess import PIPE, Popen; "
+        f"worker = Popen([sys.executable, '-c', {OPEN!r}, sys.argv[1], 'a'], stdin=PIPE, "
+        "stdout=PIPE); worker.stdout.readline(); "
+        "lease.release(); print(); input(); worker.communicate()"))
+    ask(holder)
+    check_kept_until(lambda: ask(holder), hosts, pool / "old")
+
+
 def test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads(hosts, pool, python):
     """The first may keep the image open from one grant to the next."""
     holder = python(hosts[0], """

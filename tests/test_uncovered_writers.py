@@ -128,6 +128,45 @@ def test_and_such_a_programs_lease_that_names_its_disk(cluster, hosts, python):
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
+@needs_root
+@pytest.mark.parametrize("server, port", [("127.0.0.1", 10809), ("::1", 3300)])
+def test_even_if_it_connected_before_its_first_grant(cluster, hosts, python, server, port):
+    holder = python(hosts[0], f"""
+        import ctypes, socket, subprocess
+        assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
+        subprocess.check_call(["ip", "link", "set", "lo", "up"])
+        address = "{server}", {port}
+        listener = socket.create_server(address, family=socket.getaddrinfo(*address)[0][0])
+        storage = socket.create_connection(address)
+        with client.acquire("vm", image_disks=[2], wait=60):
+            storage.close()
+            {WRITE}
+        input()
+        """, path_of(cluster.disks[2]))
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
+    assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@needs_root
+def test_but_not_if_it_is_the_server_or_another_process_has_connected(cluster, hosts, python):
+    holder = python(hosts[0], """
+        import ctypes, socket, subprocess
+        assert ctypes.CDLL(None).unshare(0x40000000) == 0
+        subprocess.check_call(["ip", "link", "set", "lo", "up"])
+        listener = socket.create_server(("127.0.0.1", 10809))
+        other = subprocess.Popen(["bash", "-c", "exec cat 3</dev/tcp/127.0.0.1/10809"],
+                                 stdin=subprocess.PIPE)
+        served = listener.accept()
+        with client.acquire("vm", image_disks=[2], wait=60):
+            print(); input()
+        input()
+        """)
+    assert holder.stdout.readline() and hosts[1].gets("first", wait=PATIENCE)
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        assert hosts[1].gets("vm", wait=PATIENCE)
+
+
 @open_bug("R102: success is taken for the word that every write has ended")
 def test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease(cluster, hosts):
     holder = hosts[0].start_tenure("run", "vm", "--", sys.executable, "-c", WRITE,

@@ -10,7 +10,7 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/own_mounts.cc
   holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
-  holders/mount_waits.cc holders/shared_wait.cc
+  holders/mount_waits.cc holders/shared_wait.cc holders/storage_sockets.cc
   holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc
   wards/open_images.cc wards/write_watch.cc)

@@ -18,6 +18,7 @@
 #include "base/on_exit.h"
 #include "daemon/holders/own_mounts.h"
 #include "daemon/holders/procfs.h"
+#include "daemon/holders/storage_sockets.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
 
@@ -156,7 +157,10 @@ Result<ledger::Id> keep_ledger(const Path& cgroup) try {
   mkdir(folder_of_twins().c_str(), 0755);
   mkdir(twin_of(cgroup).c_str(), 0755);
   const Duration now = read_clock(CLOCK_MONOTONIC);
-  return ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host(), now);
+  Result<ledger::Id> started = ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host(), now);
+  if (started && have_a_storage_socket(members(cgroup), holder_of(cgroup)))
+    ledger::note_connection(*started);
+  return started;
 } catch (const std::system_error& error) {
   return failure("{}", error.what());
 }

@@ -73,9 +73,11 @@ bool descends_from(pid_t pid, pid_t ancestor) {
   return pid != 0;
 }
 
-bool is_beside_another_client(pid_t pid, const std::optional<wire::Mark>& holders) {
+bool is_beside_another_client(pid_t pid, const ImageWriters::Query& query) {
+  const std::optional<wire::Mark>& holders = query.mark;
   // The holder's own child is in the holder's session, whoever else is.
-  const bool is_holders = holders && wire::read_mark(pid).value_or(std::nullopt) == holders;
+  const bool is_holders =
+      query.has_its_tag(pid) || (holders && wire::read_mark(pid).value_or(std::nullopt) == holders);
   return std::ranges::any_of(all_processes(), [&, session = getsid(pid)](pid_t other) {
     const std::optional<wire::Mark> mark = wire::read_mark(other).value_or(std::nullopt);
     return mark && mark != holders &&
@@ -92,7 +94,7 @@ void inspect(pid_t pid, std::vector<Search>& searches) {
     if (!search.query.granted.is_before(*birth) && !search.query.openers.include(pid)) continue;
     if (!images) images = images_of(pid);
     if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
-        !is_beside_another_client(pid, search.query.mark))
+        !is_beside_another_client(pid, search.query))
       search.writer = pid;
   }
 }

@@ -39,6 +39,7 @@ class ImageWriters {
     ImageOpens::Openers openers;
     pid_t holder = 0;
     std::optional<wire::Mark> mark;  // The holder's.
+    std::function<bool(pid_t)> has_its_tag;
   };
   // Hears of each writer that is waited for, and then of process 0.
   using Report = std::function<void(pid_t)>;

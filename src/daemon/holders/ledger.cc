@@ -141,14 +141,6 @@ FileDescriptor load_program(const FileDescriptor& map) {
   }));
 }
 
-std::vector<StoragePorts> ports_of_storage_clients() {
-  std::vector<StoragePorts> found(kCephMonitorPorts.begin(), kCephMonitorPorts.end());
-  for (const StoragePorts ports : kStoragePorts) {
-    if (ports.first != kCephPorts.first) found.push_back(ports);
-  }
-  return found;
-}
-
 // if (the port is one of those) map[{0, 0, kConnected}] = 0;
 // return allowed;
 FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_type hook) {
@@ -281,6 +273,10 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   for (const auto& [device, file_system] : mounted)
     put(map, device, {file_system, entries.last_without(device, file_system)});
   put(map, kLooked, 0, when);
+}
+
+void note_connection(Id ledger) {
+  if (const FileDescriptor map = open_ledger(ledger)) put(map, kConnected, 0, Duration());
 }
 
 void note_unmount(Id ledger, dev_t device) {

@@ -52,5 +52,7 @@ Entries read(Id ledger);
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when);
 // Records that the device has been unmounted since. It throws likewise.
 void note_unmount(Id ledger, dev_t device);
+// Records a connection to a storage server that is older than the ledger. It throws likewise.
+void note_connection(Id ledger);
 
 }  // namespace tenure::ledger

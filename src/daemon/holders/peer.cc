@@ -369,6 +369,7 @@ void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> ow
                                ImageWriters::Report report) {
   query.holder = pid();
   if (!marks_.empty()) query.mark = marks_.front();
+  query.has_its_tag = peers_.forks_.test_for(tag_);
   ImageWriters& writers =
       query.file.with_name != 0 ? peers_.files_writers_ : peers_.devices_writers_;
   writers.await(std::move(query), std::move(owner), std::move(report));

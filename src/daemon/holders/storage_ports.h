@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 namespace tenure {
 
@@ -26,6 +27,14 @@ inline constexpr std::array<StoragePorts, 7> kStoragePorts{{{3260, 3260, true},
 
 inline bool is_among(uint16_t port, StoragePorts ports) {
   return port >= ports.first && port <= ports.last;
+}
+
+inline std::vector<StoragePorts> ports_of_storage_clients() {
+  std::vector<StoragePorts> found(kCephMonitorPorts.begin(), kCephMonitorPorts.end());
+  for (const StoragePorts ports : kStoragePorts) {
+    if (ports.first != kCephPorts.first) found.push_back(ports);
+  }
+  return found;
 }
 
 }  // namespace tenure

@@ -1,0 +1,62 @@
+#include "daemon/holders/storage_sockets.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "daemon/holders/procfs.h"
+#include "daemon/holders/storage_ports.h"
+
+namespace tenure {
+namespace {
+
+// As their links name them. Unset if there are too many descriptors for grants to wait for.
+std::optional<std::set<std::string>> sockets_of(const std::vector<pid_t>& processes) {
+  constexpr size_t kMostDescriptors = 64 << 10;
+  std::set<std::string> sockets;
+  size_t descriptors = 0;
+  for (const pid_t pid : processes) {
+    for (const std::filesystem::path& link : procfs::listing_of(fmt::format("/proc/{}/fd", pid))) {
+      if (++descriptors > kMostDescriptors) return std::nullopt;
+      std::error_code closed;
+      std::string target = read_symlink(link, closed);
+      if (target.starts_with("socket:")) sockets.insert(std::move(target));
+    }
+  }
+  return sockets;
+}
+
+// A line is "0: 0100007F:C350 0100007F:2A39 01 0:0 0:0 0 0 0 4711 ...". The third word ends with
+// the server's port, and the tenth is the inode.
+bool lists_any(const std::string& table, const std::set<std::string>& sockets) {
+  const std::vector<StoragePorts> ports = ports_of_storage_clients();
+  std::istringstream lines(table);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::array<std::string, 10> fields;
+    for (std::string& field : fields) words >> field;
+    if (!sockets.contains(fmt::format("socket:[{}]", fields[9]))) continue;
+    const auto port = std::stoul(fields[2].substr(fields[2].find(':') + 1), nullptr, 16);
+    if (std::ranges::any_of(ports, std::bind_front(is_among, port))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool have_a_storage_socket(const std::vector<pid_t>& processes, pid_t holder) try {
+  const std::optional<std::set<std::string>> sockets = sockets_of(processes);
+  if (!sockets) return true;
+  const std::filesystem::path network = fmt::format("/proc/{}/net", holder);
+  // The tables are slow to read, and most clients have only their connection to the daemon.
+  return sockets->size() > 1 && (lists_any(procfs::text_of(network / "tcp"), *sockets) ||
+                                 lists_any(procfs::text_of(network / "tcp6"), *sockets));
+} catch (const std::system_error&) {
+  return true;
+}
+
+}  // namespace tenure
