@@ -64,6 +64,28 @@ def test_a_disk_that_is_restored_to_before_it_is_repaired(cluster):
     assert done.returncode == 0, done.stderr
 
 
+def test_or_maintained_if_no_host_runs_though_it_has_missed_a_repair_too(cluster):
+    cluster.format(*QUICK, disks=cluster.disks[:1])
+    shutil.copy(cluster.folder / "disk0", cluster.folder / "backup")
+    assert cluster.tenure("maintain", "--add-disks", *cluster.disks).returncode == 0
+    [alpha] = cluster.join("alpha")
+    cluster.swap_disk(0)
+    eventually(lambda: disk_state(alpha, 0) == "empty")
+    assert alpha.tenure("disk", "repair", "0", "--vacated").returncode == 0
+    eventually(lambda: disk_state(alpha, 0) == "ok", 2 * PATIENCE)
+    old = generation(alpha)
+    stop([alpha])
+    cluster.swap_disk(0, start=cluster.start_of("backup"))
+
+    refused = cluster.tenure("maintain", *cluster.disks)
+    assert refused.returncode != 0 and "add --restored" in refused.stderr
+    done = cluster.tenure("maintain", "--restored", *cluster.disks)
+    assert done.returncode == 0, done.stderr
+    [alpha] = cluster.join("alpha")
+    assert generation(alpha) > old
+    eventually(lambda: disk_state(alpha, 0) == "ok", 2 * PATIENCE)
+
+
 def test_the_new_disks_get_the_sector_size_of_the_old(cluster):
     files = blank_files(cluster, "a", "b", "c")
     cluster.format(*QUICK, "--sector-size", "4096", "--will-size", "16KiB", disks=files[:1])

@@ -187,7 +187,10 @@ Result<> check_enough(std::span<const Remains> disks, bool restored) {
     const bool is_needed =
         most_are_restored || (label.cluster.revision != revision && sound < majority_of(any.disks));
     if (!disk.missed_a_repair(newest)) continue;
-    if (!is_needed || newest.names_another_lun(label.place, disk.lun)) {
+    // One from before disks were added can keep every host from joining, so leaving it out would
+    // not help.
+    if ((!is_needed && !disk.predates_added_disks) ||
+        newest.names_another_lun(label.place, disk.lun)) {
       return failure(
           "disk {0} has been replaced or declared gone: list the new one, or add --without {0}{1}",
           label.place,
@@ -196,7 +199,7 @@ Result<> check_enough(std::span<const Remains> disks, bool restored) {
     }
     // With no WWID, a LUN can be replaced behind its address.
     const bool may_be_swapped = disk.lun.empty() && were_retired_in_turn(disks, newest);
-    if (!restored && (may_be_swapped || !newest.names_lun(label.place, disk.lun))) {
+    if (!restored && (!is_needed || may_be_swapped || !newest.names_lun(label.place, disk.lun))) {
       return failure(
           "disk {} has been replaced, and this may be the old LUN: list the new one. If this is "
           "the new one, restored from a backup, add --restored",

@@ -49,6 +49,7 @@ struct Remains {
   std::string lun;  // Its WWID, which a copy's label does not have.
   // A restore has given its revision up, whose number then counts as no higher than the newest.
   bool is_of_another_history = false;
+  bool predates_added_disks = false;
   // Of these, a sealed disk has only the marks that its Seal keeps.
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;

@@ -265,6 +265,8 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
     remains->is_of_another_history =
         own.revision > last.revision ||
         (own.revision == last.revision && own.id != last.id && !remains->sealed());
+    remains->predates_added_disks =
+        own.revision < last.revision && labels_[index].cluster.disks < last.disks;
     own.revision = std::min(own.revision, last.revision);
     remains->lun = disks_[index].wwid();
     found.push_back(std::move(*remains));
