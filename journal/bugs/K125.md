@@ -46,7 +46,7 @@ Of the later ones:
 | `watch-catches-up-before-it-ends-a-term`, `libvirt-writers-pass-the-gate` | Their tests had to win a race. | A watch that is left behind, and a gate that is held |
 | `grant-drops-stale-cache` | Probably another test's daemon, which drops every device's cache | A trace of the client's own call |
 | `audit-reads-every-disk` | A disk that does not answer also counts as damaged. | A story, with that backup removed |
-| `area-as-new-as-record`, `ballot-distrusts-partial-area`, `settled-disks-prove-silence` | They named no test, and no seed met them in half an hour. | Stories that were there already |
+| `area-as-new-as-record`, `ballot-distrusts-partial-area`, `settled-disks-prove-silence` | They named no test, and their seeds crashed or ran out of time. | Stories that were there already |
 
 What is left is a test for each survivor, and a run of the rest, which will probably find more.
 
