@@ -5,6 +5,7 @@ import resource
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from libvirtd_files import QEMUS_USER, Libvirtd, Qemu
@@ -47,7 +48,8 @@ def check_kept_for(qemu, host):
 
 @needs_root
 def test_the_daemon_follows_a_qemu_of_another_user(cluster, libvirtd):
-    """It changes its user last, as root may lack the right to mark another user's process."""
+    """The keeper is killed too. The QEMU changes its user last, as root may lack the right to mark
+    another user's process."""
     run = hold(libvirtd.host)
     code = f"import os; print(); input(); os.setuid({QEMUS_USER}); print(); input()"
     process = cluster.start(sys.executable, "-uc", code, "-name", "guest=vm,",
@@ -59,6 +61,7 @@ def test_the_daemon_follows_a_qemu_of_another_user(cluster, libvirtd):
     assert resource.prlimit(process.pid, 10) == resource.prlimit(run.pid, 10)
     qemu.tell("")
     assert process.stdout.readline()
+    os.kill(int(Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text()), signal.SIGKILL)
     run.kill()
     check_kept_for(qemu, libvirtd.host)
 
@@ -88,14 +91,37 @@ def test_so_does_one_that_a_background_process_starts_after_its_run_has_gone(clu
 
 @pytest.mark.parametrize("state", ["starting", "hung"])
 def test_and_one_that_libvirtd_was_starting_when_the_command_was_stopped(libvirtd, state):
+    """The command's own request may have made systemd start libvirtd."""
+    pid_file = libvirtd.root / "run/libvirtd.pid"
+    hidden = pid_file.rename(libvirtd.root / "hidden")
     run = hold(libvirtd.host)
+    hidden.rename(pid_file)
     (libvirtd.root / state).touch()
     run.terminate()
     assert "waiting for libvirtd" in run.stderr.readline()
     qemu = libvirtd.start("vm")
     assert 'waiting for guest "vm"' in run.stderr.readline()
+    (libvirtd.root / state).unlink()
     check_kept_for(qemu, libvirtd.host)
     assert run.wait(PATIENCE) == 128 + signal.SIGTERM
+
+
+@pytest.mark.parametrize("guest, run_stays", [("vm", True), ("vm", False), ("unnamed", True)])
+def test_and_its_next_qemu_after_a_revert(libvirtd, guest, run_stays):
+    run = hold(libvirtd.host)
+    first = libvirtd.start(guest)
+    run.stdin.close()
+    assert "waiting for guest" in run.stderr.readline()
+    if not run_stays:
+        run.kill()
+    (libvirtd.root / "starting").touch()
+    first.process.kill()
+    assert not libvirtd.host.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    second = libvirtd.start(guest)
+    assert not libvirtd.host.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    second.process.kill()
+    (libvirtd.root / "starting").unlink()
+    assert libvirtd.host.gets("vm", wait=PATIENCE)
 
 
 def test_a_start_that_fails_frees_the_lease_even_after_a_second_signal(libvirtd):

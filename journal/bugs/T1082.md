@@ -15,7 +15,7 @@ Only `tenure run` looked for guests, and only once. libvirtd goes on with a star
 
 ## Fix
 
-The keeper looks too. It marks the named guests, and waits for them if `tenure run` has gone. After a failure, it first asks `virsh domid` about each named guest that has no QEMU, until that runs or is inactive. No answer counts as a start.
+The keeper now marks the named guests, and waits for them. After a failure, it first asks `virsh domid` about each named guest that has no QEMU, until that runs or is inactive. No answer counts as a start.
 
 It does not ask a libvirtd whose hook it runs under, which would be a deadlock. A script that abandons its virsh and succeeds has only asked a service, as in [R100](R100.md).
 

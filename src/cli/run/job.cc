@@ -346,7 +346,7 @@ int carry_out(const std::string& socket, const Job& job) {
   // A leader may well start guests, and its term must not wait for them.
   const bool awaits_guests = !job.is_election && writes_to_images(job);
   Ending ending = run_command(client, job, awaits_guests ? &guests : nullptr);
-  if (awaits_guests) guests.await(ending);
+  if (awaits_guests) guests.await_unnamed(ending);
   if (ending.left_running) {
     // A mount that keeps the leases must not pass for a guest that runs.
     if (ending.left_only_mounts) std::ignore = await_writes(client, job, ending, before);

@@ -47,12 +47,11 @@ Result<Ending> Keeper::run(const std::function<void(Keeper&)>& work, const sigse
   FileDescriptor to_run(ends[1]);
   Ending& report = *new (shared) Ending{.exit_code = kUnreported};
 
-  const pid_t run = getpid();
   const pid_t child = fork();
   if (child < 0) return refusal();
   if (child == 0) {
     prctl(PR_SET_NAME, wire::kKeeperName);
-    Keeper keeper(run, std::move(to_run), report);
+    Keeper keeper(std::move(to_run), report);
     work(keeper);
     _exit(0);
   }

@@ -4,8 +4,6 @@
 // does any descendant. So what only the keeper waits for still keeps the leases when `tenure run`
 // has been stopped or killed.
 
-#include <unistd.h>
-
 #include <csignal>
 #include <functional>
 
@@ -27,14 +25,11 @@ class Keeper {
   void detach(int kept);
   // Lets `tenure run` go on. Only the first call counts.
   void report(const Ending& ending);
-  // Whether `tenure run` has been let go, or killed.
-  bool is_alone() const { return report_ == nullptr || getppid() != run_; }
 
  private:
-  Keeper(pid_t run, FileDescriptor messages, Ending& report)
-      : run_(run), messages_(std::move(messages)), report_(&report) {}
+  Keeper(FileDescriptor messages, Ending& report)
+      : messages_(std::move(messages)), report_(&report) {}
 
-  pid_t run_;
   FileDescriptor messages_;
   Ending* report_;  // In memory that both share, or null once it is made.
 };

@@ -24,10 +24,10 @@ bool is_marked(pid_t pid) {
   return wire::has_a_clients_mark(pid) && wire::read_mark(pid) != wire::read_mark(getpid());
 }
 
-// The daemon then takes it for our descendant, even if we are killed. Only root can do this.
-bool give_our_mark(pid_t pid) {
+// The daemon then takes it for our descendant, even if the keeper is killed. Only root can do this.
+void give_our_mark(pid_t pid) {
   rlimit mark{};
-  return getrlimit(RLIMIT_LOCKS, &mark) == 0 && prlimit(pid, RLIMIT_LOCKS, &mark, nullptr) == 0;
+  if (getrlimit(RLIMIT_LOCKS, &mark) == 0) prlimit(pid, RLIMIT_LOCKS, &mark, nullptr);
 }
 
 // As in sh -c "virsh start 'vm'; echo done".
@@ -39,13 +39,11 @@ bool script_names(const std::string& word, const std::string& guest) {
   return false;
 }
 
-// One that runs us from a hook could not answer until we had ended.
-bool may_ask(const std::vector<pid_t>& daemons) {
-  if (daemons.empty()) return false;
-  for (pid_t ancestor = getppid(); ancestor > 1; ancestor = parent_of(ancestor)) {
-    if (std::ranges::count(daemons, ancestor) != 0) return false;
+bool descends_from_any(const std::vector<pid_t>& processes) {
+  for (pid_t pid = getppid(); pid > 1 && !processes.empty(); pid = parent_of(pid)) {
+    if (std::ranges::count(processes, pid) != 0) return true;
   }
-  return true;
+  return false;
 }
 
 // No file shows the first steps of a start, during which libvirtd may not answer.
@@ -61,7 +59,9 @@ bool may_be_active(const std::string& guest) {
 }  // namespace
 
 StartedGuests::StartedGuests(const Job& job)
-    : job_(job), before_(libvirtd_.pid_files()), may_ask_libvirtd_(may_ask(libvirtd_.daemons())) {
+    : job_(job),
+      before_(libvirtd_.pid_files()),
+      is_in_a_hook_(descends_from_any(libvirtd_.daemons())) {
   std::ranges::copy_if(before_, std::back_inserter(paused_before_),
                        [this](const Qemu& qemu) { return is_named(qemu) && is_paused(qemu); });
 }
@@ -102,15 +102,10 @@ std::set<std::string> StartedGuests::yet_to_start() const {
   return names;
 }
 
-bool StartedGuests::may_be_starting() const {
-  return may_ask_libvirtd_ && std::ranges::any_of(yet_to_start(), may_be_active);
-}
+bool StartedGuests::may_ask() const { return !is_in_a_hook_ && !libvirtd_.daemons().empty(); }
 
-std::vector<StartedGuests::Qemu> StartedGuests::claim() const {
-  const Awaited found = awaited();
-  if (!found.named) return {};
-  for (const Qemu& qemu : found.guests) give_our_mark(qemu.pid);
-  return found.guests;
+bool StartedGuests::may_be_starting() const {
+  return may_ask() && std::ranges::any_of(yet_to_start(), may_be_active);
 }
 
 StartedGuests::Awaited StartedGuests::awaited() const {
@@ -125,33 +120,48 @@ StartedGuests::Awaited StartedGuests::awaited() const {
   return {std::move(guests), named};
 }
 
-void StartedGuests::await(Ending& ending) const {
-  Awaited found = awaited();
-  std::vector<Qemu>& guests = found.guests;
-  const bool named = found.named;
-  if (guests.empty()) return;
+std::vector<StartedGuests::Qemu> StartedGuests::claim() const {
+  const Awaited found = awaited();
+  if (!found.named) return {};
+  for (const Qemu& qemu : found.guests) give_our_mark(qemu.pid);
+  return found.guests;
+}
 
-  bool daemon_follows = named;
+void StartedGuests::follow(std::vector<Qemu>& guests) const {
+  std::vector<Qemu> left;
   for (const Qemu& qemu : guests) {
-    if (named && !give_our_mark(qemu.pid)) daemon_follows = false;
+    const std::vector<Qemu> all = qemu.runs() ? std::vector{qemu} : libvirtd_.qemus();
+    if (const auto now = std::ranges::find(all, qemu.guest, &Qemu::guest); now != all.end()) {
+      if (*now != qemu && is_named(qemu)) give_our_mark(now->pid);
+      left.push_back(*now);
+    } else if (may_ask() && may_be_active(qemu.guest)) {
+      left.push_back(qemu);
+    }
+  }
+  guests = std::move(left);
+}
+
+void StartedGuests::announce(const std::vector<Qemu>& guests) {
+  for (const Qemu& qemu : guests) {
     say(fmt::format("waiting for guest {}, which libvirt has started without this run's leases",
                     in_quotes(qemu.guest)));
   }
+}
+
+void StartedGuests::await_unnamed(Ending& ending) const {
+  // The keeper may have been killed, or have yet to look.
+  if (ending.left_running) claim();
+  auto [guests, named] = awaited();
+  if (named || ending.had_named_guests || guests.empty()) return;
+  announce(guests);
   ending.writes = Writes::kAborted;
-  // If only we keep the leases for the command's own guest, no signal makes us stop.
-  const bool may_stop = daemon_follows || !named;
-  while (!guests.empty() && !(may_stop && (ending.left_running || signal_pending()))) {
+  while (!guests.empty() && !ending.left_running && !signal_pending()) {
     std::this_thread::sleep_for(100ms);
-    std::erase_if(
-        guests, [&](const Qemu& qemu) { return !qemu.runs() || (!named && is_marked(qemu.pid)); });
+    follow(guests);
+    std::erase_if(guests, [](const Qemu& qemu) { return is_marked(qemu.pid); });
   }
-  if (guests.empty()) return;
-  if (named) {
-    ending.left_running = true;
-    ending.left_only_mounts = false;
-  } else {
+  if (!guests.empty())
     say(fmt::format("no longer waiting for guest {}, which runs on", in_quotes(guests[0].guest)));
-  }
 }
 
 }  // namespace tenure::cli

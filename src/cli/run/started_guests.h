@@ -22,15 +22,18 @@ class StartedGuests {
   // Make it just before the command starts.
   explicit StartedGuests(const Job& job);
 
-  // These two are for the keeper, as `tenure run` may be killed at any time.
+  // The keeper waits for the named ones with these, as `tenure run` may be killed at any time.
   //
-  // Whether libvirtd may be starting a named one. It goes on with that when virsh is killed.
+  // Whether libvirtd may be starting one. It goes on with that when virsh is killed.
   bool may_be_starting() const;
-  // Has the daemon follow the named ones, if it can, and returns them.
+  // Has the daemon follow them too, if it can, and returns them.
   std::vector<Qemu> claim() const;
+  static void announce(const std::vector<Qemu>& guests);
+  // Takes out those that have ended. A revert to a snapshot only gives one another QEMU.
+  void follow(std::vector<Qemu>& guests) const;
 
-  // Returns once they have ended, or a signal has come.
-  void await(Ending& ending) const;
+  // For `tenure run`. Returns once they have ended, or a signal has come.
+  void await_unnamed(Ending& ending) const;
 
  private:
   struct Awaited {
@@ -39,6 +42,7 @@ class StartedGuests {
   };
 
   Awaited awaited() const;
+  bool may_ask() const;
   std::set<std::string> yet_to_start() const;
   bool is_named(const Qemu& qemu) const;
   bool is_paused(const Qemu& qemu) const;
@@ -48,7 +52,7 @@ class StartedGuests {
   libvirt::Libvirtd libvirtd_;
   std::vector<Qemu> before_;
   std::vector<Qemu> paused_before_;  // Only those that are named.
-  bool may_ask_libvirtd_;
+  bool is_in_a_hook_;                // libvirtd could then not answer until we had ended.
 };
 
 }  // namespace tenure::cli

@@ -125,8 +125,9 @@ class Watch {
     keeper_.detach(lent->get());
     await_descendants(child);
     await_socket(*lent);
-    if (command_.guests != nullptr) await_guests(*command_.guests);
-    if (command_.writes_to_images) await_mounts();
+    const FileSystems left = command_.writes_to_images ? left_mounts() : FileSystems();
+    if (command_.guests != nullptr) await_guests(*command_.guests, !left.empty());
+    if (!left.empty()) await_mounts(left);
     ending_.same_mounts = !command_.mounts.any_writable();
     return ending_;
   }
@@ -148,12 +149,14 @@ class Watch {
     }
   }
 
-  // `tenure run` does not wait, since its caller may be the one to unmount them.
-  void await_mounts() {
+  FileSystems left_mounts() {
     // A leader may well mount things that are not its term's to wait for.
     const bool any = !command_.is_election && (ending_.had_grandchildren || ending_.ran_mount);
-    const FileSystems left = command_.mounts.find(any);
-    if (left.empty()) return;
+    return command_.mounts.find(any);
+  }
+
+  // `tenure run` does not wait, since its caller may be the one to unmount them.
+  void await_mounts(const FileSystems& left) {
     std::vector<std::string> paths;
     for (const auto& entry : left) paths.push_back(device_path_of(entry.first));
     say(
@@ -183,15 +186,18 @@ class Watch {
     while (!has_hung_up(lent)) pause();
   }
 
-  // If `tenure run` is still there, it waits for those that have started.
-  void await_guests(const StartedGuests& guests) {
+  void await_guests(const StartedGuests& guests, bool has_left_mounts) {
     if (ending_.writes == Writes::kAborted && guests.may_be_starting()) {
-      if (!keeper_.is_alone())
-        say("the command has ended; waiting for libvirtd to start its guest");
+      say("the command has ended; waiting for libvirtd to start its guest");
       while (guests.may_be_starting()) pause();
     }
-    const std::vector<StartedGuests::Qemu> named = guests.claim();
-    while (keeper_.is_alone() && std::ranges::any_of(named, &StartedGuests::Qemu::runs)) pause();
+    std::vector<StartedGuests::Qemu> named = guests.claim();
+    if (named.empty()) return;
+    StartedGuests::announce(named);
+    ending_.had_named_guests = true;
+    ending_.writes = Writes::kAborted;
+    if (has_left_mounts) let_run_go();
+    for (; !named.empty(); guests.follow(named)) pause();
   }
 
   void pause() {

@@ -22,6 +22,7 @@ struct Ending {
   bool ran_mount = false;
   bool same_mounts = false;       // No file system has become writable since it began.
   bool left_only_mounts = false;  // And they are not what it was for.
+  bool had_named_guests = false;  // As in StartedGuests.
   Time began{};
   Time ended{};  // With its last process.
 };
