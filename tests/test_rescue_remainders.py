@@ -11,7 +11,7 @@ import time
 import msgpack
 import pytest
 from libvirtd_files import Guard, Libvirtd, LostClient, guest_lease
-from small_cluster import eventually
+from small_cluster import PATIENCE, eventually
 from test_libvirt_library import library_path  # noqa: F401
 from test_lost import lose, lost
 from test_rescues import START, Start
@@ -120,3 +120,25 @@ def test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end(start, libra
     start.succeed()
     eventually(lambda: is_free(start.host))
     assert not lost(start.host)
+
+
+@pytest.mark.parametrize("image", [[], ["--image", "rbd://pool/vm"]], ids=["plain", "image"])
+@pytest.mark.parametrize("other", ["data", "volume"], ids=["before it", "after it"])
+def test_a_taker_that_waits_for_another_lease_keeps_the_rescue(cluster, python, tmp_path, other,
+                                                               image):
+    host = lose(cluster, tmp_path, "vm")
+    rival = host.hold(other, "--wait", "30")
+    rescuer = python(host, """
+        generation = client.rescue(client.lost()[0], wait=30)
+        print("rescued")
+        input()
+        client.settle("vm", generation)
+        print(client.definition("vm").body.decode())
+        """)
+    assert rescuer.stdout.readline()
+    taker = host.start_tenure("run", "vm", other, *image, "--wait", "600", "--",
+                              "sh", "-c", "echo; exec cat")
+    assert "waiting" in taker.stderr.readline()
+    rival.stdin.close()
+    assert taker.stdout.readline()
+    assert rescuer.communicate("\n", 2 * PATIENCE)[0] == "old\n"

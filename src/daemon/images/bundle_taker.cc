@@ -240,8 +240,7 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
   // It keeps nothing while it waits: a part that it kept would show it as the image's holder, and
   // could be what a presenter needs. So it waits for the one part in its way, and tries the rest.
   for (bool has_waited = false;; has_waited = true) {
-    Refused refusal = co_await take_images(call, images);
-    if (!refusal && !call->cancelled) refusal = co_await take_together(call, names, 0s);
+    Refused refusal = co_await try_each(call, images, names);
     if (!refusal || call->cancelled || call->order.wait == 0s ||
         refusal->result.outcome == Ending::kRefused)
       co_return refusal;
@@ -253,6 +252,26 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     refusal = co_await await_part(call, refusal->index);
     if (refusal || call->cancelled) co_return refusal;
   }
+}
+
+bool BundleTaker::is_rescue(const Call& call, size_t place) const {
+  return node_.lost().is_untaken(call.plan.parts[place].request.lease, 0);
+}
+
+// To give a rescue back would end it, so it is taken only once every other part is held.
+Task<BundleTaker::Refused> BundleTaker::try_each(Shared call, std::vector<size_t> images,
+                                                 std::vector<size_t> names) {
+  const auto is_one = [&](size_t place) { return is_rescue(*call, place); };
+  std::vector<size_t> other_images = images;
+  std::vector<size_t> other_names = names;
+  std::erase_if(other_images, is_one);
+  std::erase_if(other_names, is_one);
+  Refused refusal = co_await take_images(call, other_images);
+  if (!refusal && !call->cancelled) refusal = co_await take_together(call, other_names, 0s);
+  if (!refusal && !call->cancelled && other_images != images)
+    refusal = co_await take_images(call, images);
+  if (!refusal && !call->cancelled) refusal = co_await take_together(call, names, 0s);
+  co_return refusal;
 }
 
 // One that comes last is only claimed, until take_together gets to it.
@@ -320,7 +339,8 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
   }
 
   std::vector<size_t> early = places;
-  std::erase_if(early, [&](size_t place) { return call->comes_last(place); });
+  std::erase_if(early,
+                [&](size_t place) { return call->comes_last(place) || is_rescue(*call, place); });
 
   while (!places.empty()) {
     Refused refusal = co_await take_together(call, early, 0s);
@@ -397,10 +417,10 @@ Task<BundleTaker::Refused> BundleTaker::follow_offer(Shared call) {
   }
   if (parts.size() == 1) co_return std::nullopt;
 
-  const bool is_rescue = node_.lost().is_untaken(first.lease, first.presents);
+  const bool presents_rescue = node_.lost().is_untaken(first.lease, first.presents);
   // An offer that has been taken has lost its companions.
   const bool is_own_offer = first.takes_back && node_.offers(first.lease, first.presents);
-  if (!first.shared && !is_own_offer && !is_rescue) {
+  if (!first.shared && !is_own_offer && !presents_rescue) {
     if (Refused refusal = co_await find_companions_offers(call)) co_return refusal;
   }
   bool giver_has_image = is_identity(first.lease) || parts[1].request.presents != 0;

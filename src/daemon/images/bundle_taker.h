@@ -40,6 +40,8 @@ class BundleTaker {
   Task<Refused> agree_on_names(Shared call, std::vector<ImageFinder::Found> images);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
+  bool is_rescue(const Call& call, size_t place) const;
+  Task<Refused> try_each(Shared call, std::vector<size_t> images, std::vector<size_t> names);
   Task<Refused> await_part(Shared call, size_t place);
   Task<Refused> take_images(Shared call, std::vector<size_t> places);
   Task<Refused> take_together(Shared call, std::vector<size_t> places, Duration wait);

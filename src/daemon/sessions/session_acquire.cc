@@ -141,9 +141,12 @@ void Session::acquire_all(wire::Id id, const std::vector<LeaseRequest>& leases,
       grant(id, index, (*taken)[index], devices[index]);
     }
   };
-  const bool has_images = std::ranges::any_of(all, &WantedLease::has_image);
-  acquires_[id].together = {has_images ? take(std::move(all), wait, std::move(done))
-                                       : take_all_plain(std::move(all), wait, std::move(done)),
+  // Their parts must be taken in order: see BundleTaker::take_afresh.
+  const bool has_order = std::ranges::any_of(all, [this](const WantedLease& lease) {
+    return lease.has_image() || host_.lost().is_untaken(lease.request.lease, 0);
+  });
+  acquires_[id].together = {has_order ? take(std::move(all), wait, std::move(done))
+                                      : take_all_plain(std::move(all), wait, std::move(done)),
                             leases.size(), std::move(places)};
   open_leases_ += leases.size();
 }
