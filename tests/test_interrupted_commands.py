@@ -1,8 +1,10 @@
-"""Ctrl-C while `tenure disk gone` or `tenure disk repair` is still waiting."""
+"""Ctrl-C while `tenure disk gone`, `tenure disk repair` or `tenure uncordon` is still waiting."""
 
 import signal
+import time
 
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
+from test_cordons import cordoned
 from test_restart import TokenClient
 
 REPAIR_LEASE = "tenure: disk repair"
@@ -39,6 +41,20 @@ def test_the_disk_is_not_adopted(cluster):
     eventually(lambda: disk(alpha)["state"] == "empty")
     interrupt(alpha, "repair")
     assert '"blank"' in cluster.tenure("dump", cluster.disks[2], "--json").stdout
+
+
+def test_the_cordon_stays(cluster):
+    cluster.format()
+    alpha, _ = cluster.join("alpha", "beta")
+    eventually(lambda: alpha.tenure("cordon", "beta").returncode == 0)
+    other_command = alpha.hold("tenure: cordons", "--wait", "30")
+    command = alpha.start_tenure("uncordon", "beta")
+    time.sleep(WRONG_RELEASE_SHOWS)  # Its request should be waiting by then. A miss passes too.
+    command.kill()
+    command.wait()
+    other_command.communicate(timeout=PATIENCE)
+    eventually(lambda: alpha.tenure("uncordon", "alpha").returncode == 0)
+    assert cordoned(alpha) == {"beta"}
 
 
 def test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed(cluster):

@@ -4,9 +4,10 @@ import signal
 import time
 
 import pytest
-from libvirtd_files import disk, guest_lease
+from libvirtd_files import Guard, Libvirtd, disk, guest_lease
 from sanlock_driver import Guest, resource
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
+from test_libvirt_definitions import Guest as Vm
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
 from test_libvirt_images import filer, key, path  # noqa: F401
@@ -111,6 +112,24 @@ def test_one_that_is_suspended_has_no_definition_though_it_cannot_drain(cluster,
     vm.qemu.tell("")
     vm.qemu.save()
     vm.await_published("first")
+
+
+def test_nor_does_it_get_one_while_the_other_disks_stall(cluster, library_path, library):
+    cluster.format("--timers", "patient")
+    host, _ = cluster.join("alpha", "beta")
+    vm = Vm(Libvirtd(host, library_path))
+    guest = Guest(library, host.socket, vm.qemu.process, [resource("vm")])
+    guest.resume()
+    cluster.stop_disk(0)
+    guest.pause()
+    vm.qemu.save("paused")
+    Guard(host, "suspended", "vm").end()
+    cluster.servers[cluster.disks[1]].send_signal(signal.SIGSTOP)
+    time.sleep(9)  # The publisher gives up a look at the offer after 6 s.
+    cluster.servers[cluster.disks[1]].send_signal(signal.SIGCONT)
+    eventually(lambda: own_lease(vm)["state"] == "held")
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert vm.state() is None
 
 
 class Unlisted(Exception):

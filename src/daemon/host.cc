@@ -207,16 +207,6 @@ const char* Host::state() const {
   return node_.live() ? "joined" : "joining";
 }
 
-Result<> Host::set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
-  if (Result<> checked = check_host_name(host); !checked) return checked;
-  return open_report().map([&] {
-    node_.set_cordon(std::move(host), cordoned, [this, done = std::move(done)](Chore<> result) {
-      --open_reports_;
-      done(std::move(result));
-    });
-  });
-}
-
 Result<> Host::run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done) {
   return open_report().map([&] {
     errand(node_, std::move(wanted), [this, done = std::move(done)](Chore<> result) {

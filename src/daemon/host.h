@@ -160,7 +160,6 @@ class Host {
   Result<> read_events(const wire::AskEvents& question, monitor::Monitor::OnEvents done);
   // As in AsyncClient.
   Result<> record_rescue(const LostLease& guest, bool runs);
-  Result<> set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
   // Such as Node::repair_disk.
   using Errand = std::function<void(Node&, Wanted, std::function<void(Chore<>)>)>;
   Result<> run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done);

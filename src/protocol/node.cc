@@ -138,8 +138,9 @@ class Node::Impl {
   void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done) {
     errands_.spawn(give_up_disk(disk, std::move(wanted), std::move(done)));
   }
-  void set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
-    errands_.spawn(change_cordon(std::move(host), cordoned, std::move(done)));
+  void set_cordon(std::string host, bool cordoned, Wanted wanted,
+                  std::function<void(Chore<>)> done) {
+    errands_.spawn(change_cordon(std::move(host), cordoned, std::move(wanted), std::move(done)));
   }
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
     const auto set = [=, this] { return retimer_->set(ride_out, chronicle_); };
@@ -472,7 +473,8 @@ class Node::Impl {
     co_return result;
   }
 
-  Task<> change_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
+  Task<> change_cordon(std::string host, bool cordoned, Wanted wanted,
+                       std::function<void(Chore<>)> done) {
     const std::string lease(kCordonLease);
     const AcquireResult turn = co_await await_callback<AcquireResult>(
         scheduler_, [&](auto done) { leases_.acquire({lease, kRepairPatience, DiskSet()}, done); });
@@ -480,9 +482,11 @@ class Node::Impl {
       co_return done(setback(Setback::kUnavailable, "the command cannot start: " + turn.reason));
     co_await roster_->read(disks_.layout().table(), From::kMajority);
     co_await cordons_->read_all();
-    Chore<> result = setback(Setback::kRefused, "no host has the name " + in_quotes(host));
-    if (cordons_->has(host) || std::ranges::count(hosts(), host, &HostStatus::name) > 0)
-      result = co_await cordons_->set(host, cordoned, turn.generation);
+    // Any command that is given from now on comes after this one, by the lease.
+    Chore<> result = check_wanted(wanted);
+    if (!cordons_->has(host) && std::ranges::count(hosts(), host, &HostStatus::name) == 0)
+      result = setback(Setback::kRefused, "no host has the name " + in_quotes(host));
+    if (result) result = co_await cordons_->set(host, cordoned, turn.generation);
     leases_.release(lease, ImageWrites::kEnded, [] {});
     if (result && cordoned) chronicle_.record({"cordon", host, "takes no new lease"});
     if (result && !cordoned) chronicle_.record({"uncordon", host, "can take leases again"});
@@ -677,8 +681,9 @@ void Node::agree_on_names(NameSet names, Duration wait,
   impl_->leases().agree_on_names(names, wait, std::move(done));
 }
 
-void Node::set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done) {
-  impl_->set_cordon(std::move(host), cordoned, std::move(done));
+void Node::set_cordon(std::string host, bool cordoned, Wanted wanted,
+                      std::function<void(Chore<>)> done) {
+  impl_->set_cordon(std::move(host), cordoned, std::move(wanted), std::move(done));
 }
 
 void Node::set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {

@@ -183,7 +183,8 @@ class Node {
 
   // A cordoned host refuses each lease that it does not have already. `done` runs once that host
   // has had time to hear.
-  void set_cordon(std::string host, bool cordoned, std::function<void(Chore<>)> done);
+  void set_cordon(std::string host, bool cordoned, Wanted wanted,
+                  std::function<void(Chore<>)> done);
 
  private:
   class Impl;

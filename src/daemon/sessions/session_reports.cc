@@ -111,18 +111,14 @@ void Session::handle(wire::Leave& request) {
   refuse_if_failed(request.id, check_privileged().and_then([&] { return host_.leave(done); }));
 }
 
-void Session::handle(wire::Cordon& request) {
-  if (refuse_if_expired(request.id)) return;
-  const auto done = lifetime_.guard([this, id = request.id](const Chore<>& result) {
-    connection_.send(result ? wire::Done{id} : wire::Done{id, to_error(result.error())});
-  });
-  refuse_if_failed(request.id, check_privileged().and_then([&] {
-    return host_.set_cordon(std::move(request.host), request.cordoned, done);
-  }));
+static Host::Errand errand(auto method, auto... arguments) {
+  return [=](Node& node, auto... rest) { (node.*method)(arguments..., std::move(rest)...); };
 }
 
-static Host::Errand errand(auto method, auto argument) {
-  return [=](Node& node, auto... rest) { (node.*method)(argument, std::move(rest)...); };
+void Session::handle(wire::Cordon& request) {
+  if (const Result<> named = check_host_name(request.host); !named)
+    return refuse_if_failed(request.id, named);
+  run_errand(request.id, errand(&Node::set_cordon, request.host, request.cordoned));
 }
 
 void Session::handle(wire::Fence& request) {

@@ -171,7 +171,7 @@ class Publisher {
       if (guest->has_no_job() && !is_unmarked_) is_unmarked_ = unmark(*guest);
       return std::nullopt;
     }
-    if (cannot_open_offer(*guest)) return std::nullopt;
+    if (may_lack_offer(*guest)) return std::nullopt;
     is_still_tagged_ = !remove_tag_of_rescue();
     Result<std::string> xml =
         output_of({virsh_, "--connect", "qemu:///system", "dumpxml", "--migratable",
@@ -289,8 +289,18 @@ Result<> check_same_images(const GuestStatus& guest, const GuestStatus& lost, bo
 }  // namespace
 
 // An offer opens only after a drain. A guest that its lost array has paused is better restarted.
+static bool is_suspended(const GuestStatus& guest) {
+  return guest.stays_paused() && guest.reason == "user";
+}
+
+bool may_lack_offer(const GuestStatus& guest) {
+  if (!is_suspended(guest)) return false;
+  const std::optional<Status> seen = look_up(guest_lease(guest), default_socket_path());
+  return !seen || std::ranges::none_of(seen->leases, &Status::Lease::offered);
+}
+
 bool cannot_open_offer(const GuestStatus& guest) {
-  if (!guest.stays_paused() || guest.reason != "user") return false;
+  if (!is_suspended(guest)) return false;
   const std::optional<Status> seen = look_up(guest_lease(guest), default_socket_path());
   return seen && std::ranges::any_of(seen->leases, [&](const Status::Lease& own) {
            return own.holder && own.holder->host_id == seen->host_id && !own.offered;

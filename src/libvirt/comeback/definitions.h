@@ -16,6 +16,8 @@ inline constexpr std::string_view kCannotComeBack = "will not be restarted if th
 
 // Whether somebody has suspended the guest, and its offer has yet to open.
 bool cannot_open_offer(const GuestStatus& guest);
+// The same, but also true if the daemon cannot tell.
+bool may_lack_offer(const GuestStatus& guest);
 
 // A running guest keeps its leases and its definition when the lock manager is turned off.
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);

@@ -69,7 +69,7 @@ Result<> guard_suspend(const std::string& guest) {
   const Libvirtd libvirtd;
   const auto is_listed = [&] {
     const std::optional<GuestStatus> now = libvirtd.status(guest);
-    return now && may_have_definition(libvirtd, guest) && cannot_open_offer(*now);
+    return now && may_have_definition(libvirtd, guest) && may_lack_offer(*now);
   };
   const Time deadline = host_now() + kTimeToOpenOffer;
   bool listed = is_listed();

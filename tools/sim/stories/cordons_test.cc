@@ -15,7 +15,8 @@ class Cordoned : public Stage {
   void cordon() {
     Daemon& daemon = world.boot(kRival)->daemon();
     const std::string name = view(kRival, {"base"}).leases.at(0).readers.at(0).host_name;
-    daemon.process().run([&] { daemon.node().set_cordon(name, true, [](const auto&) {}); });
+    daemon.process().run(
+        [&] { daemon.node().set_cordon(name, true, [] { return true; }, [](const auto&) {}); });
     wait(5s);
   }
 };

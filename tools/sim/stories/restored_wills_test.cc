@@ -202,7 +202,8 @@ TEST(RestoredWills, SoAreCordonsAndEvents) {
   const Cluster shape = cluster.node(kRival).vitals().cluster.value();
   const std::string name = cluster.view(kRival).hosts.at(0).name;
   Daemon& daemon = cluster.world.boot(kRival)->daemon();
-  daemon.process().run([&] { daemon.node().set_cordon(name, true, [](const auto&) {}); });
+  daemon.process().run(
+      [&] { daemon.node().set_cordon(name, true, [] { return true; }, [](const auto&) {}); });
   cluster.restore();
   // Simulated hosts keep no events.
   Storage with_events = cluster.contents(kC);
