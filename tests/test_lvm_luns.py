@@ -56,6 +56,26 @@ def test_a_lun_that_leaves_the_group_is_freed(machines):
     assert wholes(alpha)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_but_not_while_an_active_volume_lies_on_it(machines, restarts):
+    """`vgcfgrestore` and `vgreduce --force` take no volume's lock, and change no host's devices."""
+    alpha, beta = machines
+    show_luns(alpha)
+    lun = lease_of_the_new_lun(alpha)
+    set_luns(alpha, "pv1", "pv2")
+    alpha.activate("ex")
+    for name in "sdb", "sdc":
+        alpha.link(f"sys/block/dm-7/slaves/{name}", f"sys/class/block/{name}")
+    set_luns(alpha, "pv1")
+    if restarts:
+        alpha.restart()
+        assert alpha.start() == alpha.adopt(LV, "ex") == 0
+    assert alpha.lock("VGLK", "ex") == alpha.unlock("VGLK") == 0
+    assert not beta.host.gets(lun, wait=12)
+    (alpha.root / "sys/block/dm-7/slaves/sdc").unlink()
+    assert beta.host.gets(lun, wait=PATIENCE)
+
+
 def take_a_lun_out(machine):
     show_luns(machine)
     set_luns(machine, "pv1", "pv2")

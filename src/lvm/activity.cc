@@ -108,6 +108,19 @@ std::vector<std::string> ActiveVolumes::devices_of(std::string uuid) const {
   return devices;
 }
 
+std::set<fs::path> ActiveVolumes::devices_below() const {
+  std::set<fs::path> below;
+  for (const auto& [uuid, folders] : folders_) {
+    for (const fs::path folder : folders) {
+      for (const fs::path& link : entries_of(folder / "slaves")) {
+        std::error_code gone;
+        if (fs::path device = canonical(link, gone); !gone) below.insert(std::move(device));
+      }
+    }
+  }
+  return below;
+}
+
 void Commands::add_running() {
   const std::vector<fs::path> processes = entries_of(system_root() / "proc");
   are_unknown_ = processes.empty();

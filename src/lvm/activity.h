@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class ActiveVolumes {
 
   // As in "/dev/mapper/vg-lv". A thin pool has several.
   std::vector<std::string> devices_of(std::string uuid) const;
+  // The folders in sysfs of the devices that any of them is built on.
+  std::set<std::filesystem::path> devices_below() const;
 
  private:
   std::map<std::string, std::vector<std::string>> folders_;  // In sysfs, by UUID with no dashes.

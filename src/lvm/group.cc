@@ -195,6 +195,19 @@ Expected<> Group::share_luns(const Held& held) {
   return step;
 }
 
+// `vgcfgrestore` and `vgreduce --force` can take a LUN out while a volume here still writes to it.
+void Group::free_departed_luns(const Held& held) {
+  std::vector<std::string> departed;
+  std::ranges::copy_if(storage_.departed, std::back_inserter(departed),
+                       [&](const std::string& lease) { return held.contains(lease); });
+  if (departed.empty()) return;
+  const std::optional<ActiveVolumes> active = ActiveVolumes::now(name_, uuid_);
+  if (!active) return;
+  const std::set<std::string> in_use = leases_of_devices(active->devices_below());
+  std::erase_if(departed, [&](const std::string& lease) { return in_use.contains(lease); });
+  if (!departed.empty()) (void)account_.release(departed);
+}
+
 // Any host may have added a LUN since this one's volumes were locked. They come to use it only by a
 // command on this host, which locks the metadata first.
 Expected<> Group::follow_growth(Mode metadata) {
@@ -202,10 +215,7 @@ Expected<> Group::follow_growth(Mode metadata) {
   if (!held || (volumes_in(name_, *held).empty() && added_.empty()))
     return held.map([](const Held&) {});
   read_storage();
-  std::vector<std::string> departed;
-  std::ranges::copy_if(storage_.departed, std::back_inserter(departed),
-                       [&](const std::string& lease) { return held->contains(lease); });
-  if (!departed.empty()) (void)account_.release(departed);
+  free_departed_luns(*held);
   return share_luns(*held).and_then(
       [&] { return metadata == Mode::kExclusive ? widen_volumes(*held) : Expected<>(); });
 }

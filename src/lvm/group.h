@@ -63,6 +63,7 @@ class Group {
   Expected<> widen_volumes(const Held& held);
   Expected<> check_nobody_has(const std::string& mark) const;
   Expected<> share_luns(const Held& held);
+  void free_departed_luns(const Held& held);
   Expected<> follow_growth(Mode metadata);
   bool has_volumes() const;
   bool have_others_followed(const std::set<std::string>& luns, const std::set<std::string>& added,

@@ -203,7 +203,23 @@ bool add_unseen_and_departed(PhysicalVolumes& found, bool is_no_copy) {
   return has_unseen;
 }
 
+std::vector<std::string> shares_for(Storage storage) {
+  if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
+  return shares_beside(storage, ImageUse::kWritesAlone);
+}
+
 }  // namespace
+
+std::set<std::string> leases_of_devices(const std::set<fs::path>& folders) {
+  const Config config = libvirt::Libvirtd().tenure_settings().value_or(Config());
+  const NamedDrives named = named_drives(config.image_disks.names, system_root());
+  std::set<std::string> leases;
+  for (const fs::path& device : folders) {
+    for (const std::string& lease : shares_for(storage_of_device(device, named)))
+      leases.insert(lease);
+  }
+  return leases;
+}
 
 // A volume's is "LVM-", its group's, and its own.
 std::string uuid_of_group(const std::string& lock_volume) {
@@ -243,8 +259,7 @@ PhysicalVolumes PhysicalVolumes::of(const std::string& group, const std::string&
   for (const auto& [uuid, folders] : found.devices) {
     for (const fs::path& device : folders) {
       Storage storage = storage_of_device(device, named);
-      if (!storage.identity.empty()) storage.wholes.insert(storage.identity);
-      for (const std::string& lease : shares_beside(storage, ImageUse::kWritesAlone))
+      for (const std::string& lease : shares_for(storage))
         found.leases_by_uuid[uuid].insert(*found.leases.insert(lease).first);
       shows_each_array &= !storage.arrays.empty();
       std::ranges::move(storage.arrays, std::back_inserter(arrays));

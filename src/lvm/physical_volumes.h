@@ -40,6 +40,9 @@ struct PhysicalVolumes {
   std::optional<LunList> list;     // Unset if it could not be read.
 };
 
+// What a host shares to guard the devices that have those folders in sysfs.
+std::set<std::string> leases_of_devices(const std::set<std::filesystem::path>& folders);
+
 // With no dashes. Empty if sysfs does not show it.
 std::string uuid_of_group(const std::string& lock_volume);
 
