@@ -19,4 +19,4 @@ Both are on it, and the test compares what is in memory with what the programs l
 
 ## Cost
 
-Up to 0.5 MiB for each daemon: see [R372](R372.md).
+About 0.5 MiB for each daemon: see [R372](R372.md).
