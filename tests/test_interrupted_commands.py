@@ -1,10 +1,13 @@
-"""Ctrl-C while `tenure disk gone`, `tenure disk repair` or `tenure uncordon` is still waiting."""
+"""Ctrl-C while an operator's command, such as `tenure disk gone`, is still waiting."""
 
+import contextlib
 import signal
 import time
 
+from libvirtd_files import LostClient
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_cordons import cordoned
+from test_lost import lose, lost
 from test_restart import TokenClient
 
 REPAIR_LEASE = "tenure: disk repair"
@@ -55,6 +58,23 @@ def test_the_cordon_stays(cluster):
     other_command.communicate(timeout=PATIENCE)
     eventually(lambda: alpha.tenure("uncordon", "alpha").returncode == 0)
     assert cordoned(alpha) == {"beta"}
+
+
+def test_the_lost_lease_is_not_forgotten(cluster, tmp_path):
+    host, forget = lose(cluster, tmp_path, "vm"), 11
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGSTOP)
+    with contextlib.closing(LostClient(host.socket)) as client:
+        client.send("lost", 2, forget, "vm", 0, [[], [], False, False], [["", "", 0, 0, []], b""],
+                    [], 0)
+        client.ask_about(client.LIST_RESCUES)
+    for _ in range(3):  # The daemon has seen the first client go by the last answer.
+        with contextlib.closing(LostClient(host.socket)) as client:
+            client.ask_about(client.LIST_RESCUES)
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGCONT)
+    time.sleep(WRONG_RELEASE_SHOWS)
+    assert eventually(lambda: lost(host))["vm"]["definition"] == "ready"
 
 
 def test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed(cluster):

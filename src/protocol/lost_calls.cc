@@ -164,16 +164,18 @@ void LostCalls::give_back(std::string lease, Generation generation, Done<> done)
 }
 
 // A grant takes a lease off the list, and one that writes to no image waits for no drain.
-void LostCalls::forget(std::string lease, Done<> done) {
+uint64_t LostCalls::forget(std::string lease, Done<> done) {
   const auto release = [=, this](AcquireResult result) {
     if (result.outcome != AcquireResult::Outcome::kGranted)
       return done(tl::make_unexpected(std::move(result)));
     leases_.release(lease, ImageWrites::kEnded, [done] { done({}); });
   };
-  leases_.acquire(
+  return leases_.acquire(
       {.lease = lease, .image_disks = DiskSet(), .if_lost = kAnyGeneration, .is_admitted = true},
       release);
 }
+
+void LostCalls::stop_forgetting(uint64_t request) { leases_.cancel(request); }
 
 void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> done) {
   if (leases_.lost() == nullptr) done = [done = std::move(done)](const Answered<>&) { done({}); };

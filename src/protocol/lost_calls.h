@@ -51,7 +51,9 @@ class LostCalls {
                     Done<> done);
   void note_pages(std::string lease, Generation generation, bool are_ordinary, Done<> done);
   void give_back(std::string lease, Generation generation, Done<> done);
-  void forget(std::string lease, Done<> done);
+  // The second takes what the first has returned. It has no effect once the lease is forgotten.
+  uint64_t forget(std::string lease, Done<> done);
+  void stop_forgetting(uint64_t request);
   // For tentative grants. Their holder may hear of them only once this has succeeded.
   void confirm(std::vector<std::string> leases, Time wait_ends, Done<> done);
 

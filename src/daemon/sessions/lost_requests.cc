@@ -99,7 +99,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       calls.give_back(lease, generation, confirm(id));
       return {};
     case Action::kForget:
-      calls.forget(lease, confirm(id));
+      forget(lease, confirm(id));
       return {};
   }
   return failure("tenured does not know that request");
@@ -155,6 +155,19 @@ Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {
         asked.power_cuts = request.power_cuts;
         rescues_[request.id] = host_.acquire(std::move(asked), decided);
       });
+}
+
+void LostRequests::forget(std::string lease, LostCalls::Done<> done) {
+  const auto place = forgets_.emplace(forgets_.end());
+  const auto ended = [this, place, done = std::move(done)](Answered<> answer) {
+    forgets_.erase(place);
+    done(std::move(answer));
+  };
+  *place = host_.lost().forget(std::move(lease), lifetime_.guard(ended));
+}
+
+void LostRequests::stop_forgetting() {
+  for (const uint64_t request : forgets_) host_.lost().stop_forgetting(request);
 }
 
 void LostRequests::end(wire::Id id, const Error& error) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 
 #include "daemon/holders/peer.h"
@@ -24,6 +25,10 @@ class LostRequests {
   void once_relisted(std::vector<std::string> leases, std::function<void()> done);
   // The client's command has ended, and may have been a rescued guest.
   void note_run(const std::string& lease, const wire::Flush& flush);
+  // As in LostCalls.
+  void forget(std::string lease, LostCalls::Done<> done);
+  // For a client that has gone. Its leases stay listed, unless they have left the list already.
+  void stop_forgetting();
   // No effect unless it is a watch that is open, or a rescue that no process has taken.
   void end(wire::Id id, const Error& error);
   // Call it before this is destroyed.
@@ -44,6 +49,7 @@ class LostRequests {
   std::function<void(const wire::Reply&)> send_;
   std::map<wire::Id, Task<>> watches_;
   std::map<wire::Id, Node::RequestId> rescues_;  // Those that are undecided.
+  std::list<uint64_t> forgets_;
   uint64_t client_ = 0;
   bool attends_ = false;
   Tasks tasks_;

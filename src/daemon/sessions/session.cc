@@ -109,6 +109,7 @@ void Session::on_ended(const std::string& fault) {
   end_all_undecided(cancelled_error());
   watches_.end_all(cancelled_error());
   lost_.end_all(cancelled_error());
+  lost_.stop_forgetting();
   for (const auto& [lease, offer] : std::exchange(offered_, {})) {
     bundles_.close_offer(lease, offer.generation, with_places(lease, [] {}));
     note_offer(lease);

@@ -38,8 +38,9 @@ Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
 
 // It is refused only if neither is lost.
 void Session::forget_with_image(wire::Id id, const std::string& name, const std::string& image) {
-  host_.lost().forget(image, lifetime_.guard([this, id, name](const Answered<>& first) {
-    host_.lost().forget(name, lifetime_.guard([this, id, first](const Answered<>& second) {
+  lost_.forget(image, lifetime_.guard([this, id, name](const Answered<>& first) {
+    if (ended_) return;
+    lost_.forget(name, lifetime_.guard([this, id, first](const Answered<>& second) {
       const auto is_not_lost = [](const Answered<>& answer) {
         return !answer && answer.error().outcome == AcquireResult::Outcome::kOutdated;
       };
