@@ -17,6 +17,7 @@ from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
 from test_libvirt_images import filer, key, path  # noqa: F401
 from test_libvirt_library import library, library_path  # noqa: F401
+from test_libvirt_overwrites import pool
 from test_libvirt_writes import begin_revert, snapshot
 from test_lost import lost
 from test_restart import crash_and_resume, kill_daemon, resume
@@ -123,6 +124,24 @@ def test_nor_a_command_that_wipes_its_volume(hosts, filer, path, runs):
         begin_revert(hosts[0], disk(path))
     assert Guard(hosts[0], "volume", str(path)).refusal
     filer.start("vm", disk(path), key("vm"))
+
+
+def test_nor_one_that_adds_a_partition_to_it(hosts, filer, path):
+    end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
+    assert Guard(hosts[0], "pool", "add", xml=pool("disk", path)).refusal
+    filer.start("vm", disk(path), key("vm"))
+
+
+class Overwritten(Exception):
+    """The bug itself, and no failure of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=Overwritten, reason="R472")
+def test_nor_one_that_writes_a_file_over_it(hosts, filer, path):
+    path.write_text("data")
+    end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
+    if Guard(hosts[0], "open", str(path)).refusal is None:
+        raise Overwritten
 
 
 def test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon(hosts, filer, path):

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert`, `test_nor_does_another_guest`, `test_nor_a_command_that_wipes_its_volume` in `tests/test_libvirt_reservations.py`; `ReservedGrants.PassOnlyToTheInvited` in `tools/sim/stories/reserved_grants_test.cc`
+- **Test:** `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert`, `test_nor_does_another_guest`, `test_nor_a_command_that_wipes_its_volume`, `test_nor_one_that_adds_a_partition_to_it` in `tests/test_libvirt_reservations.py`; `ReservedGrants.PassOnlyToTheInvited` in `tools/sim/stories/reserved_grants_test.cc`
 - **Found by:** a tester of guests, who wrote none of the code
 
 ## How it showed
@@ -19,4 +19,4 @@ A grant that is kept for a revert passes only to an invited request. The daemon 
 
 ## Cost
 
-One more field in a request for a process.
+One more field in a request for a process. It leaves [R472](R472.md).

@@ -104,6 +104,8 @@ Result<> check_not_lost_or_rescued(const GuestStatus& guest) {
   });
 }
 
+Proxy self_for_a_command() { return Proxy(getpid()).for_guest("no guest"); }
+
 Result<> hold_as(const Proxy& self, const std::vector<LeaseRequest>& leases) {
   const auto take = [&] { return hold_through_gates(leases, self, kWaitForStart); };
   return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
@@ -164,7 +166,7 @@ Result<> hold_for_rewrite(const std::vector<std::string>& images,
 }
 
 Result<> hold_for_command(const std::vector<std::string>& images) {
-  return hold_images(Proxy(getpid()).for_guest("no guest"), images, {});
+  return hold_images(self_for_a_command(), images, {});
 }
 
 Result<> check_not_in_use(const std::vector<std::string>& paths) {
@@ -201,7 +203,7 @@ Result<> hold_for_new_part(const std::vector<std::string>& devices) {
       whole.name = mark_of_parts(whole.name);
       if (is_mark(whole.name)) leases.push_back(std::move(whole));
     }
-    return hold_here(leases);
+    return hold_as(self_for_a_command(), leases);
   });
 }
 
