@@ -177,7 +177,7 @@ constexpr size_t kOptionalFields<LeaseRequest> = 7;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
-constexpr size_t kOptionalFields<ForProcess> = 4;
+constexpr size_t kOptionalFields<ForProcess> = 5;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
