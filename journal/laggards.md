@@ -27,6 +27,7 @@ only until 1.5 s after its first unanswered request, when it no longer counts as
   the headers name their LUNs. By then the survey has found it renewing elsewhere.
 - That wait first depended on which disks the marks named. The host's own survey then changed those, and ended the wait while its peers still had leave.
 - **A late host's last word was believed,** so that a death would not slow the fleet. But a frozen host can lose a disk, wake, and be granted before it says so: [Y3](bugs/Y3.md).
+- **A host's own timing said which disks it had lost, and whether one was far.** A freeze spoils both: [R951](bugs/R951.md), [R270](bugs/R270.md).
 
 ## Costs
 

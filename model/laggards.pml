@@ -1,8 +1,9 @@
 /* Passing over a disk that answers, in ticks of one renewal: trust/laggards.cc.
  *
  * Any host may lose or find any one disk, or come to find one slow. Each pulse names the disks that
- * its host may skip. A survey reads the pulses, and its post may land at any later time, over newer
- * ones. The marks keep an age for each disk, and an age of LASTS is no mark.
+ * its host may skip. It names a lost one for sure, as that has not acknowledged the pulse before.
+ * A survey reads the pulses, and its post may land at any later time, over newer ones. The marks
+ * keep an age for each disk, and an age of LASTS is no mark.
  *
  * A host that passes over a disk must share two with its peer, unless that peer has only just lost
  * a disk, or found one slow. A peer that joins without a disk has no such excuse.

@@ -8,7 +8,7 @@
 namespace tenure {
 namespace {
 
-// A pulse tells of a lost disk within 2 s. With this, that is less than the 6 s of promise S15.
+// A survey learns of any disk that was lost over 3 s before. With this, that is promise S15's 6 s.
 constexpr Duration kLeaveLasts = 3s;
 constexpr Duration kSurveyEvery = 1500ms;
 // A silent disk is noticed within 1.2 s, and must be passed over within 2 s.
@@ -63,8 +63,9 @@ DiskSet quick_to_survey(const Disks& disks) {
   return disks.usable() & ~disks.laggards() & ~queued & ~slow;
 }
 
-// The disks that the host's last two pulses say it skips. There is no telling if the last is late,
-// or ends a gap: a host that was frozen or cut off may have lost any disk, and not know it yet.
+// The disks that the host's last two pulses say it skips, and those that had not acknowledged the
+// older one, which it may take for slow. There is no telling if either pulse is late: a host that
+// was frozen or cut off may have lost any disk, and not know it yet.
 std::optional<DiskSet> word_of(const Disks& disks, const Reading& reading, HostId id,
                                Generation date) {
   DiskSet skips;
@@ -76,9 +77,12 @@ std::optional<DiskSet> word_of(const Disks& disks, const Reading& reading, HostI
     skips |= pulse.skips;
     if (pulse.clock > last.clock) last = pulse;
   }
-  const bool is_late = last.clock + lateness(disks.timers()).count() < date ||
-                       last.interval > disks.timers().renew + kMayBeLost;
+  const Duration gap = std::max(last.interval - disks.timers().renew, 0us);
+  const bool is_late =
+      gap > kMayBeLost || last.clock + (lateness(disks.timers()) - gap).count() < date;
   if (is_late && disks.scheduler().defends("a-late-host-ends-leave")) return std::nullopt;
+  if (disks.scheduler().defends("an-unanswered-pulse-ends-leave"))
+    skips |= disks.all() & ~last.had_the_last;
   return skips;
 }
 
@@ -112,11 +116,17 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
       disks.size() > 1 && scheduler.defends("no-wwid-outlasts-any-leave"))
     return true;
   // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
-  const Generation surveyed = std::ranges::max(roster.board().marks().skipped);
-  const bool may_have_leave =
-      has_reconnected || surveyed + disks.timers().fence.count() >= roster.clock().at(now);
+  const DiskSet dated = disks.where([&](size_t d) {
+    return roster.board().marks().skipped[d] + disks.timers().fence.count() >=
+           roster.clock().at(now);
+  });
   const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any() &&
                               scheduler.defends("joiner-outlasts-leave");
+  // Its own timing is no guide to what peers pass over: a short freeze makes every disk look far.
+  if (is_unannounced && (dated & ~disks_lost(disks)).any() &&
+      scheduler.defends("joiner-believes-the-marks"))
+    return true;
+  const bool may_have_leave = has_reconnected || dated.any();
   return may_have_leave && (is_unannounced || may_be_on_snapshots) && has_a_far_disk(disks);
 }
 

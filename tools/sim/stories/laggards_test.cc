@@ -141,12 +141,37 @@ TEST_P(FarArray, IsReadOnceAPeerHasLostAnotherWhileFrozen) {
   expect_a_rollback_to_be_caught();
 }
 
+// R951. B's answer waits through the freeze, so B seems to be a slow disk and not a lost one.
+TEST_P(FarArray, IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow) {
+  stage.wait_for_renewal(kHolder);
+  stage.wait(900ms);
+  stage.upon(kHolder, {Moment::kReadServed, 1}, [] {});
+  stage.upon(kHolder, {Moment::kWriteLanded, 2}, [this] {
+    stage.hide(kHolder, {kB});
+    stage.freeze(kHolder, Part::kDaemon, 3s);
+  });
+  stage.wait(6s);
+  expect_a_rollback_to_be_caught();
+}
+
 TEST_P(FarArray, IsReadBeforeAJoinerThatLacksAnotherIsGranted) {
   stage.kill_host(kHolder);
   stage.wait(1min);
   stage.hide(kHolder, {kB});
   stage.world.start(kHolder);
   ASSERT_TRUE(stage.joins(kHolder));
+  expect_a_rollback_to_be_caught();
+}
+
+// R270.
+TEST_P(FarArray, IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar) {
+  stage.kill_host(kHolder);
+  stage.wait(1min);
+  stage.hide(kHolder, {kB});
+  stage.world.start(kHolder);
+  ASSERT_TRUE(stage.joins(kHolder));
+  stage.upon(kHolder, {Moment::kWriteSent, 1},
+             [this] { stage.freeze(kHolder, Part::kDaemon, 200ms); });
   expect_a_rollback_to_be_caught();
 }
 
