@@ -19,7 +19,7 @@ A survey believed that pulse, and the rival still had leave to pass over C 6.1 s
 A survey no longer relies on a host's estimate. It also counts as skipped each disk that had not acknowledged the pulse before the last, which pulses have said since 0.4.0.
 That earlier pulse must be under 3 s old, where two short freezes could make it 3.5 s. So any leave ends within 6 s of a loss.
 
-The search for the same mistake found [R270](R270.md). The model already took a pulse's word on lost disks to be exact.
+The search for the same mistake found [R270](R270.md) and [R271](R271.md). The model already took a pulse's word on lost disks to be exact.
 
 ## Cost
 

@@ -1,9 +1,12 @@
 #include "base/scheduler.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tenure {
 namespace {
+
+constexpr Duration kOverslept = 1s;
 
 Task<> run_and_count(Task<> task, size_t& left, Signal& ended) {
   co_await task;
@@ -43,6 +46,8 @@ void Scheduler::run() {
   running_ = true;
   // One reading of the clock bounds the turn, so a busy queue cannot starve the host's I/O.
   const Time start = now();
+  woke(start);
+  due_ = start;
   while (next_due() <= start) {
     Wait& wait = ready_.empty() ? *timers_.begin()->second : *ready_.front();
     wait.unlink();
@@ -50,7 +55,13 @@ void Scheduler::run() {
   }
   running_ = false;
   wake_ = kNever;
+  due_ = std::max(due_, next_due());
   request_wake(next_due());
+}
+
+Time Scheduler::woke(Time now) {
+  if (now - kOverslept > due_ && defends("a-freeze-is-noticed")) woke_ = due_ = now;
+  return woke_;
 }
 
 Time Scheduler::next_due() const {

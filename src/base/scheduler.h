@@ -59,6 +59,9 @@ class Scheduler {
   void run();
 
   Time now() { return env_.now(); }
+  // When this process last came back from a freeze: it then ran over a second after it was due to.
+  // The answer may be `now`, as a callback can come before the timers that are late.
+  Time woke(Time now);
   WallTime wall_time() { return env_.wall_time(); }
   uint64_t random() { return env_.random(); }
   Duration random_up_to(Duration most) {
@@ -94,6 +97,8 @@ class Scheduler {
   Wait::List ready_;
   Wait::Timers timers_;
   Time wake_ = kNever;
+  Time due_ = kNever;  // A process that runs begins a turn by then.
+  Time woke_ = kLongAgo;
   bool running_ = false;
 };
 

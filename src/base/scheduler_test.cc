@@ -35,6 +35,18 @@ class SchedulerTest : public testing::Test {
   Tasks tasks;
 };
 
+TEST_F(SchedulerTest, AFreezeIsNoticedBeforeTheLateTimersRunAndASleepIsNone) {
+  tasks.spawn(note_after(10s, 1));
+  tasks.spawn(note_after(20s, 2));
+  env.run_for(19s);
+  EXPECT_EQ(scheduler.woke(env.now()), kLongAgo);
+  env.freeze_for(3s);
+  const Time woke = env.now();
+  EXPECT_EQ(scheduler.woke(env.now()), woke);
+  env.run_for(1min);
+  EXPECT_EQ(scheduler.woke(env.now()), woke);
+}
+
 TEST_F(SchedulerTest, ATaskIsFreedAsItEnds) {
   const auto keep = [](Scheduler& scheduler, Duration time, std::shared_ptr<int>) -> Task<> {
     co_await scheduler.sleep(time);

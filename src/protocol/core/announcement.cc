@@ -46,9 +46,9 @@ Task<RollCall> Announcement::gather() {
   do {
     co_await disks_.changed().until(has_majority);
     if (!scheduler_.defends("claim-goes-to-every-disk")) break;
-    const Time too_late = scheduler_.now() + Link::kLongestLag;
+    const Time since = scheduler_.now();
     co_await mirror.await_the_rest(claims_);
-    co_await disks_.changed().until(has_the_rest, too_late);
+    co_await disks_.await_the_rest(has_the_rest, since);
   } while (!has_majority());
   gathered_ = holders();
   for (const size_t place : places_in(gathered_)) {

@@ -177,8 +177,8 @@ Task<> Announcer::announce_everything() {
   for (size_t place = 0; place < disks_.size(); ++place) sweeps.spawn(keep_swept(place));
   for (;;) {
     co_await disks_.changed().until([&] { return disks_.is_majority(swept()); });
-    co_await disks_.changed().until([&] { return (disks_.keeping_up() & ~swept()).none(); },
-                                    scheduler_.now() + Link::kLongestLag);
+    co_await disks_.await_the_rest([&] { return (disks_.keeping_up() & ~swept()).none(); },
+                                   scheduler_.now());
     const RollCall call(disks_, swept(), sessions);
     if (co_await call.hear_majority(scheduler_.now() + disks_.timers().refresh())) break;
   }

@@ -26,11 +26,15 @@ constexpr Duration kLongestSilence = 4s;
 constexpr Duration kLeastGiveUp = 30s;
 constexpr Duration kHungWrite = 5s;
 constexpr Duration kTestWritesEvery = 20s;
-constexpr Duration kOverslept = 1s;
 constexpr Duration kTimePulsesAfter = 4500ms;
 constexpr int kFlappingBouts = 3;
 
 bool is_probe(Range range) { return Layout::scratch().contains(range.first); }
+
+// An answer that has waited through a freeze of this host says nothing of the disk's pace.
+bool is_timed(Scheduler& scheduler, Time sent, Time now) {
+  return sent >= scheduler.woke(now) || !scheduler.defends("a-freeze-times-no-disk");
+}
 
 Task<> run_after(Task<bool> wait, std::function<void()> action) {
   co_await wait;
@@ -117,13 +121,13 @@ Duration Channel::delay() const {
 Duration Channel::longest_wait() const {
   if (in_flight_.empty()) return 0us;
   const Time sent = std::min(write_given_up_, in_flight_.begin()->second.sent);
-  return scheduler_.now() - std::max(woke_, sent);
+  return awake_since(sent);
 }
 
 Duration Channel::silence() const {
   if (in_flight_.empty()) return 0us;
   const Time sent = std::min(given_up_, in_flight_.begin()->second.sent);
-  return scheduler_.now() - std::max({last_answer_, woke_, sent});
+  return awake_since(std::max(last_answer_, sent));
 }
 
 void Channel::note_disconnection() {
@@ -151,7 +155,7 @@ std::optional<Fault> Channel::present_fault() const {
 std::optional<Fault> Channel::hung_writes() const {
   for (const auto& [number, request] : in_flight_) {
     if (!request.write) continue;
-    const Duration hung = scheduler_.now() - std::max({request.sent, woke_, last_write_answer_});
+    const Duration hung = awake_since(std::max(request.sent, last_write_answer_));
     if (hung < kHungWrite) break;
     return Fault{fmt::format("no write has been answered for {:.0f} s", to_seconds(hung)), true};
   }
@@ -187,7 +191,8 @@ void Channel::end(uint64_t number, const std::string* error) {
   const Duration took = now - request.sent;
   (request.write ? traffic_.writes : traffic_.reads)
       .add(request.range.count, took, error != nullptr);
-  if ((error == nullptr || now > request.overdue) && shows_the_delay(request))
+  if ((error == nullptr || now > request.overdue) && is_timed(scheduler_, request.sent, now) &&
+      shows_the_delay(request))
     queue_.note_delay(request.range.count, took);
   const auto make_room = [this, lane = request.lane, sectors = request.range.count] {
     queue_.ended(lane, IoQueue::cost_of(sectors));
@@ -222,7 +227,8 @@ void Channel::note_success(uint64_t number, const Request& request) {
   // A stall is not the disk's pace, and must not make this host slow to notice the next loss. So
   // the estimate falls at once, and rises only by steps of a round trip.
   const Duration took = last_answer_ - request.sent;
-  if (IoQueue::cost_of(request.range.count) == IoQueue::cost_of(1))
+  if (IoQueue::cost_of(request.range.count) == IoQueue::cost_of(1) &&
+      is_timed(scheduler_, request.sent, last_answer_))
     latency_ = std::min({latency_ == 0us ? took : (latency_ + took) / 2, 4 * took,
                          2 * request.latency_then + kPatience});
   gate_.set_latency(latency_);
@@ -269,17 +275,17 @@ Task<> Channel::keep_finding_losses() {
     next_look_ = first != in_flight_.end() ? first->second.overdue : kNever;
     if (next_look_ > scheduler_.now()) {
       co_await activity_.wait(next_look_);
-      note_waking(next_look_);
     } else {
       co_await await_proof_of_loss(first->first);
     }
   }
 }
 
-// The time for which this host was frozen is not held against the disk. A verdict on waking would
-// otherwise not wait for it.
-void Channel::note_waking(Time deadline) {
-  if (scheduler_.now() - kOverslept > deadline) woke_ = scheduler_.now();
+// The time for which this host was frozen is not held against the disk. A ballot or a verdict on
+// waking would otherwise not wait for it.
+Duration Channel::awake_since(Time time) const {
+  const Time now = scheduler_.now();
+  return now - std::max(time, scheduler_.woke(now));
 }
 
 // Slowness alone proves nothing, and aborting a slow write would only add a drain check to it.
@@ -290,22 +296,21 @@ Task<> Channel::await_proof_of_loss(uint64_t number) {
   const bool slow = (latency_ > 0us ? latency_ : queue_.delay()) > kPatience;
   Backoff silence(scheduler_, slow ? kLongestSilence : kFirstSilence,
                   slow ? 2 * kLongestSilence : kLongestSilence);
-  const auto end = [&] { return std::max(request.overdue, woke_) + patience; };
-  for (int overtaken = 0; scheduler_.now() < end();) {
-    const Time deadline =
-        std::min(end(), scheduler_.now() + silence.next() + kPatienceInDelays * latency_);
+  for (int overtaken = 0;;) {
+    const Time now = scheduler_.now();
+    const Time end = std::max(request.overdue, scheduler_.woke(now)) + patience;
+    if (now >= end) break;
+    const Time deadline = std::min(end, now + silence.next() + kPatienceInDelays * latency_);
     overtaken = co_await overtake(request.write, deadline) ? overtaken + 1 : 0;
-    note_waking(deadline);
     if (settled()) co_return;
     if (overtaken == (slow ? kProofOfLossIfSlow : kProofOfLoss)) {
       note_failure(request, "no answer");
       break;
     }
     if (overtaken > 0) silence.reset();
-    if (overtaken == 0) queue_.note_silence(scheduler_.now() - std::max(request.sent, woke_));
+    if (overtaken == 0) queue_.note_silence(awake_since(request.sent));
     const Time next = overtaken > 0 ? scheduler_.now() + kOvertakeEvery : deadline;
     co_await activity_.until(settled, next);
-    note_waking(next);
     if (settled()) co_return;
   }
   scheduler_.reached("link: gave up on a request");

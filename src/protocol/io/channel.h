@@ -96,7 +96,7 @@ class Channel {
 
   Task<> keep_finding_losses();
   Requests::const_iterator first_overdue() const;
-  void note_waking(Time deadline);
+  Duration awake_since(Time time) const;
   Task<> await_proof_of_loss(uint64_t number);
   Task<bool> overtake(bool write, Time deadline);
   Task<> keep_testing_writes();
@@ -135,7 +135,6 @@ class Channel {
   std::string last_error_;
 
   Time next_look_ = kNever;
-  Time woke_ = kLongAgo;  // From this host's last freeze with a request in flight.
   Signal activity_{scheduler_};
   Tasks tasks_;
 };

@@ -64,6 +64,19 @@ DiskSet Disks::keeping_up() const {
   return (leave_.needed & ~sound).none() ? up & (leave_.needed | ~laggards_) : up;
 }
 
+Time Disks::end_of_lag(Time since, Time now) const {
+  if (scheduler_.defends("a-freeze-is-no-lag")) since = std::max(since, scheduler_.woke(now));
+  return since + Link::kLongestLag;
+}
+
+Task<> Disks::await_the_rest(std::function<bool()> done, Time since) {
+  while (!done()) {
+    const Time now = scheduler_.now();
+    if (now >= end_of_lag(since, now)) co_return;
+    co_await changed_.wait(end_of_lag(since, now));
+  }
+}
+
 void Disks::set_leave(Leave leave) {
   const DiskSet before = keeping_up();
   leave_ = leave;

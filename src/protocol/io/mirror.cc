@@ -120,7 +120,7 @@ Task<> Mirror::await_the_rest(Version version) {
              !may_write(place) || link.fault().value_or(Fault()).disables;
     };
     const Time since = awaited_since_[place].value_or(scheduler.now());
-    co_await disks_.changed().until(is_done, since + Link::kLongestLag);
+    co_await disks_.await_the_rest(is_done, since);
   }
 }
 

@@ -81,8 +81,9 @@ class QuorumRead {
     const auto awaited = [this] {
       return disks_.keeping_up() & ~reading_.answered() & ~failed_twice_;
     };
-    for (const Time end = scheduler_.now() + Link::kLongestLag; awaited().any();) {
+    for (const Time began = scheduler_.now(); awaited().any();) {
       const Time now = scheduler_.now();
+      const Time end = disks_.end_of_lag(began, now);
       if (now >= end) break;
       ask_more(now);
       waiting_on_ = (awaited() & ~pending_).any() ? &disks_.changed() : &answered_;

@@ -1,0 +1,55 @@
+// R271. The time for which a host was frozen must not make its ballots pass over a disk.
+
+#include "sim/stories/stage.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+// A loses the holder's grant, and breaks no connection. The holder is too late to find that.
+void hide_a_grant_on_a(Stage& stage) {
+  const Storage old = stage.contents(kA);
+  ASSERT_THAT(stage.acquire(kHolder, "vm", 10s), granted());
+  stage.freeze(kHolder, Part::kDaemon, 9s);
+  stage.begin_doubt(kA);
+  stage.contents(kA) = old;
+}
+
+void freeze_rival_at(Stage& stage, Point point) {
+  const auto freeze = [&stage](DiskNumber) { stage.freeze(kRival, Part::kDaemon, 3s); };
+  stage.when(kRival, point.moment, freeze, point.nth);
+}
+
+TEST(FrozenBallot, StillReadsTheOnlyDiskThatHasAGrant) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    for (const Point point : every_step()) {
+      SCOPED_TRACE(point);
+      Stage stage({.seed = seed, .hosts = 4});
+      if (seed % 2 == 0) stage.slow({kC}, {.latency = 40ms}, kForGood);
+      stage.hide(kHolder, {kB});
+      stage.wait(15s);
+      hide_a_grant_on_a(stage);
+      freeze_rival_at(stage, point);
+      EXPECT_THAT(stage.acquire(kRival, "vm", 7s), Not(granted())) << seed;
+    }
+  }
+}
+
+TEST(FrozenBallot, ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Stage stage({.seed = seed, .hosts = 4});
+    stage.slow({kC}, {.latency = 40ms}, kForGood);
+    stage.hide(kHolder, {kB});
+    stage.wait(15s);
+    stage.freeze_at(kRival, {Moment::kWriteSent, 3}, 3s);
+    stage.wait(3s - 1ms);
+    stage.freeze_at(kRival, {Moment::kWriteSent, 3}, 3s);
+    stage.wait(2700ms);
+    hide_a_grant_on_a(stage);
+    EXPECT_THAT(stage.acquire(kRival, "vm", 7s), Not(granted())) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
