@@ -19,4 +19,4 @@ Such a copy says that it is *bare*. If every disk answers, and only bare heads n
 
 ## Cost
 
-If that disk dies instead, the host's guests wait until it is back, replaced or declared gone, as they did before.
+If that disk dies instead, the host's guests wait until it is back, replaced or declared gone, as they did before. [R952](R952.md) has since ended that wait.

@@ -69,6 +69,7 @@ states that differ only in the order of the disks as one.
 | `restart` | small | `VERSIONS=5 DEATHS=2 GRANTS=2` | 1,340,803 |
 | `restart` | large | `VERSIONS=7 DEATHS=3 GRANTS=3` | 84,729,394 |
 | `wills` | small | | 1,709,023 |
+| `will_copies` | small | | 59 |
 
 ## The stand-in disk
 

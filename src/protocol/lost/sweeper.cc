@@ -176,12 +176,14 @@ Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
     own_.inherit_now();
     co_return false;
   }
+  bool is_whole = has_ended;
   if (lacking.any() || (has_ended ? head.listed : head.inherited).leases > 0) {
     const Extent sectors = (co_await reader_.read_blobs(id, {head.index}, Lane::kHint)).extents[0];
     const std::string packed = sectors.data ? decode_blob(head.index, *sectors.data) : "";
     std::optional<Index> index = decode_index(packed, head, disks_.layout());
     // Its live host has written a new one.
     if (!index && !has_ended) co_return false;
+    is_whole = has_ended && (index || !scheduler_.defends("a-head-with-no-index-stays-bare"));
     std::vector<Item> items = index.value_or(Index()).items;
     std::erase_if(items, [&](const Item& item) { return !has_ended && !item.inherited; });
     if (!co_await copy_slots(id, items, disks)) co_return false;
@@ -189,9 +191,9 @@ Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
   }
   if (id == own_.id()) co_return true;
   ExtentBuilder out = build_at(disks_.cluster(), disks_.layout().will_heads(id).end() - 1);
-  head.is_bare = !has_ended && scheduler_.defends("a-live-head-is-copied-as-bare");
+  head.is_bare = !is_whole && scheduler_.defends("a-live-head-is-copied-as-bare");
   encode_head(head, out);
-  co_return co_await write(disks & (~found.shown_by | (has_ended ? found.bare : DiskSet())),
+  co_return co_await write(disks & (~found.shown_by | (is_whole ? found.bare : DiskSet())),
                            {out.finish()});
 }
 

@@ -105,13 +105,12 @@ Task<bool> WillCopies::fill(size_t place, const Slots& slots) {
   co_return true;
 }
 
-Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
-  Link& link = disks_[place];
-  const uint64_t session = link.session();
-  if (!co_await fill(place, version->slots)) co_return false;
+Task<bool> WillCopies::deliver_parts(size_t place, Version& version) {
+  const uint64_t session = disks_[place].session();
+  if (!co_await fill(place, version.slots)) co_return false;
   std::vector<Extent> lacking;
   std::vector<Blob> elsewhere;
-  for (const auto& part : version->parts) {
+  for (const auto& part : version.parts) {
     if (part->on[place]) continue;
     part->extent.data ? lacking.push_back(part->extent) : elsewhere.push_back(part->blob);
   }
@@ -119,20 +118,36 @@ Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
   for (Extent& found : (co_await reader_.read_blobs(id_, elsewhere, Lane::kBallot)).extents) {
     if (found.data) lacking.push_back(std::move(found));
   }
+  if (disks_[place].session() != session || !may_write(place)) co_return false;
+  if (lacking.empty()) co_return true;
+  version.begun.set(place);
+  co_return co_await pen_.write(place, std::move(lacking), Lane::kBallot, Link::Contents::kSame);
+}
+
+// Returns false if the disk has failed.
+Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
+  const Link& link = disks_[place];
+  const uint64_t session = link.session();
+  if (!co_await deliver_parts(place, *version)) co_return false;
+  version->with_parts.set(place);
+  disks_.changed().notify();
+  const auto may_be_named = [&] {
+    return disks_.is_majority(version->with_parts) ||
+           !scheduler_.defends("head-awaits-a-majority-of-its-index");
+  };
+  co_await disks_.changed().until(
+      [&] { return may_be_named() || newest_ != version || link.session() != session; });
+  if (link.session() != session || !may_write(place)) co_return false;
+  if (!may_be_named()) co_return true;
+
   const Range pair = disks_.layout().will_heads(id_);
   ExtentBuilder heads = build_at(disks_.cluster(), pair.first);
   Head head = version->head;
   head.is_filled = were_filled_[place] || (filled_[place] > 0 && !with_gaps_[place]);
   for (uint32_t copy = 0; copy < pair.count; ++copy) encode_head(head, heads);
-
-  std::array<std::vector<Extent>, 2> steps{std::move(lacking), {heads.finish()}};
-  for (std::vector<Extent>& step : steps) {
-    if (link.session() != session || !may_write(place)) co_return false;
-    if (step.empty()) continue;
-    version->begun.set(place);
-    if (!co_await pen_.write(place, std::move(step), Lane::kBallot, Link::Contents::kSame))
-      co_return false;
-  }
+  version->begun.set(place);
+  if (!co_await pen_.write(place, {heads.finish()}, Lane::kBallot, Link::Contents::kSame))
+    co_return false;
   for (const auto& part : version->parts) part->on.set(place);
   acknowledged_[place] = version->head.order();
   version->acks.note(place);

@@ -6,7 +6,8 @@
 namespace tenure::wills {
 
 // Brings each disk the newest version of this host's will: first the blobs that it lacks, and only
-// then the head that names them.
+// then the head that names them. No disk gets the head until a majority has the blobs. A sweep may
+// copy any head, and one whose index had died with a single disk could never be read.
 class WillCopies {
  public:
   struct Part {
@@ -38,6 +39,7 @@ class WillCopies {
     Slots slots;
     bool awaited = false;
     DiskSet begun;  // Any write that has not ended there is of this version.
+    DiskSet with_parts;
   };
 
   bool has_ended(size_t place) const;
@@ -45,6 +47,7 @@ class WillCopies {
   Task<> keep_up(size_t place);
   Task<bool> check(size_t place);
   Task<bool> fill(size_t place, const Slots& slots);
+  Task<bool> deliver_parts(size_t place, Version& version);
   Task<bool> deliver(size_t place, std::shared_ptr<Version> version);
 
   Disks& disks_;

@@ -227,6 +227,47 @@ TEST(LostLeases, AVersionThatOnlyARestoredDiskHadHidesNoneBeforeIt) {
   EXPECT_EQ(cluster.body(kRival, "vm"), "x");
 }
 
+// R952.
+TEST(LostLeases, AVersionThatOnlyADeadDiskHadHoldsUpNoGrant) {
+  LostStage cluster;
+  for (const char* lease : {"other", "vm"}) cluster.run_guest(kHolder, lease, "x");
+  cluster.wait(1min);
+  cluster.hide(kHolder, {kA, kC});
+  cluster.start_define(kHolder, "other", "y");
+  cluster.kill_daemon(kWitness, 10ms);  // Its successor sweeps.
+  cluster.wait(20s);
+  cluster.kill_host(kHolder);
+  cluster.kill_disk(kB);
+  cluster.wait(2min);
+  EXPECT_THAT(cluster.names(kRival), ElementsAre("other", "vm"));
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "vm", .wait = 10s, .election = true})),
+              granted());
+}
+
+// The index has reached B and C, and its head only B. C forgets, and B does so much later.
+class IndexThatTwoDisksForgot : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithTheLastAwayAtTheVerdict, IndexThatTwoDisksForgot, testing::Bool());
+
+TEST_P(IndexThatTwoDisksForgot, HidesNoVersionBeforeIt) {
+  LostStage cluster;
+  for (const char* lease : {"other", "vm"}) cluster.run_guest(kHolder, lease, "x");
+  cluster.wait(1min);
+  const Layout layout = cluster.full_layout(kHolder);
+  const Storage old_b = cluster.contents(kB);
+  const Storage old_c = cluster.contents(kC);
+  cluster.fail_sectors({kHolder}, {kA}, layout.wills(), 1h);
+  cluster.fail_sectors({kHolder}, {kC}, layout.will_heads(*cluster.id_of(kHolder)), 1h);
+  cluster.start_define(kHolder, "other", "y");
+  cluster.wait(10s);
+  cluster.fail_sectors({kHolder}, {kC}, layout.wills(), 1h);
+  cluster.swap_disk(kC, old_c);
+  cluster.wait(3min);
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old_b, GetParam() ? 2min : 10ms);
+  cluster.wait(4min);
+  EXPECT_EQ(cluster.body(kRival, "vm"), "x");
+}
+
 // Only disks A and B have had the dead host's will and the receipt for "taken", and B forgets both.
 class LostOnTwoDisks : public testing::TestWithParam<bool> {
  protected:

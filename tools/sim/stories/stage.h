@@ -108,10 +108,10 @@ class Stage : public TestCluster {
     }
     return std::nullopt;
   }
-  // The disk crashes, and is back at once with those contents.
-  void swap_disk(DiskNumber disk, Storage replacement) {
+  // The disk crashes, and comes back with those contents.
+  void swap_disk(DiskNumber disk, Storage replacement, Duration away = 10ms) {
     begin_doubt(disk);
-    crash_disk(disk, 1ms, 10ms);
+    crash_disk(disk, 1ms, away);
     contents(disk) = std::move(replacement);
   }
   Result<> repair(HostNumber host, DiskNumber disk, bool vacated = false) {
