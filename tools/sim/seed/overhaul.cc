@@ -106,14 +106,14 @@ bool Overhaul::finish() {
   return false;
 }
 
-// A frozen run may wake before any host has joined, and do its work after all. Their daemons then
-// exit, for the service manager to start them again.
+// A frozen run may wake as the hosts start, and close the disks. The daemons that have not joined
+// then exit, for the service manager to start them again. It succeeds only if none had joined.
 bool Overhaul::start_hosts() {
   const auto frozen = std::ranges::find_if(
       runs_, [](const Maintainer& run) { return run.alive() && !run.result(); });
   if (story_.start_all(kPatience)) return true;
-  if (frozen == runs_.end() || !frozen->succeeded()) return false;
-  cluster_ = (*frozen->result())->cluster;
+  if (frozen == runs_.end() || !frozen->result()) return false;
+  if (frozen->succeeded()) cluster_ = (*frozen->result())->cluster;
   for (const HostNumber host : world_.hosts_up()) {
     if (world_.boot(host)->daemon().fatal_error().starts_with("maintenance began"))
       story_.kill_host(host);
