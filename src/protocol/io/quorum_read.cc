@@ -109,6 +109,9 @@ class QuorumRead {
       settle_at_ = now + elapsed + patience();
       wanted_ = disks_.size();
     }
+    // After a freeze of this host, the last answers may only be waiting to be collected.
+    if (scheduler_.defends("a-freeze-uses-up-no-patience"))
+      settle_at_ = std::max(settle_at_, disks_.end_of_lag(kLongAgo, now));
     if (now >= hedge_at_) {
       if (is_worth_hedging()) wanted_ = std::min(wanted_ + 1, disks_.size());
       hedge_at_ = now + std::min(elapsed / 2, kLookAgainWithin) + kLeastHedge;

@@ -76,6 +76,18 @@ TEST(SilentLosses, AVerdictHearsEvenASlowDiskWhenTheOthersDisagree) {
   }
 }
 
+// R271.
+TEST(SilentLosses, AVerdictHearsThatDiskThoughItsJudgeIsFrozenWhileItWaits) {
+  for (uint32_t nth = 1; nth <= 12; ++nth) {
+    Stage cluster({.seed = nth});
+    cluster.slow({kB}, {.latency = 300ms}, kForGood);
+    nap_through_a_rollback(cluster, 20s);
+    cluster.wait(nth * 20ms);
+    cluster.freeze(kRival, Part::kDaemon, 15s);
+    expect_no_verdict(cluster);
+  }
+}
+
 TEST(SilentLosses, AVerdictHearsAPromptDiskEvenWhenTheOthersAgree) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     Stage cluster({.seed = seed});
