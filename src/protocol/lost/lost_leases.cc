@@ -325,6 +325,8 @@ void LostLeases::confirm(const std::string& lease) {
     return;
   }
   holdings_.at(lease).is_deferred = false;
+  // A definition, a settling or a take-back may have given it an item, which this would drop.
+  if (will_.item(lease) != nullptr && scheduler_.defends("a-confirmation-keeps-the-item")) return;
   will_.add(lease, holdings_.at(lease));
 }
 
