@@ -16,7 +16,7 @@ At `f5355df`, 65 of 80 random simulated runs within the manual's limits missed t
 | 2 IOPS a host, one standby and no fault | Fixed by `0541cdf`: 38 and 44 s on two seeds, against 90 to 111 s |
 | Bouts of errors on slow arrays | **Open.** [Five simulated runs](../results/sick-arrays.md) miss their targets, by up to 10 s. |
 
-At `be8ad42e`, `FairArrays.LetNoOverloadDelayAFailover` moved only 17 of 20 leases in 55 s. It passed on 16 other seeds, and on its own after the next change. That run is not traced. Since [R601](R601.md) it has passed on 18 seeds of 18.
+At `be8ad42e`, `FairArrays.LetNoOverloadDelayAFailover` moved only 17 of 20 leases in 55 s. It passed on 16 other seeds, and on its own after the next change. That run is not traced, but [R954](R954.md) later showed in the same way.
 
 With only 100 hosts and 25 acquires a second, `one-away` under `fair` misses its 42.9 s on 25 seeds of 30, and on three the leases do not all move while the trouble lasts. It did as badly before R601.
 In a trace with more load, the verdict came after 41 s, and the slow array, which fails every 15 s, took another 37 s to pass a drain check.

@@ -16,6 +16,8 @@ constexpr int kSureAt = 2;
 constexpr Duration kRaceLasts = 5s;
 constexpr Duration kTimeToWin = 3s;
 constexpr Duration kPatienceWithFront = 5s;
+constexpr Duration kPatienceWithDrain = 10s;
+constexpr Duration kLookAtDrainEvery = 1s;
 // Each loser reads the table and the winners' areas, so the fleet takes turns of this length.
 constexpr Duration kTurnToLookLate = 8ms;
 // Of the few dozen hosts that each watches.
@@ -179,6 +181,11 @@ Task<> Front::let_the_storm_pass() {
 Task<> Front::await_leisure() {
   leisure_ = scheduler_.now() + kRaceLasts + turn_at_leisure_;
   while (scheduler_.now() < leisure_) co_await scheduler_.sleep_until(leisure_);
+  // On crowded disks the winners may still be waiting for the drain check, which these reads slow.
+  const Time patience = scheduler_.now() + kPatienceWithDrain;
+  while (disks_.yielding().any() && scheduler_.now() < patience &&
+         scheduler_.defends("losers-outwait-the-drain"))
+    co_await scheduler_.sleep(kLookAtDrainEvery);
 }
 
 }  // namespace tenure
