@@ -15,7 +15,7 @@ The joiner held its claims only if it found one disk much slower than another. A
 
 ## Fix
 
-It also holds them if the marks say that, within a fence time, some host was skipping a disk which the joiner uses. None of the 200 runs fails.
+If it lacked that disk as it joined, it also holds them if the marks say that, within a fence time, some host was skipping a disk which the joiner uses. None of the 200 runs fails.
 
 ## Cost
 

@@ -123,7 +123,11 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
   const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any() &&
                               scheduler.defends("joiner-outlasts-leave");
   // Its own timing is no guide to what peers pass over: a short freeze makes every disk look far.
-  if (is_unannounced && (dated & ~disks_lost(disks)).any() &&
+  // A disk that it had as it joined is lost as any host's is, and the surveys will tell of that.
+  const DiskSet lacked = disks_lost(disks) & disks.where([&](size_t d) {
+    return disks[d].last_answer() < joined - kMayBeLost || !disks.taking_writes()[d];
+  });
+  if (is_unannounced && lacked.any() && (dated & ~lacked).any() &&
       scheduler.defends("joiner-believes-the-marks"))
     return true;
   const bool may_have_leave = has_reconnected || dated.any();
