@@ -50,7 +50,8 @@ TEST(Definitions, OneThatComesToLightDuringARescueIsCopiedAfresh) {
   const Generation lost = cluster.run_guest(kHolder, lease, "old");
   cluster.wait(1min);
   for (const HostNumber host : {kRival, kWitness, kReader}) cluster.hide(host, {kA}, 1min);
-  cluster.fail_sectors({kHolder}, {kB, kC}, cluster.full_layout(kHolder).wills(), kForGood);
+  const Range heads = cluster.full_layout(kHolder).will_heads(cluster.id_of(kHolder).value());
+  cluster.fail_sectors({kHolder}, {kB, kC}, heads, kForGood);
   cluster.start_define(kHolder, lease, "new");
   cluster.wait(1s);
   cluster.bury(kHolder);
