@@ -1,6 +1,6 @@
 // R271. The time for which a host was frozen must not make its ballots pass over a disk.
 
-#include "sim/stories/stage.h"
+#include "sim/stories/frozen_strays.h"
 
 namespace tenure::sim {
 namespace {
@@ -49,6 +49,11 @@ TEST(FrozenBallot, ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes) {
     hide_a_grant_on_a(stage);
     EXPECT_THAT(stage.acquire(kRival, "vm", 7s), Not(granted())) << seed;
   }
+}
+
+// R272.
+TEST(FrozenStray, OutlastsLeaveInAClusterThatAllowsNoWwid) {
+  freeze_a_host_on_young_snapshots(true);
 }
 
 }  // namespace
