@@ -664,3 +664,9 @@ The 69 new and changed cases on real processes ran four times on a loaded machin
 
 - [T925](bugs/T925.md)'s test gave `tenure run` 8 s to exit. That was how long its expected failure waited, and became an upper bound with the fix. It now has the usual 30 s. The daemon never returns there, so the bug fails either.
 - `test_a_holders_door_lets_no_other_process_in` hung if the stranger was let in. It now fails.
+
+## Stories that R952's fix moved
+
+- `Storm.NorDoTheyWithACache` allows 45 s, not 42. With the old limit it is the expected failure of [R955](bugs/R955.md).
+- `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` fails only the heads on two disks, as no head is written now unless a majority has its index. Its checks are the same.
+- The seeds restart the daemons that a refused maintenance has turned away ([R953](bugs/R953.md)).

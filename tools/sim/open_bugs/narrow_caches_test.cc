@@ -26,6 +26,12 @@ TEST(SlowCache, LeavesAFailoverWithinItsPromise) {
   }
 }
 
+// R955. Only some draws are late.
+TEST(NarrowCaches, LetTheWinnersOfAStormWaitForNoLosers) {
+  for (uint64_t seed = Setup().seed; seed <= 24 && !HasFailure(); ++seed)
+    expect_a_failover_with_a_cache(kFailover + 3s, seed);
+}
+
 // T426
 TEST(NarrowCaches, LeaveRoomForWorkAfterABoot) {
   constexpr uint32_t kHosts = 200;

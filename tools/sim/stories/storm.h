@@ -43,6 +43,18 @@ class Storm : public Stage {
   std::vector<std::string> names;
 };
 
+// A small cluster that has a cache, on narrow arrays.
+inline void expect_a_failover_with_a_cache(Duration limit, uint64_t seed = Setup().seed) {
+  Storm storm({.seed = seed, .hosts = 200, .grouping = {.cache_above = 256}}, 150);
+  ASSERT_TRUE(storm.layout().has_cache());
+  const Calls calls = storm.race(1, 200);
+  storm.wait(10s);
+  storm.slow({kA, kB, kC}, {.iops = 1200, .mib_s = 24}, kForGood);
+
+  EXPECT_LT(storm.fail_over(kHolder, calls, 150), limit);
+  EXPECT_EQ(storm.resets(), 0);
+}
+
 // Each host has a backlog of other ballots, which keep a winner's claim waiting for seconds.
 inline void expect_a_failover_under_overload(disk::QueuePolicy queue, uint64_t seed,
                                              Grouping grouping = {}) {
