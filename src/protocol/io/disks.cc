@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/io/lag_limit.h"
+
 namespace tenure {
 namespace {
 
@@ -64,16 +66,12 @@ DiskSet Disks::keeping_up() const {
   return (leave_.needed & ~sound).none() ? up & (leave_.needed | ~laggards_) : up;
 }
 
-Time Disks::end_of_lag(Time since, Time now) const {
-  if (scheduler_.defends("a-freeze-is-no-lag")) since = std::max(since, scheduler_.woke(now));
-  return since + Link::kLongestLag;
-}
-
 Task<> Disks::await_the_rest(std::function<bool()> done, Time since) {
-  while (!done()) {
+  for (LagLimit limit(scheduler_, since); !done();) {
     const Time now = scheduler_.now();
-    if (now >= end_of_lag(since, now)) co_return;
-    co_await changed_.wait(end_of_lag(since, now));
+    const Time end = limit.end(now);
+    if (now >= end) co_return;
+    co_await changed_.wait(end);
   }
 }
 

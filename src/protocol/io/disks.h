@@ -70,9 +70,7 @@ class Disks {
   DiskSet taking_writes() const;
   // Those that a ballot waits for: see Link::keeps_up. Laggards are left out while there is leave.
   DiskSet keeping_up() const;
-  // When a disk that has been awaited `since` then is too far behind. A freeze starts that again.
-  Time end_of_lag(Time since, Time now) const;
-  // Waits for the disks beyond a majority, until they are `done` or that time has come.
+  // Waits for the disks beyond a majority, until they are `done` or their LagLimit has come.
   Task<> await_the_rest(std::function<bool()> done, Time since);
   // See Standing. Trusted disks vote in reads, and cached ones in searches of flags and notes too.
   DiskSet trusted() const;

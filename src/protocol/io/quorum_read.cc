@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/io/lag_limit.h"
+
 namespace tenure {
 namespace {
 
@@ -81,9 +83,9 @@ class QuorumRead {
     const auto awaited = [this] {
       return disks_.keeping_up() & ~reading_.answered() & ~failed_twice_;
     };
-    for (const Time began = scheduler_.now(); awaited().any();) {
+    for (LagLimit limit(scheduler_, scheduler_.now()); awaited().any();) {
       const Time now = scheduler_.now();
-      const Time end = disks_.end_of_lag(began, now);
+      const Time end = limit.end(now);
       if (now >= end) break;
       ask_more(now);
       waiting_on_ = (awaited() & ~pending_).any() ? &disks_.changed() : &answered_;
@@ -110,8 +112,8 @@ class QuorumRead {
       wanted_ = disks_.size();
     }
     // After a freeze of this host, the last answers may only be waiting to be collected.
-    if (scheduler_.defends("a-freeze-uses-up-no-patience"))
-      settle_at_ = std::max(settle_at_, disks_.end_of_lag(kLongAgo, now));
+    if (has_enough() && scheduler_.defends("a-freeze-uses-up-no-patience"))
+      settle_at_ = std::max(settle_at_, after_a_freeze_.end(now));
     if (now >= hedge_at_) {
       if (is_worth_hedging()) wanted_ = std::min(wanted_ + 1, disks_.size());
       hedge_at_ = now + std::min(elapsed / 2, kLookAgainWithin) + kLeastHedge;
@@ -228,6 +230,7 @@ class QuorumRead {
   Signal* waiting_on_ = &answered_;
   Time hedge_at_;
   Time settle_at_ = kNever;
+  LagLimit after_a_freeze_{scheduler_, kLongAgo};
   // Cancelling these withdraws whatever has not been sent yet.
   std::array<std::optional<Task<>>, kMaxDisks> asks_;
 };

@@ -51,6 +51,22 @@ TEST(FrozenBallot, ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes) {
   }
 }
 
+// T1121.
+TEST(FrozenBallot, EndsBesideAStalledDiskThoughItsHostKeepsBeingFrozen) {
+  Stage stage;
+  const auto stutter = [&](int times) {
+    for (; times > 0; --times) {
+      stage.freeze(kRival, Part::kDaemon, 2100ms);
+      stage.wait(3s);
+    }
+  };
+  stutter(3);
+  stage.stall({kC}, 5min);
+  const Story::Call& call = stage.ask(kRival, "vm", 1min);
+  stutter(20);
+  EXPECT_TRUE(call.granted());
+}
+
 // R272.
 TEST(FrozenStray, OutlastsLeaveInAClusterThatAllowsNoWwid) {
   freeze_a_host_on_young_snapshots(true);
