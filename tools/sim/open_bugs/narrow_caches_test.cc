@@ -28,7 +28,7 @@ TEST(SlowCache, LeavesAFailoverWithinItsPromise) {
 
 // R955. Only some draws are late.
 TEST(NarrowCaches, LetTheWinnersOfAStormWaitForNoLosers) {
-  for (uint64_t seed = Setup().seed; seed <= 24 && !HasFailure(); ++seed)
+  for (uint64_t seed = 1; seed <= 24 && !HasFailure(); ++seed)
     expect_a_failover_with_a_cache(kFailover + 3s, seed);
 }
 

@@ -44,7 +44,7 @@ class Storm : public Stage {
 };
 
 // A small cluster that has a cache, on narrow arrays.
-inline void expect_a_failover_with_a_cache(Duration limit, uint64_t seed = Setup().seed) {
+inline void expect_a_failover_with_a_cache(Duration limit, uint64_t seed = 1) {
   Storm storm({.seed = seed, .hosts = 200, .grouping = {.cache_above = 256}}, 150);
   ASSERT_TRUE(storm.layout().has_cache());
   const Calls calls = storm.race(1, 200);
