@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-872 fixed, 103 open, 15 no fix possible.
+907 fixed, 105 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -121,6 +121,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T897](T897.md) | 1 | fixed | A worker that has opened a device and dropped root does not keep it | `test_so_does_one_that_has_opened_a_device_and_dropped_root` in `tests/test_image_writers.py` |
 | [T921](T921.md) | 1 | fixed | After a take-back, an older service does not keep the image | `test_a_take_back_forgets_no_service` in `tests/test_image_writers.py` |
 | [T923](T923.md) | 1 | fixed | A path that may not be followed still passes for a plain name | `test_a_user_learns_nothing_of_a_path_that_it_may_not_follow` in `tests/test_images.py` |
+| [T1063](T1063.md) | 1 | fixed | The taker of a rescue erases a definition that was confirmed just before it came | `ConfirmedGrants.KeepTheDefinitionThatSettledTheirRescue`, `ConfirmedGrants.KeepTheDefinitionThatTheirRescueCopied` in `tools/sim/stories/confirmed_grants_test.cc` |
+| [T1080](T1080.md) | 1 | fixed | A guest of `tenure run` that runs as another user loses its lease when the run ends | `test_the_daemon_follows_a_qemu_of_another_user` in `tests/test_started_guests.py` |
+| [T1082](T1082.md) | 1 | fixed | A `tenure run` that is interrupted as it starts a guest frees the lease | `test_the_guest_keeps_the_lease_of_a_run_that_was_killed_before_its_command_ended`, `test_so_does_one_that_a_background_process_starts_after_its_run_has_gone`, `test_and_one_that_libvirtd_was_starting_when_the_command_was_stopped` in `tests/test_started_guests.py` |
+| [T1083](T1083.md) | 1 | fixed | A release frees an image that a child under `su` still writes | `test_even_one_that_has_lost_its_mark_as_under_su` in `tests/test_image_writers.py` |
+| [T1087](T1087.md) | 1 | fixed | A revert ends the lease of a guest that runs under `tenure run` | `test_and_its_next_qemu_after_a_revert` in `tests/test_started_guests.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -246,6 +251,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
+| [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
+| [R271](R271.md) | 2 | fixed | A ballot or a verdict whose host is frozen passes over a disk that answers | `FrozenBallot.StillReadsTheOnlyDiskThatHasAGrant`, `FrozenBallot.ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes` in `tools/sim/stories/frozen_ballots_test.cc`; `SilentLosses.AVerdictHearsThatDiskThoughItsJudgeIsFrozenWhileItWaits` in `tools/sim/stories/silent_losses_test.cc` |
+| [R272](R272.md) | 2 | open | A short freeze ends the wait of a host on young snapshots, where the watchdog is a stand-in | `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids` in `tools/sim/open_bugs/frozen_strays_test.cc`; `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc` |
 | [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerThatHasNotHeardOfThemVotes` in `tools/sim/stories/longer_timers_test.cc` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
@@ -261,7 +269,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R561](R561.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
 | [R563](R563.md) | 2 | open | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_and_its_adder_shuts_down` in `tests/test_lvm_changes.py` |
 | [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
-| [R951](R951.md) | 2 | open | A far array, a short freeze and a silent rollback can hide a grant | `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
+| [R951](R951.md) | 2 | fixed | A far array, a short freeze and a silent rollback can hide a grant | `FarArray.IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow` in `tools/sim/stories/laggards_test.cc`; `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -327,6 +335,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py` |
 | [T1026](T1026.md) | 2 | fixed | A disk that the guest ejects stays in its definition | `test_a_disk_that_the_guest_ejects_leaves_it` in `tests/test_libvirt_definitions.py` |
+| [T1060](T1060.md) | 2 | fixed | A program that connected to its storage before its first grant gets no drain | `test_even_if_it_connected_before_its_first_grant`, `test_but_not_if_it_is_the_server_or_another_process_has_connected` in `tests/test_uncovered_writers.py` |
+| [T1081](T1081.md) | 2 | fixed | Autostart brings a lost guest back without a disk that it had | `test_but_not_without_one_of_them` in `tests/test_libvirt_stale_starts.py` |
+| [T1104](T1104.md) | 2 | fixed | A host frees a LUN that has left the metadata, though its own active volume lies on it | `test_but_not_while_an_active_volume_lies_on_it` in `tests/test_lvm_luns.py` |
+| [T1120](T1120.md) | 2 | open | With short timers, ballots pass over a disk that answers within a second | `ShortTimers.LeaveABallotReadingADiskThatTakesUnderASecond` in `tools/sim/open_bugs/short_timers_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -534,14 +546,18 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
 | [R440](R440.md) | 3 | open | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
-| [R444](R444.md) | 3 | open | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
-| [R445](R445.md) | 3 | open | A revert lets its guest's leases go if the daemon restarts, or if the disks have no wills | `test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon` in `tests/test_libvirt_reservations.py` |
-| [R446](R446.md) | 3 | open | A guest that is suspended while its image disk is away is restarted if its host dies within 12 s | `test_a_suspend_that_cannot_drain_counts_at_once` in `tests/test_libvirt_reservations.py` |
-| [R447](R447.md) | 3 | open | Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running | `test_huge_pages_are_no_room_for_an_unseen_guest_that_used_none` in `tests/test_rescue_remainders.py` |
+| [R444](R444.md) | 3 | fixed | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
+| [R445](R445.md) | 3 | fixed | A revert lets its guest's leases go if the daemon restarts, or if the disks have no wills | `test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon`, `test_it_needs_no_wills` in `tests/test_libvirt_reservations.py` |
+| [R446](R446.md) | 3 | fixed | A guest that is suspended while its image disk is away is restarted if its host dies within 12 s | `test_a_suspend_that_cannot_drain_counts_at_once`, `test_and_its_resume_brings_the_definition_back` in `tests/test_libvirt_reservations.py`; `test_a_suspend_counts_once_it_has_returned` in `tests/libvirt/comeback_stories.py` |
+| [R447](R447.md) | 3 | open | Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running | `test_even_if_its_own_host_runs_no_service` in `tests/test_ha_room.py` |
 | [R448](R448.md) | 3 | open | While a 0.4.0 daemon is a member, a guest whose host dies at a migration's switch is not listed | `OlderPeers.LeaveAMigratingGuestListed` in `tools/sim/open_bugs/older_peers_test.cc` |
+| [R471](R471.md) | 3 | open | A guest whose host dies just after it has ejected a disk comes back with that disk | `test_it_does_so_at_once` in `tests/test_libvirt_definitions.py` |
+| [R472](R472.md) | 3 | open | A call of libvirt's that writes a file over a guest's image is let in between the two QEMUs of a revert | `test_nor_one_that_writes_a_file_over_it` in `tests/test_libvirt_reservations.py` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
+| [R570](R570.md) | 3 | open | A file that is on offer, draining or replaced can show its alias's generation | `test_and_the_status_of_a_file_that_is_on_offer` in `tests/test_image_paths.py` |
 | [R824](R824.md) | 3 | open | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py` |
+| [R952](R952.md) | 3 | fixed | A dead host's leases never move if the one disk with its newest will dies | `LostLeases.AVersionThatOnlyADeadDiskHadHoldsUpNoGrant` in `tools/sim/stories/lost_leases_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -656,8 +672,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T942](T942.md) | 3 | fixed | After `vgcfgrestore`, a LUN that has left its group stays on the list | `test_or_that_a_restore_of_the_metadata_takes_out` in `tests/test_lvm_luns.py` |
 | [T943](T943.md) | 3 | open | A disk that a new daemon repaired in place needs `--restored` | `RetiredLuns.AreNotSuspectedOfDisksThatANewDaemonRepairedInPlace` in `tools/sim/open_bugs/retired_luns_test.cc` |
 | [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
-| [T960](T960.md) | 3 | open | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert` in `tests/test_libvirt_reservations.py` |
-| [T961](T961.md) | 3 | open | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py` |
+| [T960](T960.md) | 3 | fixed | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert`, `test_nor_does_another_guest`, `test_nor_a_command_that_wipes_its_volume`, `test_nor_one_that_adds_a_partition_to_it` in `tests/test_libvirt_reservations.py`; `ReservedGrants.PassOnlyToTheInvited` in `tools/sim/stories/reserved_grants_test.cc` |
+| [T961](T961.md) | 3 | fixed | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py`; `ReservedGrants.AreLostWithTheirTakersImageDisks` in `tools/sim/stories/reserved_grants_test.cc` |
 | [T962](T962.md) | 3 | fixed | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
 | [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py` |
 | [T965](T965.md) | 3 | fixed | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
@@ -672,7 +688,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1028](T1028.md) | 3 | open | A guest whose destination dies just as it arrives is not restarted | `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py` |
 | [T1029](T1029.md) | 3 | fixed | A guest never gets a definition if libvirtd hangs for 100 s after its start | `test_it_is_published_however_often_libvirtd_fails_to_answer` in `tests/test_libvirt_definitions.py` |
 | [T1040](T1040.md) | 3 | fixed | Status and refusals show a generation that a file's holder was never granted | `test_status_and_refusals_show_the_generation_that_a_files_holder_has` in `tests/test_image_paths.py` |
-| [T1041](T1041.md) | 3 | open | Status leaves out an image if its host holds another by the same path | `test_status_has_a_row_for_each_image_behind_a_link` in `tests/test_relinked_status.py` |
+| [T1041](T1041.md) | 3 | fixed | Status leaves out an image if its host holds another by the same path | `test_status_has_a_row_for_each_image_behind_a_link` in `tests/test_relinked_status.py` |
+| [T1061](T1061.md) | 3 | fixed | A rescue whose definition was changed cannot be taken with its image | `test_it_is_taken_with_its_image` in `tests/test_settled_rescues.py` |
+| [T1062](T1062.md) | 3 | fixed | A restart of the daemon drops a rescue whose definition was changed | `test_it_outlasts_a_restart_of_the_daemon` in `tests/test_settled_rescues.py` |
+| [T1064](T1064.md) | 3 | fixed | A taker that must wait for a second lease ends the rescue, and its guest runs with no definition | `test_a_taker_that_waits_for_another_lease_keeps_the_rescue` in `tests/test_rescue_remainders.py` |
+| [T1084](T1084.md) | 3 | fixed | A guest that panics while the daemon restarts is killed, and not rebooted | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py` |
+| [T1085](T1085.md) | 3 | fixed | A guest that its watchdog or a panic has stopped is booted elsewhere, if the daemon was away then | `test_so_does_one_that_the_guest_has_caused` in `tests/test_libvirt_definitions.py` |
+| [T1086](T1086.md) | 3 | fixed | A guest keeps its `<rescue>` if libvirtd hangs just after its start, and cannot be restored later | `test_the_tag_of_a_rescue_is_removed_though_libvirtd_fails_at_first` in `tests/test_libvirt_definitions.py` |
+| [T1088](T1088.md) | 3 | fixed | A suspended guest is published again if a second disk stalls, and is booted when its host dies | `test_nor_does_it_get_one_while_the_other_disks_stall` in `tests/test_libvirt_pauses.py` |
+| [T1101](T1101.md) | 3 | fixed | A refusal by a file's sharer shows a generation that it was never granted | `test_so_does_a_refusal_by_its_sharer` in `tests/test_image_paths.py` |
+| [T1103](T1103.md) | 3 | fixed | An `uncordon` that Ctrl-C has ended lands later, and undoes a newer `cordon` | `test_the_cordon_stays`, `test_the_lost_lease_is_not_forgotten` in `tests/test_interrupted_commands.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -800,6 +825,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
 | [R142](R142.md) | 4 | open | A writer of another file system's file can keep an image if neither file shows a time of birth of its own | `test_nor_does_it_if_the_image_shows_no_time_of_birth` in `tests/test_image_writers.py` |
 | [R161](R161.md) | 4 | open | While an array is down, a command that used an unrelated storage server keeps its lease | `test_or_an_unrelated_file_server` in `tests/test_uncovered_writers.py` |
+| [R171](R171.md) | 4 | open | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
 | [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
@@ -827,6 +853,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R345](R345.md) | 4 | fixed | In a small, overloaded fleet with an array away, a host can be reset after a takeover | `test_no_host_is_reset_when_the_fleet_stops_giving_way` in `tests/slow/test_ended_takeovers.py` |
 | [R361](R361.md) | 4 | fixed | An overload resets most hosts on narrow arrays with sectors of 4 KiB | `WideSectors.LetNoOverloadResetAHost` in `tools/sim/stories/wide_sectors_test.cc` |
 | [R362](R362.md) | 4 | open | With sectors of 4 KiB, a narrow array that serves hosts by turns can reset one | `WideSectors.LetNoOverloadOfAFairArrayResetAHost` in `tools/sim/open_bugs/wide_sectors_test.cc` |
+| [R371](R371.md) | 4 | fixed | Two of the daemon's libraries are left on the local disk | `test_every_library_that_daemon_and_feeder_link_is_in_memory` in `tests/test_residence.py` |
 | [R403](R403.md) | 4 | open | A bad sector in a will is neither shown nor mended | `DamagedSlots.AreMendedBeforeAnotherDiskFails` in `tools/sim/open_bugs/unmended_slots_test.cc` |
 | [R404](R404.md) | 4 | open | A host whose area is full of long names cannot run an operator's commands | `test_a_full_host_can_set_one` in `tests/test_cordons.py` |
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
@@ -834,6 +861,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R449](R449.md) | 4 | open | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc` |
+| [R470](R470.md) | 4 | open | A `tenure run` that a rescuer started, and that leaves a mount, does not exit while its daemon is away | `test_a_rescuers_run_that_leaves_a_mount_exits_too` in `tests/test_unreported_ends.py` |
 | [R541](R541.md) | 4 | fixed | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
 | [R562](R562.md) | 4 | open | In a fleet on the slowest arrays, one of two reports at once can fail | `SlowestReports.AreGivenToTwoHostsThatAskAtOnce` in `tools/sim/open_bugs/slowest_reports_test.cc` |
 | [R564](R564.md) | 4 | open | A LUN that leaves unlisted stays shared if no LUN under `lvmlock` has the metadata | `test_or_both_at_once` in `tests/test_lvm_luns.py` |
@@ -856,6 +884,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R930](R930.md) | 4 | fixed | A disk that has caught up is marked stale again for the same loss | `Healing.IsNotUndoneByASpareSlotThatShowsTheOldLoss` in `tools/sim/stories/healing_test.cc` |
 | [R931](R931.md) | 4 | fixed | In a large fleet a stale disk takes minutes to vote again | `Healing.IsNotTriedByAWholeFleetAtOnce`, `Healing.IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile`, `Healing.OfAnEmptyDiskWaitsForNoListOfEveryLease` in `tools/sim/stories/healing_test.cc` |
 | [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
+| [R954](R954.md) | 4 | fixed | On overloaded arrays, a takeover's losers keep its drain check from ending | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
+| [R955](R955.md) | 4 | open | With the cache, a storm on narrow arrays often takes over 42 s | `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -933,6 +963,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T920](T920.md) | 4 | fixed | A presenter that is cancelled during its grant's search of `/proc` spends the offer | `test_a_grant_looks_at_no_other_processes_descriptors` in `tests/test_image_writers.py` |
 | [T925](T925.md) | 4 | fixed | A `tenure run` that leaves a mount does not exit while its daemon is away | `test_a_run_that_leaves_a_mount_exits_while_the_daemon_is_away` in `tests/test_unreported_ends.py` |
 | [T941](T941.md) | 4 | fixed | The replacement of a working array resets a host whose path to another is too slow | `NeededDisks.NorUnderOneWhosePathToAnotherIsTooSlow` in `tools/sim/stories/needed_disks_test.cc` |
+| [T1100](T1100.md) | 4 | fixed | After `vgextend`, its host cannot leave while another uses another part of one of the group's LUNs | `test_an_adder_awaits_no_host_that_shares_a_lun_but_has_no_volume` in `tests/test_lvm_luns.py` |
+| [T1102](T1102.md) | 4 | fixed | After one disk is restored to before `--add-disks` and its repair, the advice goes in a circle | `test_or_maintained_if_no_host_runs_though_it_has_missed_a_repair_too` in `tests/test_more_disks.py` |
+| [T1121](T1121.md) | 4 | fixed | A host that keeps being frozen beside a stalled array is never granted a lease | `FrozenBallot.EndsBesideAStalledDiskThoughItsHostKeepsBeingFrozen` in `tools/sim/stories/frozen_ballots_test.cc` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
@@ -985,16 +1018,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
-| [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not had a whole run | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
+| [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
 | [M9](M9.md) | 5 | fixed | The checker reports a breach of promise 5 that did not happen | `Majority.PassesAWriteThatWaitedInAStallBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInFaultsThatOverlap` in `tools/judge/checks/checker_test.cc`; `test_a_claim_that_waited_in_a_stall_is_no_breach_when_writes_are_then_cut` in `tests/test_simulator.py` |
+| [R170](R170.md) | 5 | fixed | A test that is its own holder can wait for another test's mount | `test_a_daemon_that_a_holder_starts_opens_no_device_in_its_name` in `tests/test_home_cgroup.py` |
+| [R370](R370.md) | 5 | fixed | An unfit watchdog is refused only a fence time after the daemon starts | `FeederServerTest.ACheckRefusesAnUnfitDeviceUnlessItIsArmed` in `src/watchdog/feeder/feeder_server_test.cc`; `refusals` in `tools/qemu/devices.py` |
+| [R372](R372.md) | 5 | open | An idle daemon takes over 16 MiB | `idle_size` in `tools/qemu/endurance.py` |
 | [R722](R722.md) | 5 | fixed | A seed's last checks could begin while a guest was about to move | `test_the_last_checks_wait_for_a_guest_that_is_about_to_move` in `tests/test_past_seeds.py` |
 | [R723](R723.md) | 5 | fixed | A seed did not restart daemons that gave way to a late maintenance | `test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended` in `tests/test_past_seeds.py` |
 | [R950](R950.md) | 5 | fixed | The test of growth fails if two claims of one host ID both lose | `test_a_cluster_grows_past_its_format_while_a_lease_is_held` in `tests/test_growth.py` |
+| [R953](R953.md) | 5 | fixed | The seeds do not restart daemons that a refused maintenance has turned away | `Overhaul::start_hosts` in `tools/sim/seed/overhaul.cc` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [T302](T302.md) | 5 | fixed | A wait for the wills keeps a host's other requests unanswered | `test_crossed_faults_cost_no_more_than_the_manual_says` in `tests/test_crossed_faults.py` |
 | [T303](T303.md) | 5 | fixed | After a restart, the release of an unfinished offer returns while the lease is held | `test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart` in `tests/test_given_up_calls.py` |
