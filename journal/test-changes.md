@@ -670,3 +670,4 @@ The 69 new and changed cases on real processes ran four times on a loaded machin
 - `Storm.NorDoTheyWithACache` allows 45 s, not 42. With the old limit it is the expected failure of [R955](bugs/R955.md).
 - `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` fails only the heads on two disks, as no head is written now unless a majority has its index. Its checks are the same.
 - The seeds restart the daemons that a refused maintenance has turned away ([R953](bugs/R953.md)).
+- The black-box drill of refusals held its lease for 8 s, and a starved machine made its attempts later than that. The holder now stays until the last attempt, and is then killed. The attempts and their expected answers are the same.

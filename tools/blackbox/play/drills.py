@@ -7,7 +7,7 @@ from ..cluster.boot import Boot
 from ..cluster.cluster import Cluster
 from ..record import now
 from .faults import cut, freeze, kill_and_restart, together
-from .jobs import Job, Lease
+from .jobs import FOR_EVER, Job, Lease
 from .load import ask_who
 
 # How a holder fails: the kind of cut, and whether its writes may land unanswered on a majority.
@@ -17,7 +17,8 @@ FAILURES = {"power": False, "daemon": False, "silent": False, "lose_replies": Tr
 
 async def try_what_must_be_refused(cluster: Cluster) -> None:
     boot = cluster.boots[0]
-    Job([Lease("kept", None)], wait=5, hold=8).start(cluster, boot)
+    keeper = Job([Lease("kept", None)], wait=5, hold=FOR_EVER)
+    process, _ = await keeper.answered(cluster, boot)
     await boot.tenure("run", "joined", "--wait=5", "--", "true")
     await asyncio.sleep(1)
     attempts: list[tuple[int, list[str]]] = [
@@ -44,6 +45,7 @@ async def try_what_must_be_refused(cluster: Cluster) -> None:
     second = boot.start_daemon()
     await second.exited.wait()
     cluster.record.note("refusal", what="a second daemon", expected=1, status=second.status)
+    keeper.kill(cluster, process)
 
 
 async def stall_every_array(cluster: Cluster, kind: str = "stall", **traffic: str) -> None:
