@@ -6,12 +6,13 @@ import socket
 import socketserver
 import struct
 import threading
+import time
 from types import SimpleNamespace
 
 import msgpack
 import pytest
 from libvirtd_files import Guard, Libvirtd, disk, guest_lease, lease
-from sanlock_driver import resource
+from sanlock_driver import Guest, resource
 from small_cluster import PATIENCE, RawClient, eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
@@ -162,6 +163,35 @@ def test_but_not_if_it_has_ended_meanwhile(hosts, filer, path):
     call.end()
     resume(hosts[0])
     eventually(lambda: not hosts[0].status()["leases"])
+
+
+def test_the_revert_of_a_suspended_guest_outwaits_a_long_drain(cluster, library, library_path):
+    cluster.format("--drain", "12")
+    [host] = cluster.join("alpha")
+    libvirtd = Libvirtd(host, library_path)
+    old = libvirtd.start("vm", lease("vm"))
+    Guest(library, host.socket, old.process, [resource("vm")]).pause()
+    old.save("paused")
+    eventually(lambda: host.status("guests/vm")["leases"][0]["state"] == "offered", 2 * PATIENCE)
+    call = Guard(host, "revert", "vm", xml=snapshot(lease("vm"), state="running"))
+    assert call.refusal is None
+    old.process.kill()
+    old.process.wait()
+    libvirtd.start("vm", lease("vm"))
+
+
+class GaveUp(Exception):
+    """The bug itself, and no failure of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="T1163")
+def test_the_second_qemu_waits_for_the_daemon(hosts, filer):
+    end_for_a_revert(filer, filer.start("vm", key("vm")))
+    kill_daemon(hosts[0])
+    began = time.monotonic()
+    assert "cannot reach tenured" in filer.launch("vm", key("vm")).outcome
+    if time.monotonic() - began < 30:  # As long as any other call waits for it.
+        raise GaveUp
 
 
 def test_it_needs_no_wills(cluster, library_path):

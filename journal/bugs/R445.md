@@ -19,4 +19,4 @@ Reservations are in the notebook. A new daemon keeps their grants while the guar
 
 ## Cost
 
-None.
+It widened [T1162](T1162.md), and leaves [T1163](T1163.md).

@@ -31,8 +31,9 @@ bool is_on_its_way_out(const Status& status) {
     return std::ranges::count(status.disks, "unverified", &Status::Disk::state) > 0;
   const Status::Lease& seen = status.leases.front();
   const bool here = seen.holder && seen.holder->host_id == status.host_id;
-  const bool has_exited =
-      here && kill(static_cast<pid_t>(seen.holder->pid), 0) != 0 && errno == ESRCH;
+  // The offer of a process that has ended is taken back for none, and then drains.
+  const auto pid = static_cast<pid_t>(here ? seen.holder->pid : 0);
+  const bool has_exited = here && (pid == 0 || (kill(pid, 0) != 0 && errno == ESRCH));
   return has_exited || (here && seen.offered) || !seen.waits_for.empty() ||
          seen.state == "ending" || seen.state == "claimed" || seen.state == "draining" ||
          seen.is_free();
