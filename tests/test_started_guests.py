@@ -8,14 +8,15 @@ import sys
 from pathlib import Path
 
 import pytest
-from libvirtd_files import QEMUS_USER, Libvirtd, Qemu
+from libvirtd_files import QEMUS_USER, Libvirtd, Qemu, uuid_of
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually, running
 from test_users import needs_root
 
 # Its guest is active while the file `starting` is there, and it hangs while `hung` is.
 VIRSH = """#!/bin/sh
 cd "$(dirname "$0")/../.."
-echo "$@" >>asked
+[ -e asked ] && echo "$@" >>asked
+echo "domid: option 1 is as VIRSH_DEBUG=0 shows it"
 [ -e hung ] && exec sleep 600
 [ -e starting ] && echo 7 || echo -
 """
@@ -124,6 +125,24 @@ def test_and_its_next_qemu_after_a_revert(libvirtd, guest, run_stays):
     assert libvirtd.host.gets("vm", wait=PATIENCE)
 
 
+def test_a_run_that_gives_another_runs_guest_its_next_qemu_keeps_its_own_lease(libvirtd):
+    host = libvirtd.host
+    older = hold(host)
+    first = libvirtd.start("vm")
+    older.stdin.close()
+    assert "waiting for guest" in older.stderr.readline()
+    newer = host.hold("new/vm", "--wait", str(PATIENCE))
+    (libvirtd.root / "starting").touch()
+    first.process.kill()
+    second = libvirtd.start("vm")
+    assert not host.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    newer.stdin.close()
+    assert "waiting for guest" in newer.stderr.readline()
+    (libvirtd.root / "starting").unlink()
+    second.process.kill()
+    assert host.gets("vm", wait=PATIENCE) and host.gets("new/vm", wait=PATIENCE)
+
+
 def test_a_start_that_fails_frees_the_lease_even_after_a_second_signal(libvirtd):
     run = hold(libvirtd.host)
     (libvirtd.root / "starting").touch()
@@ -139,6 +158,7 @@ def test_a_start_that_fails_frees_the_lease_even_after_a_second_signal(libvirtd)
 def test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start(cluster, libvirtd):
     """One that runs the command as its hook could not answer."""
     host, wait = libvirtd.host, ["--wait", str(PATIENCE)]
+    (asked := libvirtd.root / "asked").touch()
     libvirtd.define("older")
     libvirtd.start("older")
     for lease, command, status in ("vm", "true", 0), ("backup", "false", 1), ("older", "false", 1):
@@ -146,6 +166,8 @@ def test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start(clust
     hook = ["sh", "-c", 'echo $$ >"$0"; "$@"; exit', libvirtd.root / "run/virtqemud.pid"]
     assert subprocess.call([*hook, cluster.bin_dir / "tenure", "run", "vm", *wait, "--", "false"],
                            env=host.environment) == 1
-    assert not (libvirtd.root / "asked").exists()
+    by_uuid = f"backup/{uuid_of('older')}"
+    assert host.tenure("run", by_uuid, *wait, "--", "false", "virsh").returncode == 1
+    assert not asked.read_text()
     assert host.tenure("run", "transient", *wait, "--", "false", "virsh").returncode == 1
-    assert (libvirtd.root / "asked").read_text().endswith(" transient\n")
+    assert asked.read_text().endswith(" transient\n")

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <regex>
 #include <thread>
 
 #include "base/in_quotes.h"
@@ -18,8 +19,7 @@
 namespace tenure::cli {
 namespace {
 
-// A QEMU with another's mark has leases through the lock manager, or belongs to another `tenure
-// run`.
+// Another's mark shows leases through the lock manager, or those of another `tenure run`.
 bool is_marked(pid_t pid) {
   return wire::has_a_clients_mark(pid) && wire::read_mark(pid) != wire::read_mark(getpid());
 }
@@ -53,7 +53,12 @@ bool may_be_active(const std::string& guest) {
   const Result<std::string> id = libvirt::output_of(
       {system_root() / "usr/bin/virsh", "-rc", "qemu:///system", "domid", "--domain", guest},
       kPatience);
-  return id ? id->find_first_of("0123456789") != std::string::npos : host_now() >= deadline;
+  // Its settings may add other lines.
+  return id ? std::regex_search(*id, std::regex("(^|\n)[0-9]+\n")) : host_now() >= deadline;
+}
+
+bool is_a_uuid(const std::string& word) {
+  return word.size() == 36 && word.find_first_not_of("0123456789abcdefABCDEF-") == word.npos;
 }
 
 }  // namespace
@@ -92,8 +97,11 @@ std::set<std::string> StartedGuests::yet_to_start() const {
   }
   const auto has_virsh = [](const std::string& word) { return word.find("virsh") != word.npos; };
   if (std::ranges::any_of(job_.command, has_virsh)) {
-    for (const LeaseRequest& lease : job_.leases)
-      names.insert(std::filesystem::path(lease.name).filename());
+    for (const LeaseRequest& lease : job_.leases) {
+      // virsh would take a UUID for a guest that runs under another name.
+      const std::string name = std::filesystem::path(lease.name).filename();
+      if (!is_a_uuid(name)) names.insert(name);
+    }
   }
   for (const Qemu& qemu : libvirtd_.pid_files()) {
     if (std::ranges::count(before_, qemu) != 0 || qemu.runs()) names.erase(qemu.guest);
@@ -132,7 +140,6 @@ void StartedGuests::follow(std::vector<Qemu>& guests) const {
   for (const Qemu& qemu : guests) {
     const std::vector<Qemu> all = qemu.runs() ? std::vector{qemu} : libvirtd_.qemus();
     if (const auto now = std::ranges::find(all, qemu.guest, &Qemu::guest); now != all.end()) {
-      if (*now != qemu && is_named(qemu)) give_our_mark(now->pid);
       left.push_back(*now);
     } else if (may_ask() && may_be_active(qemu.guest)) {
       left.push_back(qemu);

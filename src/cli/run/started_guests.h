@@ -29,7 +29,8 @@ class StartedGuests {
   // Has the daemon follow them too, if it can, and returns them.
   std::vector<Qemu> claim() const;
   static void announce(const std::vector<Qemu>& guests);
-  // Takes out those that have ended. A revert to a snapshot only gives one another QEMU.
+  // Takes out those that have ended. A revert to a snapshot only gives one another QEMU. That
+  // gets no mark, as the command of another run may have asked for it.
   void follow(std::vector<Qemu>& guests) const;
 
   // For `tenure run`. Returns once they have ended, or a signal has come.
