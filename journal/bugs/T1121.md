@@ -1,7 +1,7 @@
 # T1121. A host that keeps being frozen beside a stalled array is never granted a lease
 
 - **Status:** fixed
-- **Rank:** 4
+- **Rank:** 3
 - **Test:** `FrozenBallot.EndsBesideAStalledDiskThoughItsHostKeepsBeingFrozen` in `tools/sim/stories/frozen_ballots_test.cc`
 - **Found by:** a tester of the fix of [R271](R271.md), who wrote none of the code
 
@@ -21,4 +21,4 @@ Only three freezes do so in one wait.
 
 ## Cost
 
-Some of that host's grants take about 20 s, where they took 4 s before R271's fix. A fourth freeze within one wait counts against the disk.
+Some of that host's grants take about 20 s, where they took 4 s before R271's fix: [R273](R273.md). A fourth freeze within one wait counts against the disk.
