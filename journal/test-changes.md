@@ -671,3 +671,26 @@ The 69 new and changed cases on real processes ran four times on a loaded machin
 - `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` fails only the heads on two disks, as no head is written now unless a majority has its index. Its checks are the same.
 - The seeds restart the daemons that a refused maintenance has turned away ([R953](bugs/R953.md)).
 - The black-box drill of refusals held its lease for 8 s, and a starved machine made its attempts later than that. The holder now stays until the last attempt, and is then killed. The attempts and their expected answers are the same.
+
+A second reader, who wrote none of these, found:
+
+| Change | Verdict |
+| --- | --- |
+| `Storm.NorDoTheyWithACache` | Eased by 3 s. R955 is open, and its expected failure has the old limit and steps, on 24 seeds. |
+| The story of a definition that comes to light | As strict. It still fails without `a-copy-is-of-one-definition`. |
+| The seeds' restarts | As strict. Only daemons that exit for the maintenance are started again, as their unit does, and all must still join. |
+| The drill of refusals | As strict. The lease is now held through every attempt. |
+
+## Other tests that changed with the last fixes
+
+The same reader went through these. About 75 new and changed cases on real processes ran two to four times on a loaded machine, with the same results.
+
+| Change | Verdict |
+| --- | --- |
+| The tests of reverts (T960, T961, R445) | Stricter. They follow the kept generation to the next QEMU, where they only waited for a rival to get nothing. |
+| The suspend that cannot drain (R446) | It now makes the call that the preloaded library does, so it does not show that the library makes it. |
+| R447's expected failure | Its guest now maps its memory. It shows the same bug. |
+| `pressure`, with guests | The daemon's idle size has left it for a story of its own, with the same limit. That is the open bug [R372](bugs/R372.md). |
+| The SAN's thin pool | It is twice as large, so that a format fits. The story still demands that it is full before any host joins. |
+| The SAN's migrations | The destination asks for its leases later, and the NVMe target refuses connections for 8 s. The checks are the same, and the drain of 20 s outlasts that. |
+| T1163's expected failure | It needs a refusal within 30 s, as most tests do. |
