@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, Host, eventually
 from test_users import needs_root, paused
 
 TESTS = Path(__file__).parent
@@ -165,6 +165,26 @@ def test_but_not_if_it_is_the_server_or_another_process_has_connected(cluster, h
     with paused(cluster.servers[cluster.disks[2]]):
         print(file=holder.stdin, flush=True)
         assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@needs_root
+def test_no_grant_waits_for_the_tcp_tables_of_a_program_that_has_only_unix_sockets(cluster, python):
+    """It has a network of its own, as a table that changes while it is read can lack a line."""
+    cluster.format()
+    host, trace = Host(cluster, "alpha"), cluster.folder / "trace"
+    host.start_daemon(under=["strace", "-Dfo", trace, "--trace=openat"])
+    host.await_event()
+    holder = python(host, """
+        import ctypes, socket
+        client.close()
+        assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
+        client, pair = tenure.Client(), socket.socketpair()
+        client.acquire("vm", wait=60)
+        print(); input()
+        """)
+    assert holder.stdout.readline()
+    opened = trace.read_text()
+    assert "/proc/" in opened and f"/proc/{holder.pid}/net/tcp" not in opened
 
 
 @open_bug("R102: success is taken for the word that every write has ended")

@@ -19,4 +19,4 @@ Once the ledger has begun, the daemon looks at the sockets that the cgroup's pro
 
 ## Cost
 
-A process's first grant waits for a list of its descriptors. If it has a second socket, it also waits for two tables in `/proc/net`, which took 38 ms of CPU on a machine with 660 connections. One with over 65,536 descriptors counts as connected.
+A process's first grant waits for a list of its descriptors. If it has a socket of another kind than Unix, it and the first grants behind it also wait for two tables in `/proc/net`, which took 38 ms of CPU on a machine with 660 connections. One with over 65,536 descriptors counts as connected.

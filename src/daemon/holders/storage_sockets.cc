@@ -30,6 +30,17 @@ std::optional<std::set<std::string>> sockets_of(const std::vector<pid_t>& proces
   return sockets;
 }
 
+// The seventh word of a line is the inode.
+void leave_out_unix_sockets(const std::string& table, std::set<std::string>& sockets) {
+  std::istringstream lines(table);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::string inode;
+    for (int word = 0; word < 7; ++word) words >> inode;
+    sockets.erase(fmt::format("socket:[{}]", inode));
+  }
+}
+
 // A line is "0: 0100007F:C350 0100007F:2A39 01 0:0 0:0 0 0 0 4711 ...". The third word ends with
 // the server's port, and the tenth is the inode.
 bool lists_any(const std::string& table, const std::set<std::string>& sockets) {
@@ -49,12 +60,15 @@ bool lists_any(const std::string& table, const std::set<std::string>& sockets) {
 }  // namespace
 
 bool have_a_storage_socket(const std::vector<pid_t>& processes, pid_t holder) try {
-  const std::optional<std::set<std::string>> sockets = sockets_of(processes);
+  std::optional<std::set<std::string>> sockets = sockets_of(processes);
   if (!sockets) return true;
   const std::filesystem::path network = fmt::format("/proc/{}/net", holder);
-  // The tables are slow to read, and most clients have only their connection to the daemon.
-  return sockets->size() > 1 && (lists_any(procfs::text_of(network / "tcp"), *sockets) ||
-                                 lists_any(procfs::text_of(network / "tcp6"), *sockets));
+  // Most clients have only their connection to the daemon.
+  if (sockets->size() <= 1) return false;
+  // TCP's tables are slow to read, however short they are, and other first grants wait meanwhile.
+  leave_out_unix_sockets(procfs::text_of(network / "unix"), *sockets);
+  return !sockets->empty() && (lists_any(procfs::text_of(network / "tcp"), *sockets) ||
+                               lists_any(procfs::text_of(network / "tcp6"), *sockets));
 } catch (const std::system_error&) {
   return true;
 }
