@@ -23,7 +23,7 @@ The rival held its own freeze against C, in three ways:
 
 The scheduler notices a freeze for all, whoever asks first: the process is over a second late for its next turn. Each wait for the last disks then lasts another 1.5 s, and answers that span it are not timed. None of those 1,000 runs fails.
 
-A shorter freeze still counts, so it can tip a disk that is already most of the way to the 1.5 s. With short timers that is [T1120](T1120.md). [T1121](T1121.md) bounds the waits.
+A shorter freeze still counts, so it can tip a disk that is already most of the way to the 1.5 s. With short timers that was [T1120](T1120.md). [T1121](T1121.md) bounds the waits.
 
 ## Cost
 

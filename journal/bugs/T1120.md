@@ -1,10 +1,9 @@
 # T1120. With short timers, ballots pass over a disk that answers within a second
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `ShortTimers.LeaveABallotReadingADiskThatTakesUnderASecond` in `tools/sim/open_bugs/short_timers_test.cc`
+- **Test:** `ShortTimers.LeaveABallotReadingADiskThatTakesUnderASecond` in `tools/sim/stories/hasty_ballots_test.cc`
 - **Found by:** a tester of the fix of [R271](R271.md), who wrote none of the code
-- **Known issue:** With timers shorter than the default, a lease can be granted twice if its holder lacks one array, a second loses acknowledged writes with no connection broken, and the third takes the rival over 0.4 s, or seems to after two short pauses. Keep the default timers, and mend lost paths promptly.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ A disk does not keep up while its queue counts as crowded. The 1.2 s for that sh
 
 ## Fix
 
-None was tried. Ballots could go by the unscaled 1.2 s, and leave the scaled one to the pace of requests.
+Ballots go by the unscaled 1.2 s, and leave the scaled one to the pace of requests. Nothing changes with the default timers.
 
 ## Cost
 
-None.
+With short timers, ballots now wait for a disk that takes between 0.4 and 1.2 s, unless there is leave to pass over it.

@@ -229,13 +229,15 @@ void IoQueue::look_for_slowness(Duration delay) {
 // One long round trip may be a stall, so it takes two in a row.
 void IoQueue::look_for_a_crowd(Duration delay, Time sent) {
   const Time now = scheduler_.now();
-  if (delay < scaled(kSlow)) crowded_until_ = kLongAgo;
+  if (delay < scaled(kSlow)) crowded_until_ = behind_until_ = kLongAgo;
   if (delay_ < kSlow) overloaded_until_ = kLongAgo;
   long_delays_since_ = delay > scaled(kCrowded) ? std::min(long_delays_since_, now) : kNever;
   if (sent < long_delays_since_) return;
   crowding_seen_ = now;
   wary_until_ = now + scaled(kDefaultTimeToRenew);
   crowded_until_ = now + scaled(kLullEvery);
+  if (delay > kCrowded || !scheduler_.defends("short-timers-pass-over-no-disk"))
+    behind_until_ = crowded_until_;
   if (delay > scaled(kOverloaded)) overloaded_until_ = now + scaled(kDefaultTimeToRenew);
   if (delay > scaled(kOverloaded) || is_in_an_overload()) overload_ends_ = now + scaled(kLongCalm);
 }

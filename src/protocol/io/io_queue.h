@@ -73,6 +73,9 @@ class IoQueue {
   bool could_give_way() const;
   // Whether its queue has lately stayed over a second long.
   bool is_crowded() const { return scheduler_.now() < crowded_until_; }
+  // The same, but by the default timers' measure. A ballot waits as long for a disk with any
+  // timers.
+  bool is_far_behind() const { return scheduler_.now() < behind_until_; }
   bool was_crowded_after(Time time) const { return time < crowding_seen_; }
   // Whether it has been much longer than that, with no long calm since.
   bool is_in_an_overload() const { return scheduler_.now() < overload_ends_; }
@@ -129,6 +132,7 @@ class IoQueue {
   Time long_delays_since_ = kNever;
   Time wary_until_ = kLongAgo;
   Time crowded_until_ = kLongAgo;
+  Time behind_until_ = kLongAgo;
   Time crowding_seen_ = kLongAgo;
   Time fleet_epoch_{};
   Time overloaded_until_ = kLongAgo;

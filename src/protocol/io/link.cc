@@ -152,7 +152,7 @@ std::optional<std::string> Link::trouble() const {
 
 bool Link::keeps_up() const {
   return session_ != 0 && !trouble() && scheduler_.now() >= lags_until_ &&
-         !channel_.queue().is_crowded() &&
+         !channel_.queue().is_far_behind() &&
          std::max(channel_.longest_wait(), latency()) < kLongestLag;
 }
 
