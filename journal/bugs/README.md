@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-907 fixed, 105 open, 15 no fix possible.
+914 fixed, 106 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -126,6 +126,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1082](T1082.md) | 1 | fixed | A `tenure run` that is interrupted as it starts a guest frees the lease | `test_the_guest_keeps_the_lease_of_a_run_that_was_killed_before_its_command_ended`, `test_so_does_one_that_a_background_process_starts_after_its_run_has_gone`, `test_and_one_that_libvirtd_was_starting_when_the_command_was_stopped` in `tests/test_started_guests.py` |
 | [T1083](T1083.md) | 1 | fixed | A release frees an image that a child under `su` still writes | `test_even_one_that_has_lost_its_mark_as_under_su` in `tests/test_image_writers.py` |
 | [T1087](T1087.md) | 1 | fixed | A revert ends the lease of a guest that runs under `tenure run` | `test_and_its_next_qemu_after_a_revert` in `tests/test_started_guests.py` |
+| [T1142](T1142.md) | 1 | fixed | A run that restarts another run's guest frees its own lease | `test_a_run_that_gives_another_runs_guest_its_next_qemu_keeps_its_own_lease` in `tests/test_started_guests.py` |
 | [U1](U1.md) | 1 | fixed | `disk repair` and `maintain` overwrite a file system on a LUN that was once ours | `test_an_array_that_was_declared_gone_comes_back_reused`, `test_the_repair_is_run_on_a_host_that_still_has_the_old_address`, `test_maintenance_leaves_it_alone` in `tests/test_reused_luns.py` |
 | [U2](U2.md) | 1 | fixed | Status from the disks trusts outdated disks, and advises blanking the only current one | `test_no_lease_is_shown_as_free_and_no_disk_is_to_be_blanked` in `tests/test_restored_majority.py` |
 | [U3](U3.md) | 1 | fixed | An array's drain is waived while hosts reach it | `GoneGuard.TheWaiverOfAHostThatIsCutOffHoldsForNoOther` in `tools/sim/stories/gone_guard_test.cc`; `test_an_array_whose_disk_missed_it_is_not_declared_gone_while_it_answers` in `tests/test_upgrade.py` |
@@ -338,7 +339,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1060](T1060.md) | 2 | fixed | A program that connected to its storage before its first grant gets no drain | `test_even_if_it_connected_before_its_first_grant`, `test_but_not_if_it_is_the_server_or_another_process_has_connected` in `tests/test_uncovered_writers.py` |
 | [T1081](T1081.md) | 2 | fixed | Autostart brings a lost guest back without a disk that it had | `test_but_not_without_one_of_them` in `tests/test_libvirt_stale_starts.py` |
 | [T1104](T1104.md) | 2 | fixed | A host frees a LUN that has left the metadata, though its own active volume lies on it | `test_but_not_while_an_active_volume_lies_on_it` in `tests/test_lvm_luns.py` |
-| [T1120](T1120.md) | 2 | open | With short timers, ballots pass over a disk that answers within a second | `ShortTimers.LeaveABallotReadingADiskThatTakesUnderASecond` in `tools/sim/open_bugs/short_timers_test.cc` |
+| [T1120](T1120.md) | 2 | fixed | With short timers, ballots pass over a disk that answers within a second | `ShortTimers.LeaveABallotReadingADiskThatTakesUnderASecond` in `tools/sim/stories/hasty_ballots_test.cc` |
 | [V8](V8.md) | 2 | fixed | A volume of an iscsi-direct pool runs with no lease | `test_a_volume_that_qemu_reaches_by_iscsi_is_a_network_disk` in `tests/test_libvirt_guards.py`; `test_a_volume_of_an_iscsi_direct_pool_does_not_run_twice` in `tests/libvirt/iscsi_stories.py` |
 | [V9](V9.md) | 2 | fixed | A migration that copies storage writes with no lease | `test_a_migration_copies_only_to_images_that_nobody_has` in `tests/test_libvirt_guards.py`; `test_a_copy_of_the_storage_does_not_write_over_an_image_that_is_in_use`, `test_a_guest_migrates_with_a_copy_to_a_lun_that_is_free` in `tests/libvirt/migration_stories.py` |
 | [V10](V10.md) | 2 | fixed | A snapshot in a pause releases an overlay whose path is a link | `test_a_snapshot_releases_no_overlay` in `tests/test_libvirt_guards.py`; `test_a_paused_guest_keeps_the_lease_of_an_overlay_whose_path_is_a_link`, `test_such_a_guest_resumes_while_another_array_is_down` in `tests/libvirt/snapshot_stories.py` |
@@ -698,6 +699,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1088](T1088.md) | 3 | fixed | A suspended guest is published again if a second disk stalls, and is booted when its host dies | `test_nor_does_it_get_one_while_the_other_disks_stall` in `tests/test_libvirt_pauses.py` |
 | [T1101](T1101.md) | 3 | fixed | A refusal by a file's sharer shows a generation that it was never granted | `test_so_does_a_refusal_by_its_sharer` in `tests/test_image_paths.py` |
 | [T1103](T1103.md) | 3 | fixed | An `uncordon` that Ctrl-C has ended lands later, and undoes a newer `cordon` | `test_the_cordon_stays`, `test_the_lost_lease_is_not_forgotten` in `tests/test_interrupted_commands.py` |
+| [T1121](T1121.md) | 3 | fixed | A host that keeps being frozen beside a stalled array is never granted a lease | `FrozenBallot.EndsBesideAStalledDiskThoughItsHostKeepsBeingFrozen` in `tools/sim/stories/frozen_ballots_test.cc` |
+| [T1140](T1140.md) | 3 | fixed | A failed `tenure run` whose lease ends in a running guest's UUID hangs | `test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start` in `tests/test_started_guests.py` |
+| [T1160](T1160.md) | 3 | fixed | A failed job whose lease is named for a running guest's UUID never ends | `test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start` in `tests/test_started_guests.py` |
+| [T1162](T1162.md) | 3 | fixed | The revert of a suspended guest kills it, and is refused its own leases | `test_the_revert_of_a_suspended_guest_outwaits_a_long_drain` in `tests/test_libvirt_reservations.py` |
+| [T1163](T1163.md) | 3 | open | A revert kills its guest if the daemon is away just as the new QEMU starts | `test_the_second_qemu_waits_for_the_daemon` in `tests/test_libvirt_reservations.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -837,6 +843,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R223](R223.md) | 4 | fixed | A disk that is lost in a host's first two seconds cannot be repaired by it in time | `EarlyRepairs.WaitForNoProbation`, `EarlyRepairs.NeedAWordOnMostDisks` in `tools/sim/stories/early_repairs_test.cc` |
 | [R241](R241.md) | 4 | open | While a disk is down, a bad record of a dead host holds up acquires until its verdict | `BadRecords.HoldUpNoAcquireBeforeTheVerdict` in `tools/sim/open_bugs/bad_records_test.cc` |
 | [R242](R242.md) | 4 | open | A host that has just started cannot repair a disk in time unless peers vouch for the others | `EarlyRepairs.WaitForNoProbationThoughEveryPeerLacksTheSameDisk` in `tools/sim/open_bugs/first_hosts_test.cc` |
+| [R273](R273.md) | 4 | open | A host that keeps being frozen beside a stalled array holds up peers for 20 s | `StutteringHost.KeepsNoHealthyPeerFromAFreeLease` in `tools/sim/open_bugs/stuttering_hosts_test.cc` |
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
 | [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
@@ -965,7 +972,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T941](T941.md) | 4 | fixed | The replacement of a working array resets a host whose path to another is too slow | `NeededDisks.NorUnderOneWhosePathToAnotherIsTooSlow` in `tools/sim/stories/needed_disks_test.cc` |
 | [T1100](T1100.md) | 4 | fixed | After `vgextend`, its host cannot leave while another uses another part of one of the group's LUNs | `test_an_adder_awaits_no_host_that_shares_a_lun_but_has_no_volume` in `tests/test_lvm_luns.py` |
 | [T1102](T1102.md) | 4 | fixed | After one disk is restored to before `--add-disks` and its repair, the advice goes in a circle | `test_or_maintained_if_no_host_runs_though_it_has_missed_a_repair_too` in `tests/test_more_disks.py` |
-| [T1121](T1121.md) | 4 | fixed | A host that keeps being frozen beside a stalled array is never granted a lease | `FrozenBallot.EndsBesideAStalledDiskThoughItsHostKeepsBeingFrozen` in `tools/sim/stories/frozen_ballots_test.cc` |
+| [T1141](T1141.md) | 4 | fixed | With `VIRSH_DEBUG` set, a run's lease outlasts its guest for good | `test_a_start_that_fails_frees_the_lease_even_after_a_second_signal` in `tests/test_started_guests.py` |
+| [T1143](T1143.md) | 4 | fixed | First grants of programs with a second Unix socket queue behind reads of TCP's tables | `test_no_grant_waits_for_the_tcp_tables_of_a_program_that_has_only_unix_sockets` in `tests/test_uncovered_writers.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
 | [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
