@@ -694,3 +694,7 @@ The same reader went through these. About 75 new and changed cases on real proce
 | The SAN's thin pool | It is twice as large, so that a format fits. The story still demands that it is full before any host joins. |
 | The SAN's migrations | The destination asks for its leases later, and the NVMe target refuses connections for 8 s. The checks are the same, and the drain of 20 s outlasts that. |
 | T1163's expected failure | It needs a refusal within 30 s, as most tests do. |
+
+## The QEMU and SAN stories of K126
+
+Somebody who did not write them has read the changes to `migrations`, `full_thin_pool`, `refused_query`, `page_out`, `pressure` and `upgrade_from_the_first_release`, and to the tests of T925 and of the users' door. No check is looser, but for [R372](bugs/R372.md)'s. The NVMe migration's array now refuses connections while it holds its write, so a reconnection that hangs for a minute there has no story.

@@ -171,3 +171,25 @@ def test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start(clust
     assert not asked.read_text()
     assert host.tenure("run", "transient", *wait, "--", "false", "virsh").returncode == 1
     assert asked.read_text().endswith(" transient\n")
+
+
+class FreedUnderItsGuest(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="R956", strict=True, raises=FreedUnderItsGuest)
+def test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper(libvirtd):
+    host = libvirtd.host
+    run = hold(host)
+    first = libvirtd.start("vm")
+    run.stdin.close()
+    assert "waiting for guest" in run.stderr.readline()
+    keeper = int(Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text())
+    (libvirtd.root / "starting").touch()
+    first.process.kill()
+    libvirtd.start("vm")
+    run.kill()
+    run.wait()
+    os.kill(keeper, signal.SIGKILL)
+    if host.gets("vm", wait=PATIENCE):
+        raise FreedUnderItsGuest
