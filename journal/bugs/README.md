@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-914 fixed, 106 open, 15 no fix possible.
+914 fixed, 107 open, 15 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -271,6 +271,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R563](R563.md) | 2 | open | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_and_its_adder_shuts_down` in `tests/test_lvm_changes.py` |
 | [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
 | [R951](R951.md) | 2 | fixed | A far array, a short freeze and a silent rollback can hide a grant | `FarArray.IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow` in `tools/sim/stories/laggards_test.cc`; `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
+| [R956](R956.md) | 2 | open | A guest with no mark outlasts its lease if the keeper is killed | `test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper` in `tests/test_started_guests.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |

@@ -145,3 +145,26 @@ One earlier run of `power-loss`, on the machine that also runs the tests, took 6
 ## What the record of forks costs a cold start
 
 `462efb08` and `e4641db3` ran `scripts/bench cold-start` by turns, on that separate machine. The last of 60,000 grants came after 1.12, 0.95 and 1.02 s, and after 0.96, 0.98 and 0.97 s. No host was reset.
+
+## The fixes since 0.4.0
+
+`462efb08` and `d90d5453` ran `scripts/bench storm lone power-loss` by turns, on that separate machine. No host was reset.
+
+| Work | `462efb08` | `d90d5453` |
+| --- | --- | --- |
+| Failover, the last lease | 38.21, 38.22 and 38.21 s | 38.21, 38.24 and 38.23 s |
+| Read from the death on | 1,006, 1,001 and 994 MiB | 814, 829 and 822 MiB |
+| Lone acquire, p50 | 9.67, 9.60 and 9.32 ms | 7.20, 7.17 and 7.47 ms |
+| Lone acquire, p99 | 11.77, 11.82 and 11.74 ms | 10.27, 9.74 and 10.01 ms |
+| `power-loss`, the last of 60,000 grants | 49.27, 50.54 and 51.47 s | 46.22, 46.52 and 47.16 s |
+
+With the fixes of R951, R952 and R954, `scripts/bench main power-loss stall` ran three times there, with no reset. `462efb08` has no row `main`, so nothing ran beside it.
+
+| Work | Runs |
+| --- | --- |
+| Failover, the last lease | 38.23 s each time |
+| Cold start | 1.65, 1.24 and 1.20 s |
+| Lone acquire, p50 | 7.42, 7.39 and 7.32 ms |
+| Handover, p99 | 20.71, 19.73 and 18.90 ms |
+| `power-loss`, the last grant | 45.83, 49.44 and 48.58 s |
+| `stall`: the 2,930 acquires during it | All granted, the slowest after 32.2, 32.2 and 32.1 s |
