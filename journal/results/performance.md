@@ -168,3 +168,13 @@ With the fixes of R951, R952 and R954, `scripts/bench main power-loss stall` ran
 | Handover, p99 | 20.71, 19.73 and 18.90 ms |
 | `power-loss`, the last grant | 45.83, 49.44 and 48.58 s |
 | `stall`: the 2,930 acquires during it | All granted, the slowest after 32.2, 32.2 and 32.1 s |
+
+The manual's figures are those of the last comparison, made in the same way as the first. No host was reset.
+
+| Work | `462efb08` | `4364f4ec` |
+| --- | --- | --- |
+| Failover, the last lease | 38.26, 38.21 and 38.24 s | 38.28, 38.24 and 38.23 s |
+| Read from the death on | 1,006, 998 and 1,001 MiB | 843, 791 and 809 MiB |
+| Lone acquire, p50 | 10.12, 9.07 and 9.40 ms | 7.68, 7.60 and 7.55 ms |
+| Lone acquire, p99 | 12.68, 11.62 and 12.44 ms | 11.50, 10.61 and 10.59 ms |
+| `power-loss`, the last of 60,000 grants | 51.32, 52.42 and 47.80 s | 46.33, 48.41 and 46.28 s |
