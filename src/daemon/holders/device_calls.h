@@ -21,7 +21,7 @@ inline constexpr const char* kWaitingThread = "write-back";
 
 struct Call {
   // It shares the daemon's memory, and may make only system calls.
-  bool (*make)(const char* path) = nullptr;
+  std::function<bool(const char* path)> make;
   std::string path;
 };
 
