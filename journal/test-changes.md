@@ -698,3 +698,14 @@ The same reader went through these. About 75 new and changed cases on real proce
 ## The QEMU and SAN stories of K126
 
 Somebody who did not write them has read the changes to `migrations`, `full_thin_pool`, `refused_query`, `page_out`, `pressure` and `upgrade_from_the_first_release`, and to the tests of T925 and of the users' door. No check is looser, but for [R372](bugs/R372.md)'s. The NVMe migration's array now refuses connections while it holds its write, so a reconnection that hangs for a minute there has no story.
+
+## Every writer keeps an image
+
+These follow from [that decision](image-writers.md). Each old test asserted that an image moves while a process has it open for writing.
+
+| Old test in `tests/test_image_writers.py` | Now |
+| --- | --- |
+| `test_no_older_process_reader_or_waiter_does` | `test_no_reader_or_writer_of_another_file_does` keeps its reader and its other file. The older process and the waiter now count. |
+| `test_but_not_after_a_block_that_ends_well_nor_under_a_later_grant`, `test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads` | They expect the lease to stay until the worker has ended. |
+| `test_even_after_a_command_that_succeeded_and_many_other_opens` | It has no idle older writer. |
+| `test_a_take_back_forgets_no_service` | The service opens the image after the take-back, as no offer is made while it has it open. |

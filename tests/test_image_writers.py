@@ -1,9 +1,12 @@
-"""A lease that names its image waits for a younger process that has that open for writing."""
+"""A lease that names its image stays until nothing on its host has that open for writing."""
 
 import os
 import subprocess
 import sys
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
+import hidden_writers
 import pytest
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_aliases import FILE
@@ -44,8 +47,8 @@ def is_free(host, image):
     return attempt(host, "--image", image, "--wait", str(PATIENCE - 5)) == 0
 
 
-def check_kept_until(end, hosts, image):
-    eventually(lambda: "to close its image" in hosts[0].tenure("who", "--image", image).stdout)
+def check_kept_until(end, hosts, image, writer=""):
+    eventually(lambda: f"{writer} to close its image" in hosts[0].tenure("who", "--image", image).stdout)
     assert attempt(hosts[1], "--image", image) == 75
     end()
     assert is_free(hosts[1], image)
@@ -97,36 +100,60 @@ def test_so_does_a_container_that_has_it_under_another_name(cluster, hosts, pool
     check_kept_until(worker.kill, hosts, pool / "old")
 
 
-@needs_root
-@pytest.mark.parametrize("is_older", [False, True])
-def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster, is_older):
-    (backing := cluster.folder / "lun").write_bytes(bytes(1 << 20))
-    device = subprocess.check_output(["losetup", "--find", "--show", backing], text=True).strip()
+@contextmanager
+def loop_on(file, *options):
+    device = subprocess.check_output(["losetup", "--find", "--show", *options, file],
+                                     text=True).strip()
     try:
+        yield device
+    finally:
+        subprocess.run(["losetup", "--detach", device], check=True)
+
+
+@pytest.fixture
+def host_with_a_device(cluster):
+    (backing := cluster.folder / "lun").write_bytes(bytes(1 << 20))
+    with loop_on(backing) as device:
         cluster.format()
         (settings := cluster.folder / "tenure.toml").write_text(f'image_names."{device}" = "lun"')
         host = Host(cluster, "alpha")
         host.start_daemon("--config", settings)
         host.await_event()
-        code = OPEN.replace("print", f"import os; os.setuid({ALICE}); print")
-        if is_older:
-            worker = start_worker(cluster, device, code=WHEN_ASKED.replace(OPEN, code))
-        holder = host.hold("--image", device)
-        if is_older:
-            ask(worker)
-        else:
-            worker = start_worker(cluster, device, code=code)
-        kill(holder)
-        check_kept_until(worker.kill, [host, host], device)
-    finally:
-        subprocess.run(["losetup", "--detach", device], check=True)
+        yield host, device
+
+
+@needs_root
+@pytest.mark.parametrize("is_older", [False, True])
+def test_so_does_one_that_has_opened_a_device_and_dropped_root(cluster, host_with_a_device,
+                                                               is_older):
+    host, device = host_with_a_device
+    code = OPEN.replace("print", f"import os; os.setuid({ALICE}); print")
+    if is_older:
+        worker = start_worker(cluster, device, code=WHEN_ASKED.replace(OPEN, code))
+    holder = host.hold("--image", device)
+    if is_older:
+        ask(worker)
+    else:
+        worker = start_worker(cluster, device, code=code)
+    kill(holder)
+    check_kept_until(worker.kill, [host, host], device)
+
+
+@needs_root
+@pytest.mark.parametrize("way", ["ring", "thread"])
+def test_or_hides_a_device(cluster, host_with_a_device, way):
+    host, device = host_with_a_device
+    holder = host.hold("--image", device)
+    worker = start_hider(cluster, device, way)
+    kill(holder)
+    check_kept_until(worker.kill, [host, host], device, f"process {worker.pid}")
 
 
 def test_so_does_one_that_has_only_a_mapping(cluster, hosts, pool):
     holder = hosts[0].hold("--image", pool / "old")
     worker = start_worker(cluster, pool / "old", code=MAP)
     kill(holder)
-    check_kept_until(worker.kill, hosts, pool / "old")
+    check_kept_until(worker.kill, hosts, pool / "old", f"process {worker.pid}")
 
 
 def expect_kept_after_a_death(hosts, image):
@@ -154,7 +181,6 @@ def ask(service):
 @needs_root
 def test_even_after_a_command_that_succeeded_and_many_other_opens(cluster, hosts, pool):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
-    start_worker(cluster, pool / "old")
     holder = hosts[0].hold("--image", pool / "current")
     ask(service)
     subprocess.check_call(["sh", "-c", 'for n in $(seq 600); do (: <"$0"); done', pool / "old"])
@@ -164,7 +190,6 @@ def test_even_after_a_command_that_succeeded_and_many_other_opens(cluster, hosts
 
 
 @needs_root
-@open_bug("R160: the record of opens ends with its daemon")
 def test_even_after_a_restart(cluster, hosts, pool):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
     holder = hosts[0].hold("--image", pool / "old")
@@ -174,14 +199,86 @@ def test_even_after_a_restart(cluster, hosts, pool):
     expect_kept_after_a_death(hosts, pool / "old")
 
 
-def test_but_not_after_a_block_that_ends_well_nor_under_a_later_grant(cluster, hosts, pool, python):
-    hosts[0].hold("--image", pool / "new")
-    worker = start_worker(cluster, pool / "old", code=WHEN_ASKED)
-    holder = start_holder(python, hosts[0], pool / "old", "with lease: os.system('true')")
-    ask(worker)
+@pytest.mark.parametrize("ending", ["lease.release()", "with lease: os.system('true')"])
+def test_and_after_a_program_that_ends_well(cluster, hosts, pool, python, ending):
+    worker = start_worker(cluster, pool / "old")
+    ask(start_holder(python, hosts[0], pool / "old", ending))
+    check_kept_until(worker.kill, hosts, pool / "old", f"process {worker.pid}")
+
+
+def test_so_does_the_holder_itself(hosts, pool, python):
+    """What it wrote is still in the program's own buffer."""
+    holder = start_holder(python, hosts[0], pool / "old", (
+        "image = open(sys.argv[1], 'w'); image.write('late'); lease.release(); "
+        "print(); input(); image.close()"))
     ask(holder)
-    kill(hosts[0].hold("--image", pool / "old", "--wait", str(PATIENCE)))
-    assert is_free(hosts[1], pool / "old")
+    check_kept_until(lambda: ask(holder), hosts, pool / "old", f"process {holder.pid}")
+
+
+def test_a_program_gets_no_offer_while_its_child_has_the_image_open(hosts, pool, python):
+    holder = python(hosts[0], """
+        import subprocess
+        lease = client.acquire(image=sys.argv[1], wait=60)
+        child = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=open(sys.argv[1], "a"))
+        try:
+            lease.offer()
+            print("offered")
+        except tenure.Error as error:
+            print(error)
+        input(); child.communicate(); print(); input()
+        """, pool / "old")
+    assert "no offer is made" in holder.stdout.readline()
+    check_kept_until(lambda: ask(holder), hosts, pool / "old")
+
+
+def test_a_lease_that_is_named_for_a_files_path_waits_too(cluster, hosts, pool):
+    holder = hosts[0].hold(pool / "old")
+    worker = start_worker(cluster, pool / "old")
+    kill(holder)
+    check_kept_until(worker.kill, hosts, pool / "old", f"process {worker.pid}")
+
+
+def start_hider(cluster, image, way):
+    return start_worker(cluster, image, way, code=Path(hidden_writers.__file__).read_text())
+
+
+@pytest.mark.parametrize("way", ["ring", "thread"])
+def test_so_does_one_whose_process_lists_no_descriptor(cluster, hosts, pool, way):
+    """The rename leaves only the search of /proc."""
+    holder = hosts[0].hold("--image", pool / "old")
+    worker = start_hider(cluster, pool / "old", way)
+    image = (pool / "old").rename(pool / "re named")
+    kill(holder)
+    check_kept_until(worker.kill, hosts, image, f"process {worker.pid}")
+
+
+@pytest.mark.parametrize("way", ["queue", "bare_ring"])
+def test_and_one_that_only_the_kernels_count_shows(cluster, hosts, pool, way):
+    holder = hosts[0].hold("--image", pool / "old")
+    worker = start_hider(cluster, pool / "old", way)
+    assert hosts[0].tenure("restart").returncode == 0
+    kill(holder)
+    check_kept_until(worker.kill, hosts, pool / "old", "/proc does not show")
+
+
+@open_bug("S140: Linux does not show which descriptors a socket's queue has")
+def test_even_if_linux_shows_no_count(cluster, hosts, pool):
+    """A file that has been renamed stands in for one on NFS."""
+    holder = hosts[0].hold("--image", pool / "old")
+    start_hider(cluster, pool / "old", "queue")
+    image = (pool / "old").rename(pool / "renamed")
+    kill(holder)
+    expect_kept_after_a_death(hosts, image)
+
+
+@needs_root
+def test_and_a_loop_device_unless_it_is_read_only(hosts, pool):
+    (image := pool / "old").write_bytes(bytes(4096))
+    holder = hosts[0].hold("--image", image)
+    with loop_on(image, "--read-only"), ExitStack() as attached:
+        device = attached.enter_context(loop_on(image))
+        kill(holder)
+        check_kept_until(attached.close, hosts, image, device)
 
 
 @needs_cgroups
@@ -200,20 +297,16 @@ def test_so_does_a_descendant_that_has_shed_every_link(cluster, hosts, pool, pyt
     assert is_free(hosts[1], pool / "old")
 
 
-@pytest.mark.parametrize("wrapper", ["", "timeout 60", "setsid -w"])
-def test_no_older_process_reader_or_waiter_does(cluster, hosts, pool, wrapper):
-    image = pool / "old"
-    start_worker(cluster, image)
-    holder = hosts[0].hold("--image", image)
-    start_worker(cluster, image, "r")
+def test_no_reader_or_writer_of_another_file_does(cluster, hosts, pool):
+    holder = hosts[0].hold("--image", pool / "old")
+    start_worker(cluster, pool / "old", "r")
     start_worker(cluster, pool / "new")
-    waiter = cluster.start("sh", "-c",
-                           f'exec 3>>"$1"; {wrapper} "$0" run --image "$1" --wait 60 -- true; exit',
-                           cluster.bin_dir / "tenure", image, env=hosts[0].environment,
-                           start_new_session=True, stderr=subprocess.PIPE)
-    assert waiter.stderr.readline()
+    (pool / "old").rename(pool / "renamed")
+    (pool / "old").touch()
+    for way in "ring", "queue":
+        start_hider(cluster, pool / "old", way)
     holder.stdin.close()
-    assert waiter.wait(PATIENCE) == 0
+    assert is_free(hosts[1], pool / "renamed")
 
 
 def test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release(hosts, pool, python):
@@ -238,8 +331,7 @@ def test_even_one_that_has_lost_its_mark_as_under_su(hosts, pool, python):
     check_kept_until(lambda: ask(holder), hosts, pool / "old")
 
 
-def test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads(hosts, pool, python):
-    """The first may keep the image open from one grant to the next."""
+def test_so_does_a_child_from_before_the_grant_but_not_one_that_reads(hosts, pool, python):
     holder = python(hosts[0], """
         import subprocess
         def start(*command):
@@ -253,9 +345,11 @@ def test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads(hosts, p
             assert child.stdout.readline()
         lease.release()
         print(); input()
+        worker.communicate()
+        print(); input()
         """, pool / "old")
     assert holder.stdout.readline()
-    assert is_free(hosts[1], pool / "old")
+    check_kept_until(lambda: ask(holder), hosts, pool / "old")
 
 
 def on_a_new_file_system(cluster, folder, *command, **options):
@@ -317,7 +411,7 @@ def test_a_restart_forgets_no_command(cluster, hosts, pool):
 def test_a_take_back_forgets_no_service(cluster, hosts, pool, python):
     service = start_worker(cluster, pool / "old", code=WHEN_ASKED)
     holder = start_holder(python, hosts[0], pool / "old", "lease.offer(); lease.take_back(wait=30)")
-    for process in service, holder:
+    for process in holder, service:
         print(file=process.stdin, flush=True)
         assert process.stdout.readline()
     holder.kill()
@@ -347,3 +441,10 @@ def test_a_writer_of_a_later_file_with_the_images_inode_keeps_nothing(cluster, h
     client.send("release", 2, [str(image)], False)
     eventually(lambda: "keeps its image open" in hosts[0].log() or "released" in hosts[0].log())
     assert "keeps its image open" not in hosts[0].log()
+
+
+def test_the_daemon_keeps_no_mark_on_an_image(hosts, pool):
+    hosts[0].hold("--image", pool / "new")
+    assert attempt(hosts[0], "--image", pool / "old") == 0
+    files = Path(f"/proc/{hosts[0].daemon.pid}/fd").iterdir()
+    assert not [file for file in files if "notify" in os.path.realpath(file)]

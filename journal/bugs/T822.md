@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_no_older_process_reader_or_waiter_does` in `tests/test_image_writers.py`
+- **Test:** `test_no_reader_or_writer_of_another_file_does` in `tests/test_image_writers.py`
 - **Found by:** a tester of the fixes, who wrote none of the code
 
 ## How it showed
@@ -15,8 +15,8 @@ A shell opened an image, and ran `timeout tenure run` for it. The last holder's 
 
 ## Fix
 
-It excuses that client's session, and its ancestors.
+It excused that client's session, and its ancestors. That excused true writers too, so now [every writer counts](../image-writers.md), and a waiter must open its image after the grant.
 
 ## Cost
 
-A true writer is excused too if it has a client there. That is left to R100.
+A waiter that has the image open for writing holds up the last holder on its host.

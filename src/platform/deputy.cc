@@ -1,6 +1,7 @@
 #include "platform/deputy.h"
 
 #include <linux/aio_abi.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -27,7 +28,9 @@ namespace {
 struct Call {
   long number;
   long arguments[4];
-  aio_context_t context;  // If it is set, the call is a pwrite that goes through it.
+  aio_context_t context;       // If it is set, the call is a pwrite that goes through it.
+  long (*calls)(const void*);  // If it is set, it runs instead.
+  const void* argument;
 };
 
 // The call's file and its token, as a control message.
@@ -70,6 +73,7 @@ static_assert(offsetof(Files, file) == CMSG_LEN(0) && sizeof(Files) == CMSG_LEN(
 }
 
 [[clang::disable_sanitizer_instrumentation]] long make_call(const Call& call, const Files& files) {
+  if (call.calls != nullptr) return call.calls(call.argument);
   return call.context != 0 ? submit_and_wait(call, files) : plain_call(call, files.file);
 }
 
@@ -182,6 +186,12 @@ long as_from_syscall(std::optional<long> result) {
 long call_by_deputy(long number, int file, std::array<long, 4> arguments) {
   return as_from_syscall(
       ask_deputy({number, {arguments[0], arguments[1], arguments[2], arguments[3]}}, file, file));
+}
+
+long run_by_deputy(long (*calls)(const void*), const void* argument) {
+  const FileDescriptor any(eventfd(0, EFD_CLOEXEC));  // Each message has descriptors.
+  if (!any) return -1;
+  return ask_deputy({.calls = calls, .argument = argument}, any.get(), any.get()).value_or(-1);
 }
 
 long write_by_deputy(int file, std::span<const uint8_t> data, uint64_t offset, int token,

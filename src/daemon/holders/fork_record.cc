@@ -73,20 +73,11 @@ Result<> ForkRecord::try_to_add(pid_t pid, Tag tag, bool is_whole) {
 }
 
 Result<ForkRecord::Tags> ForkRecord::tags_of(pid_t pid) const {
-  return shared_ ? tags_in(shared_->entries, pid) : Tags();
-}
-
-std::function<bool(pid_t)> ForkRecord::test_for(Tag tag) const {
-  return [entries = entries_, tag](pid_t pid) {
-    return *entries && tags_in(*entries, pid).value_or(Tags()).has(tag);
-  };
-}
-
-Result<ForkRecord::Tags> ForkRecord::tags_in(const FileDescriptor& entries, pid_t pid) {
+  if (!shared_) return Tags();
   Tags tags;
   const FileDescriptor process(open_pidfd(pid));
   const int key = process.get();
-  if ((process && bpf::on_entry(BPF_MAP_LOOKUP_ELEM, entries, &key, &tags.entry_) == 0) ||
+  if ((process && bpf::on_entry(BPF_MAP_LOOKUP_ELEM, shared_->entries, &key, &tags.entry_) == 0) ||
       has_gone())
     return tags;
   return failure("cannot read the tags of process {}: {}", pid, std::strerror(errno));

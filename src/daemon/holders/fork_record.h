@@ -3,10 +3,6 @@
 // Which holders each process descends from. The daemon gives a holder a *tag*, and the kernel
 // copies a thread's tags at each fork, even while no daemon runs. No process can shed or copy one.
 
-#include <fcntl.h>
-
-#include <functional>
-#include <memory>
 #include <set>
 #include <string>
 
@@ -45,20 +41,15 @@ class ForkRecord {
   bool add(pid_t pid, Tag tag, bool is_whole = false);
   // A process that has gone has none.
   Result<Tags> tags_of(pid_t pid) const;
-  // Says whether a process has that tag. Any thread may call it, even once this has gone.
-  std::function<bool(pid_t)> test_for(Tag tag) const;
   // Whether the kernel has lacked the memory for a fork's tags since that holder came.
   bool has_lost_forks_of(const HolderId& holder) const;
 
  private:
-  static Result<Tags> tags_in(const FileDescriptor& entries, pid_t pid);
   Result<> try_to_add(pid_t pid, Tag tag, bool is_whole);
   Result<uint64_t*> place_for(Tag tag, fork_programs::Entry& entry) const;
 
   EventLoop& loop_;
   Result<fork_programs::Shared> shared_ = fork_programs::find_or_start();
-  std::shared_ptr<const FileDescriptor> entries_ = std::make_shared<FileDescriptor>(
-      shared_ ? fcntl(shared_->entries.get(), F_DUPFD_CLOEXEC, 0) : -1);
   fork_programs::Spreader spreader_;
   std::multiset<Tag> in_use_;
   bool complained_ = false;

@@ -8,23 +8,29 @@
 #include <map>
 #include <set>
 
+#include "daemon/holders/block_devices.h"
 #include "daemon/holders/image_devices.h"
+#include "daemon/holders/open_files.h"
 #include "daemon/holders/procfs.h"
-#include "daemon/wards/open_images.h"
+#include "platform/clock.h"
 
 namespace tenure {
 namespace {
 
-constexpr Duration kLookAgainAfter = 1s;
+namespace fs = std::filesystem;
 
-uint64_t digest_of(uint64_t inode, const std::filesystem::path& path) {
+constexpr Duration kLookAgainAfter = 1s;
+constexpr const char* kHiddenWriter = "a descriptor that /proc does not show";
+
+uint64_t digest_of(uint64_t inode, const fs::path& path) {
   return XXH3_64bits_withSeed(path.c_str(), path.native().size(), inode) | 1;
 }
 
 bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
+  fs::path path = open.path;
+  if (open.inode == 0) return digest_of(0, path.filename()) == file.only_name;
   if (open.born != 0 && file.born != 0 && open.born != file.born) return false;
   if (digest_of(open.inode, std::to_string(open.file_system)) == file.with_file_system) return true;
-  std::filesystem::path path = open.path;
   if (digest_of(open.inode, path.filename()) == file.with_name) return true;
   while (path.has_relative_path()) {
     path = path.parent_path();
@@ -33,33 +39,33 @@ bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
   return false;
 }
 
-// Once its first thread has ended, only the others show its descriptors.
-std::vector<OpenImage> images_of(pid_t pid) {
-  for (const std::filesystem::path& task : procfs::listing_of(fmt::format("/proc/{}/task", pid))) {
-    if (std::error_code ended;
-        !read_symlink(task / "cwd", ended).empty() || ended != std::errc::no_such_file_or_directory)
-      return images_writable_in(std::stoi(task.filename()));
-  }
-  return {};
+// By the names of its nodes in /dev and /dev/mapper.
+bool is_called(const fs::path& name, dev_t device) {
+  const fs::path folder = block_devices::folder_of(device);
+  std::error_code gone;
+  return name == read_symlink(folder, gone).filename() ||
+         name.native() + "\n" == procfs::text_of(folder / "dm/name");
 }
 
 // One query's part in a walk of /proc.
 struct Search {
-  bool is_open() const { return writer == 0 && (devices || query.file.with_name != 0); }
+  bool is_open() const { return writer.empty() && (devices || file.with_name != 0); }
 
   bool is_for(const OpenImage& open) const {
-    if (!open.is_writable) return false;
-    return devices ? devices->all().contains(open.device) : is_same_file(open, query.file);
+    if (!devices) return is_same_file(open, file);
+    if (open.inode != 0) return devices->all().contains(open.device);
+    return std::ranges::any_of(devices->all(),
+                               std::bind_front(is_called, fs::path(open.path).filename()));
   }
 
-  const ImageWriters::Query& query;
+  ImageWriters::File file;
   std::optional<ImageDevices> devices;
-  pid_t writer = 0;
+  std::string writer;
 };
 
-std::vector<pid_t> all_processes() {
+std::vector<pid_t> other_processes() {
   std::vector<pid_t> all;
-  for (const std::filesystem::path& entry : procfs::listing_of("/proc")) {
+  for (const fs::path& entry : procfs::listing_of("/proc")) {
     const std::string name = entry.filename();
     pid_t pid = 0;
     std::from_chars(name.data(), name.data() + name.size(), pid);
@@ -68,53 +74,60 @@ std::vector<pid_t> all_processes() {
   return all;
 }
 
-bool descends_from(pid_t pid, pid_t ancestor) {
-  while (pid != 0 && pid != ancestor) pid = procfs::parent(pid).value_or(0);
-  return pid != 0;
-}
-
-bool is_beside_another_client(pid_t pid, const ImageWriters::Query& query) {
-  const std::optional<wire::Mark>& holders = query.mark;
-  // The holder's own child is in the holder's session, whoever else is.
-  const bool is_holders =
-      query.has_its_tag(pid) || (holders && wire::read_mark(pid).value_or(std::nullopt) == holders);
-  return std::ranges::any_of(all_processes(), [&, session = getsid(pid)](pid_t other) {
-    const std::optional<wire::Mark> mark = wire::read_mark(other).value_or(std::nullopt);
-    return mark && mark != holders &&
-           ((!is_holders && getsid(other) == session) || descends_from(other, pid));
-  });
-}
-
-void inspect(pid_t pid, std::vector<Search>& searches) {
-  std::optional<Birth> birth;
-  std::optional<std::vector<OpenImage>> images;
-  for (Search& search : searches) {
-    if (!search.is_open() || pid == search.query.holder) continue;
-    if (!birth) birth = {procfs::started(pid).value_or(0), pid};
-    if (!search.query.granted.is_before(*birth) && !search.query.openers.include(pid)) continue;
-    if (!images) images = images_of(pid);
-    if (std::ranges::any_of(*images, std::bind_front(&Search::is_for, &search)) &&
-        !is_beside_another_client(pid, search.query))
-      search.writer = pid;
+void look_at_process(pid_t pid, std::vector<Search>& searches) {
+  for (const OpenImage& open : open_files::writable_in(pid)) {
+    for (Search& search : searches) {
+      if (search.is_open() && search.is_for(open)) search.writer = fmt::format("process {}", pid);
+    }
   }
 }
 
-// A writer for each query, or 0. Unset if /proc could not be read.
-std::optional<std::vector<pid_t>> find(const std::vector<ImageWriters::Query>& queries) try {
+// A loop device's path may be a container's, so it is looked up in each mount namespace. One that
+// leads nowhere in any of them goes by its name.
+std::vector<OpenImage> files_at(const std::string& path, const std::map<fs::path, pid_t>& viewers) {
+  std::vector<OpenImage> files;
+  for (const auto& [space, pid] : viewers) files.push_back(open_files::seen_by(pid, path));
+  if (std::ranges::any_of(files, &OpenImage::inode))
+    std::erase_if(files, [](const OpenImage& file) { return file.inode == 0; });
+  return files;
+}
+
+// Those on a device count among its ImageDevices instead.
+void look_at_loops(std::vector<Search>& searches) {
+  const std::vector<open_files::Loop> loops = open_files::writable_loops();
+  if (loops.empty()) return;
+  std::map<fs::path, pid_t> viewers;
+  std::error_code gone;
+  for (const pid_t pid : other_processes())
+    viewers.emplace(fs::read_symlink(fmt::format("/proc/{}/ns/mnt", pid), gone), pid);
+  viewers[fs::read_symlink("/proc/self/ns/mnt", gone)] = getpid();
+  for (const auto& [device, path] : loops) {
+    for (const OpenImage& file : files_at(path, viewers)) {
+      for (Search& search : searches) {
+        if (search.is_open() && !search.devices && search.is_for(file)) search.writer = device;
+      }
+    }
+  }
+}
+
+// A writer for each query, or an empty one. Unset if /proc could not be read.
+std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Query>& queries) try {
   std::vector<Search> searches;
   for (const ImageWriters::Query& query : queries) {
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
     if (devices && devices->are_closed()) devices.reset();
-    searches.push_back({query, std::move(devices)});
+    searches.push_back({query.file, std::move(devices)});
   }
-  // A writer may fork and exit during the first pass.
-  std::set<pid_t> seen;
-  for (int pass = 0; pass < 2 && std::ranges::any_of(searches, &Search::is_open); ++pass) {
-    for (const pid_t pid : all_processes()) {
-      if (seen.insert(pid).second) inspect(pid, searches);
+  const auto is_over = [&] { return std::ranges::none_of(searches, &Search::is_open); };
+  // A walk is no snapshot. During the first, a writer may fork and exit, or hand its descriptor to
+  // a process that has been looked at.
+  for (int pass = 0; pass < 2 && !is_over(); ++pass) {
+    for (const pid_t pid : other_processes()) {
+      if (!is_over()) look_at_process(pid, searches);
     }
   }
-  std::vector<pid_t> writers;
+  if (!is_over()) look_at_loops(searches);
+  std::vector<std::string> writers;
   std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
   return writers;
 } catch (const std::system_error&) {
@@ -124,13 +137,38 @@ std::optional<std::vector<pid_t>> find(const std::vector<ImageWriters::Query>& q
 }  // namespace
 
 ImageWriters::File ImageWriters::File::at(const Location& location) {
-  return {digest_of(location.inode, std::filesystem::path(location.file).filename()),
-          digest_of(location.inode, location.mount.folder),
-          digest_of(location.inode, std::to_string(location.file_system)), location.born};
+  const fs::path name = fs::path(location.file).filename();
+  return {digest_of(location.inode, name), digest_of(location.inode, location.mount.folder),
+          digest_of(location.inode, std::to_string(location.file_system)), location.born,
+          digest_of(0, name)};
 }
 
 void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) {
-  next_.push_back({std::move(query), std::move(owner), std::move(report)});
+  look({std::move(query), std::move(owner), std::move(report), "", host_now()});
+}
+
+// Each count has a thread of its own, so that a hung file server holds up no other's images.
+void ImageWriters::look(Waiter waiter) {
+  if (waiter.owner.expired()) return;
+  if (waiter.query.counted.path.empty()) return search_for(std::move(waiter));
+  const CountedFile file = waiter.query.counted;
+  // What its report keeps alive must not be destroyed on a thread, so only the loop empties this.
+  const auto kept = std::make_shared<Waiter>(std::move(waiter));
+  const auto judge = lifetime_.guard([this, kept](CountedFile::Writers writers) {
+    using enum CountedFile::Writers;
+    Waiter counted = std::exchange(*kept, {});
+    if (counted.owner.expired()) return;
+    if (writers == kNone && counted.query.counted.has_one_count()) return counted.report("");
+    counted.is_counted_open = writers == kSome;
+    search_for(std::move(counted));
+  });
+  threads_.run(IoThreads::Turn::kLater, [judge, file] {
+    return [judge = judge, writers = file.writers()]() mutable { judge(writers); };
+  });
+}
+
+void ImageWriters::search_for(Waiter waiter) {
+  next_.push_back(std::move(waiter));
   if (running_.empty()) next_search_.set(kLongAgo);
 }
 
@@ -144,19 +182,29 @@ void ImageWriters::search() {
   });
 }
 
-void ImageWriters::end_search(const std::optional<std::vector<pid_t>>& writers) {
-  std::vector<Waiter> unfinished;
+void ImageWriters::end_search(const std::optional<std::vector<std::string>>& writers) {
+  const bool was_resting = !resting_.empty();
   for (size_t place = 0; place < running_.size(); ++place) {
     Waiter& waiter = running_[place];
     if (waiter.owner.expired()) continue;
-    const pid_t writer = writers ? (*writers)[place] : waiter.told;
-    if (std::exchange(waiter.told, writer) != writer) waiter.report(writer);
-    if (writer != 0) unfinished.push_back(std::move(waiter));
+    std::string writer = writers ? (*writers)[place] : waiter.told;
+    if (writers && writer.empty() && !waiter.is_counted_open) {
+      waiter.report("");
+      continue;
+    }
+    // It may just have closed the image, and a report would cost the holder its offer.
+    if (writers && writer.empty() && host_now() >= waiter.began + kLookAgainAfter)
+      writer = kHiddenWriter;
+    if (!writer.empty() && std::exchange(waiter.told, writer) != writer) waiter.report(writer);
+    resting_.push_back(std::move(waiter));
   }
   running_.clear();
-  const Time due = next_.empty() ? host_now() + kLookAgainAfter : kLongAgo;
-  std::ranges::move(unfinished, std::back_inserter(next_));
-  if (!next_.empty()) next_search_.set(due);
+  if (!was_resting && !resting_.empty()) end_of_rest_.set(host_now() + kLookAgainAfter);
+  if (!next_.empty()) next_search_.set(kLongAgo);
+}
+
+void ImageWriters::look_again() {
+  for (Waiter& waiter : std::exchange(resting_, {})) look(std::move(waiter));
 }
 
 }  // namespace tenure

@@ -1,23 +1,21 @@
 #pragma once
 
-// Finds the processes that may write for a holder although nothing links them to it: a service's
-// worker, or a descendant that a login has taken away. Only a lease that names its image shows any.
+// Waits until nothing on this host has an image open for writing.
 //
-// Such a *writer* has the image open or mapped for writing, and began or has opened it after the
-// grant. Any other may keep it open for good. One that has another client in its session or among
-// its descendants may be waiting for the lease.
+// Nothing need link a writer to the holder: it may be a service's worker, or a descendant that a
+// login has taken away. And nothing shows whether one that has the image open will write again. So
+// all count, whatever their age or ancestry, and the holder too.
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "daemon/holders/image_opens.h"
-#include "daemon/holders/offspring.h"
+#include "daemon/holders/write_count.h"
 #include "images/location.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
 #include "platform/lifetime.h"
-#include "wire/mark.h"
 
 namespace tenure {
 
@@ -31,18 +29,15 @@ class ImageWriters {
     uint64_t with_mount = 0;        // The same for every link.
     uint64_t with_file_system = 0;  // The same for every bind mount.
     uint64_t born = 0;              // As in Location.
+    uint64_t only_name = 0;         // For where Linux shows no inode.
   };
   struct Query {
     BlockDevice device;
     File file;
-    Birth granted;
-    ImageOpens::Openers openers;
-    pid_t holder = 0;
-    std::optional<wire::Mark> mark;  // The holder's.
-    std::function<bool(pid_t)> has_its_tag;
+    CountedFile counted;  // Its path may be empty.
   };
-  // Hears of each writer that is waited for, and then of process 0.
-  using Report = std::function<void(pid_t)>;
+  // Hears of each writer that is waited for, such as "process 7", and then of an empty one.
+  using Report = std::function<void(const std::string&)>;
 
   ImageWriters(EventLoop& loop, IoThreads& threads) : loop_(loop), threads_(threads) {}
 
@@ -54,17 +49,24 @@ class ImageWriters {
     Query query;
     std::weak_ptr<void> owner;
     Report report;
-    pid_t told = -1;
+    std::string told;
+    Time began;
+    bool is_counted_open = false;
   };
 
+  void look(Waiter waiter);
+  void search_for(Waiter waiter);
   void search();
-  void end_search(const std::optional<std::vector<pid_t>>& writers);
+  void end_search(const std::optional<std::vector<std::string>>& writers);
+  void look_again();
 
   EventLoop& loop_;
   IoThreads& threads_;
   std::vector<Waiter> next_;
   std::vector<Waiter> running_;
+  std::vector<Waiter> resting_;
   Alarm next_search_{loop_.io(), [this] { search(); }};
+  Alarm end_of_rest_{loop_.io(), [this] { look_again(); }};
   Lifetime lifetime_;
 };
 

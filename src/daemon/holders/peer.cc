@@ -357,19 +357,8 @@ void Peer::on_offspring_ended(const Offspring& offspring, std::function<void()> 
   });
 }
 
-ImageOpens::Watch Peer::watch_opens(const Location& image, ImageOpens::Watch earlier) {
-  return privileged() ? peers_.image_opens_.watch(pid(), image, std::move(earlier)) : nullptr;
-}
-
-ImageOpens::Openers Peer::openers_in(const ImageOpens::Watch& watch) {
-  return peers_.image_opens_.openers_in(watch);
-}
-
 void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                                ImageWriters::Report report) {
-  query.holder = pid();
-  if (!marks_.empty()) query.mark = marks_.front();
-  query.has_its_tag = peers_.forks_.test_for(tag_);
   ImageWriters& writers =
       query.file.with_name != 0 ? peers_.files_writers_ : peers_.devices_writers_;
   writers.await(std::move(query), std::move(owner), std::move(report));

@@ -85,10 +85,7 @@ class Peer {
   // that it has to wait for.
   void on_offspring_ended(const Offspring& offspring, std::function<void()> ended,
                           std::function<void(pid_t)> found);
-  // As in ImageOpens. The watch is null unless it is privileged, as no user's path is followed.
-  ImageOpens::Watch watch_opens(const Location& image, ImageOpens::Watch earlier);
-  ImageOpens::Openers openers_in(const ImageOpens::Watch& watch);
-  // As in ImageWriters. It fills in the holder.
+  // As in ImageWriters.
   void await_image_writers(ImageWriters::Query query, std::weak_ptr<void> owner,
                            ImageWriters::Report report);
   bool has_other_connections() const { return enclosure_.is_shared(); }
@@ -205,7 +202,6 @@ class Peers {
   ImageWriters devices_writers_{loop_, writers_threads_};
   ImageWriters files_writers_{loop_,
                               writers_threads_};  // It has no count of openers to spare it a walk.
-  ImageOpens image_opens_{loop_};
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
   MountWaits mount_waits_;

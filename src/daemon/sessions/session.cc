@@ -135,7 +135,7 @@ void Session::on_holder_gone() {
   for (const auto& [lease, grant] : held_) {
     if (grant.claim) {
       after_other_writers(
-          lease, grant, ImageWrites::kAborted, [] {},
+          lease, grant, [] {},
           [this, which = Numbered(lease, grant.number)] {
             if (const auto held = find_grant(which.first, which.second); held != held_.end())
               abandon_when_unmounted(held->first, held->second);

@@ -65,7 +65,6 @@ class Session {
     std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
     std::vector<std::string> presented;         // See LostCalls::is_relisting.
     Birth granted;                              // No later than any grant in `unsent`.
-    std::vector<ImageOpens::Watch> opens;       // Its grants' that may not be ready.
   };
   struct Grant {
     Generation generation = 0;
@@ -79,13 +78,12 @@ class Session {
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
-    ImageOpens::Watch opens;  // Of that image. It may be null.
+    CountedFile counted;      // The same, if its holder is privileged.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
-    bool offering = false;        // It is then to be offered, and not released.
-    bool is_vouched_for = false;  // The client has said that nothing writes under it any more.
-    Offspring offspring;          // Its `given_up` is set once they are waited for.
+    bool offering = false;                        // It is then to be offered, and not released.
+    Offspring offspring;                          // Its `given_up` is set once they are waited for.
     std::vector<std::function<void()>> closings;  // Run when it has ended.
 
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
@@ -104,8 +102,7 @@ class Session {
   struct OpenOffer {
     Generation generation = 0;
     bool shared = false;
-    Birth granted;            // As in the grant that was offered.
-    ImageOpens::Watch opens;  // The same.
+    Birth granted;  // As in the grant that was offered.
   };
 
   bool may_release() const;
@@ -213,7 +210,7 @@ class Session {
   bool may_have_unanswered_writes(const Grant& grant) const;
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);
-  void after_other_writers(const std::string& lease, const Grant& grant, ImageWrites writes,
+  void after_other_writers(const std::string& lease, const Grant& grant,
                            const std::function<void()>& found, const std::function<void()>& ended);
   void end_after_writers(const std::string& lease, Grant& grant,
                          const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
@@ -230,8 +227,6 @@ class Session {
   static bool reads_any_device(const Grant& grant);
   void note_takers(Taker taker);
   void prepare_decisions(wire::Id id);
-  void send_once_watched(wire::Id id, size_t count);
-  Task<> look_again_at_watches(wire::Id id, size_t count);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);

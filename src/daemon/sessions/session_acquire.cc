@@ -237,18 +237,16 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   made.image_disks = asked.image_disks.value_or(~DiskSet());
   if (const Location& image = won.lease.location; won.lease.naming != WantedLease::Naming::kLease) {
     if (image.kind == Location::Kind::kDevice) made.image = image.device;
-    if (image.kind == Location::Kind::kFile) made.file = ImageWriters::File::at(image);
+  }
+  if (const Location& image = won.lease.location; image.kind == Location::Kind::kFile) {
+    made.file = ImageWriters::File::at(image);
+    // The daemon follows no user's path.
+    if (peer_->privileged()) made.counted = CountedFile::at(image);
   }
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
   made.offspring.granted = held_since(asked).value_or(acquires_[id].granted);
-  if (made.claim && made.writes_one_image()) {
-    const auto offer = offered_.find(lease);
-    made.opens = acquires_[id].opens.emplace_back(peer_->watch_opens(
-        won.lease.location,
-        asked.presents != 0 && offer != offered_.end() ? offer->second.opens : nullptr));
-  }
   made.has_value = !asked.value.empty();
   const std::string& first = bundles_.first_of(lease);
   if (host_.lost().note_taker(first, Taker::kUnanswered)) acquires_[id].were_lost[index] = first;
@@ -320,24 +318,8 @@ void Session::prepare_decisions(wire::Id id) {
     }
     if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
     peer_->drop_stale_pages(lifetime_.guard(
-        [this, id, count = open->second.unsent.size()] { send_once_watched(id, count); }));
+        [this, id, count = open->second.unsent.size()] { send_decisions(id, count); }));
   }));
-}
-
-// The holder may ask a service to open its image as soon as it hears.
-void Session::send_once_watched(wire::Id id, size_t count) {
-  const auto open = acquires_.find(id);
-  if (open == acquires_.end()) return;
-  std::erase_if(open->second.opens, [](const ImageOpens::Watch& watch) {
-    return !watch || watch->ready_by <= host_now();
-  });
-  if (open->second.opens.empty()) return send_decisions(id, count);
-  tasks_.spawn(look_again_at_watches(id, count));
-}
-
-Task<> Session::look_again_at_watches(wire::Id id, size_t count) {
-  co_await loop_.scheduler().sleep(1ms);
-  turns_.add(lifetime_.guard([this, id, count] { send_once_watched(id, count); }));
 }
 
 void Session::send_decisions(wire::Id id, size_t most) {

@@ -51,8 +51,9 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
       grant.index, grant.shared, grant.number, grant.has_image, grant.ending, grant.offering,
       grant.has_value, grant.image_disks, claim.since, claim.device, grant.offspring.granted.ticks,
       grant.offspring.granted.pid, grant.offspring.given_up.ticks, grant.offspring.given_up.pid,
-      grant.image, grant.file.with_name, grant.is_vouched_for, grant.file.with_mount,
-      grant.file.born, grant.file.with_file_system);
+      grant.image, grant.file.with_name, /*unused=*/false, grant.file.with_mount, grant.file.born,
+      grant.file.with_file_system, grant.file.only_name, grant.counted.path,
+      grant.counted.file_system, grant.counted.inode);
   if (!noted_) note_client();
 }
 
@@ -94,12 +95,14 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     std::string lease;
     Grant grant;
     own_mounts::Claim claim;
+    bool unused = false;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
              grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image,
-             grant.file.with_name, grant.is_vouched_for, grant.file.with_mount, grant.file.born,
-             grant.file.with_file_system);
+             grant.file.with_name, unused, grant.file.with_mount, grant.file.born,
+             grant.file.with_file_system, grant.file.only_name, grant.counted.path,
+             grant.counted.file_system, grant.counted.inode);
     claim_mounts(lease, grant, claim.since, claim.device);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});

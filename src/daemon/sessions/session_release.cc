@@ -55,8 +55,6 @@ void Session::handle(wire::Release& request) {
       grant->ending = true;
       with_children.emplace_back(lease, grant->number);
     } else if (grant->claim) {
-      grant->is_vouched_for =
-          request.writes_ended && !request.has_had_children && !has_run_a_command_;
       end(lease, *grant, false, step_done);
     } else {
       release_now(lease, *take_out(lease, grant->number), writes, *reply, step_done);
@@ -110,7 +108,6 @@ void Session::handle(wire::Offer& request) {
     const bool wrote = request.written && grant.has_image && !grant.shared;
     if (grant.claim) {
       grant.offering = true;
-      grant.is_vouched_for = !has_run_a_command_;
       end_after_writers(lease, grant, wrote ? std::optional(scope) : std::nullopt,
                         ImageWrites::kEnded, reply, step_done);
     } else {
@@ -129,7 +126,7 @@ void Session::offer_now(const std::string& lease, const Grant& grant, wire::Done
     reply.error = Error{ErrorCode::kUnavailable, offered.error()};
     return done();
   }
-  offered_[lease] = {*offered, grant.shared, grant.offspring.granted, grant.opens};
+  offered_[lease] = {*offered, grant.shared, grant.offspring.granted};
   note_offer(lease);
   check_offer(lease, reply);
 }

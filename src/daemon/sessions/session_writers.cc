@@ -32,26 +32,21 @@ Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
 }
 
 // `found` runs, once, if there is a writer to wait for. `ended` may run at once.
-void Session::after_other_writers(const std::string& lease, const Grant& grant, ImageWrites writes,
+void Session::after_other_writers(const std::string& lease, const Grant& grant,
                                   const std::function<void()>& found,
                                   const std::function<void()>& ended) {
-  if (grant.is_vouched_for || !grant.writes_one_image()) return ended();
+  if (!grant.writes_one_image()) return ended();
   const auto report = [this, lease, generation = grant.generation, found, ended,
-                       any = std::make_shared<bool>()](pid_t writer) {
-    if (writer == 0) return ended();
-    bundles_.keep_until(lease, generation, fmt::format("process {} to close its image", writer));
+                       any = std::make_shared<bool>()](const std::string& writer) {
+    if (writer.empty()) return ended();
+    bundles_.keep_until(lease, generation, fmt::format("{} to close its image", writer));
     if (std::exchange(*any, true)) return;
-    loop_.scheduler().log(LogLevel::kInfo,
-                          "client {} has let go, and process {} keeps its image open", peer_->pid(),
-                          writer);
+    loop_.scheduler().log(LogLevel::kInfo, "client {} has let go, and {} keeps its image open",
+                          peer_->pid(), writer);
     host_.notebook().commit();
     found();
   };
-  ImageWriters::Query query{grant.image, grant.file, grant.offspring.granted};
-  // A program that ends well speaks for its older workers, which may keep the image open.
-  if (writes == ImageWrites::kAborted || has_run_a_command_)
-    query.openers = peer_->openers_in(grant.opens);
-  peer_->await_image_writers(std::move(query), lifetime_.watch(), report);
+  peer_->await_image_writers({grant.image, grant.file, grant.counted}, lifetime_.watch(), report);
 }
 
 // They may run for days, so the client has its answer as soon as one is found. Nobody has then
@@ -75,7 +70,7 @@ void Session::end_after_writers(const std::string& lease, Grant& grant,
     }
     done();
   };
-  after_other_writers(lease, grant, writes, found, [=, this, number = grant.number] {
+  after_other_writers(lease, grant, found, [=, this, number = grant.number] {
     const std::function<void()> rest = *outlived ? [] {} : done;
     const auto held = find_grant(lease, number);
     if (held == held_.end()) return rest();

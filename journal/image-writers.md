@@ -1,0 +1,20 @@
+# Who keeps an image's lease
+
+## The problem
+
+A lease that named its image waited for a process that had it open for writing, but spared older processes, waiters, and everybody after a plain release.
+Each exception let an image move under a writer ([K111](bugs/K111.md), [R100](bugs/R100.md), [R160](bugs/R160.md)), and telling the cases apart took fanotify, whose marks leaked ([K617](bugs/K617.md)).
+The search also read only one table of descriptors ([K601](bugs/K601.md)).
+
+## The choice
+
+Everything that has the image open for writing counts, the holder too. A program must now close its image before a release or an offer.
+
+| Way to find writers | Result |
+| --- | --- |
+| `/proc` and sysfs: each table of descriptors, shared mappings, rings' lists, loop devices | Kept. It works on every file system, and names the writer. It walks twice, as a descriptor can move during a walk. |
+| A read lease (`F_SETLEASE`), which Linux refuses while a file has a writer | Kept, where it works. It is exact, sees a socket's queue, and spares the walk on a file system that has a block device. NFS, CephFS, SMB and GFS2 refuse it anyway. |
+| Waiting for every socket that has descriptors in its queue | Dropped unbuilt. Each command of `tenure run` has such a socket for good. |
+| Peeking into such a queue | Dropped unbuilt. It reads other programs' messages, and shows only the first with descriptors. |
+| `LOOP_GET_STATUS64`, for a loop device's inode | Dropped unbuilt. It can wait for a hung FUSE server, where a path from sysfs is looked up only in the cache. |
+| Reading `i_writecount` with BPF | Linux allows it only under the GPL. |

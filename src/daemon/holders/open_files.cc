@@ -1,0 +1,154 @@
+#include "daemon/holders/open_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <sstream>
+#include <thread>
+
+#include "base/time.h"
+#include "base/unescaped.h"
+#include "daemon/holders/procfs.h"
+#include "platform/file_descriptor.h"
+
+namespace tenure {
+
+// libvirt gives each QEMU a /dev of its own, so only a device's number is the same.
+bool OpenImage::is_at(const Location& image) const {
+  if (image.kind == Location::Kind::kDevice) return device == image.device.number;
+  return device == 0 && inode == image.inode && path == image.file;
+}
+
+namespace open_files {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string target_of(const fs::path& link) {
+  std::error_code closed;
+  return read_symlink(link, closed);
+}
+
+bool is_writable(const fs::path& link) {
+  struct stat mode{};
+  return lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0;
+}
+
+// One for each table of descriptors. A thread has its own after unshare(CLONE_FILES), and the first
+// has none once it has ended.
+std::vector<pid_t> threads_with_own_files(pid_t pid) {
+  std::vector<pid_t> found;
+  for (const fs::path& task : procfs::listing_of(fmt::format("/proc/{}/task", pid))) {
+    const pid_t thread = std::stoi(task.filename());
+    const auto shares = [thread](pid_t other) {
+      return syscall(SYS_kcmp, other, thread, KCMP_FILES, 0, 0) == 0;
+    };
+    // To compare it with all would take long if each has its own.
+    if (found.empty() || !(shares(found.front()) || shares(found.back()))) found.push_back(thread);
+  }
+  return found;
+}
+
+// After "UserFiles:\t2" come lines such as "    1: /pool/vm". Linux 6.1 gives only "vm". It leaves
+// them out while the ring is busy, and later versions leave out the empty places too.
+std::vector<std::string> files_of_ring(const fs::path& fdinfo) {
+  constexpr int kMostTries = 20;
+  std::vector<std::string> files;
+  for (int tries = 1;; ++tries, std::this_thread::sleep_for(1ms)) {
+    const std::string text = procfs::text_of(fdinfo);
+    std::istringstream lines(text.substr(std::min(text.find("\nUserFiles:"), text.size())));
+    std::string line;
+    size_t places = 1;
+    lines >> line >> places >> std::ws;
+    while (std::getline(lines, line) && line.find(": ") != line.npos && !line.starts_with("User"))
+      files.push_back(unescaped(line.substr(line.find(": ") + 2)));
+    if (text.empty() || places == 0 || !files.empty() || tries == kMostTries) return files;
+  }
+}
+
+void add_descriptors(pid_t thread, std::vector<OpenImage>& images) {
+  const fs::path folder = fmt::format("/proc/{}", thread);
+  std::vector<fs::path> rings;
+  for (const fs::path& link : procfs::listing_of(folder / "fd")) {
+    const std::string target = target_of(link);
+    if (target == "anon_inode:[io_uring]") rings.push_back(folder / "fdinfo" / link.filename());
+    if (!target.starts_with('/') || !is_writable(link)) continue;
+    if (auto image = behind(link)) images.push_back(std::move(*image));
+  }
+  // These come last, as the descriptor may just have been registered and closed.
+  for (const fs::path& ring : rings) {
+    for (const std::string& file : files_of_ring(ring)) images.push_back(seen_by(thread, file));
+  }
+}
+
+// A line is "7f00-7f10 rw-s 00000000 00:2d 812 /pool/vm". One with "r--s" can be made writable.
+void add_mappings(pid_t thread, std::vector<OpenImage>& images) {
+  std::istringstream lines(procfs::text_of(fmt::format("/proc/{}/maps", thread)));
+  for (std::string line; std::getline(lines, line);) {
+    if (line[line.find(' ') + 4] != 's') continue;
+    const std::string link =
+        fmt::format("/proc/{}/map_files/{:x}-{:x}", thread, std::stoull(line, nullptr, 16),
+                    std::stoull(line.substr(line.find('-') + 1), nullptr, 16));
+    if (auto image = is_writable(link) ? behind(link) : std::nullopt)
+      images.push_back(std::move(*image));
+  }
+}
+
+}  // namespace
+
+std::optional<OpenImage> behind(const fs::path& link) {
+  struct statx file{};
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_INO | STATX_MNT_ID | STATX_BTIME, &file) != 0 ||
+      !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
+    return std::nullopt;
+  return OpenImage{.path = target_of(link),
+                   .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
+                   .inode = file.stx_ino,
+                   .mount = file.stx_mnt_id,
+                   .is_writable = is_writable(link),
+                   .born = birth_in(file),
+                   .file_system = makedev(file.stx_dev_major, file.stx_dev_minor)};
+}
+
+std::vector<OpenImage> writable_in(pid_t pid) {
+  std::vector<OpenImage> images;
+  for (const pid_t thread : threads_with_own_files(pid)) {
+    add_descriptors(thread, images);
+    add_mappings(thread, images);
+  }
+  return images;
+}
+
+// Only an ioctl gives the inode, and that can wait for the file's server.
+std::vector<Loop> writable_loops() {
+  std::vector<Loop> loops;
+  for (const fs::path& folder : procfs::listing_of("/sys/block")) {
+    if (!folder.filename().native().starts_with("loop")) continue;
+    std::string file = procfs::text_of(folder / "loop/backing_file");
+    if (file.empty() || procfs::text_of(folder / "ro") == "1\n") continue;
+    file.pop_back();
+    loops.push_back({"/dev" / folder.filename(), std::move(file)});
+  }
+  return loops;
+}
+
+OpenImage seen_by(pid_t pid, const std::string& path) {
+  constexpr std::string_view kDeleted = " (deleted)";
+  if (path.ends_with(kDeleted)) return {.path = path.substr(0, path.size() - kDeleted.size())};
+  if (!path.starts_with('/')) return {.path = path};
+  const FileDescriptor root(open(fmt::format("/proc/{}/root", pid).c_str(), O_PATH | O_CLOEXEC));
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT | RESOLVE_CACHED};
+  const FileDescriptor file(
+      static_cast<int>(syscall(SYS_openat2, root.get(), path.c_str(), &how, sizeof how)));
+  return behind(fmt::format("/proc/self/fd/{}", file.get())).value_or(OpenImage{.path = path});
+}
+
+}  // namespace open_files
+}  // namespace tenure
