@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 include(cmake/compiler.cmake)
-project(tenure VERSION 0.4.0 LANGUAGES CXX)
+project(tenure VERSION 0.5.0 LANGUAGES CXX)
 tenure_check_compiler()
 
 include(cmake/options.cmake)

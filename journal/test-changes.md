@@ -709,3 +709,12 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | `test_but_not_after_a_block_that_ends_well_nor_under_a_later_grant`, `test_a_worker_from_before_the_grant_does_not_nor_a_child_that_reads` | They expect the lease to stay until the worker has ended. |
 | `test_even_after_a_command_that_succeeded_and_many_other_opens` | It has no idle older writer. |
 | `test_a_take_back_forgets_no_service` | The service opens the image after the take-back, as no offer is made while it has it open. |
+## A maintenance that does not guess
+
+| Change | Why |
+| --- | --- |
+| Stories and tests that maintain disks with a lost guest give `--keep-lost`, and those that expect a backup to be refused do too. | [R560](bugs/R560.md). The story of R520's rule about machines that ran has gone with that rule. |
+| `AreTakenThoughMostAreFromBeforeTheirRepairs` gives `--restored` for disks with no WWID. | [R561](bugs/R561.md). T943's expected failure, which wanted no such option, has gone. |
+| The two stories with an unset clock, and the seeds, give `--date-is-right`. | [R500](bugs/R500.md). The first also demands the refusal without it, and both demand a longer leap. |
+| `AreOutdoneByAMaintenanceHoweverFarAhead` is an expected failure of H19. A twin passes 18 days later. | The price of R500's fix. |
+| Three tests of running beside 0.4.0 have gone, and T842's no longer starts from that release. | [R448](bugs/R448.md) refuses the set-up. |

@@ -1,19 +1,11 @@
 """The leases that a host keeps for a revert or a pause, when something else goes wrong."""
 
-import contextlib
-import os
-import socket
-import socketserver
-import struct
-import threading
 import time
-from types import SimpleNamespace
 
-import msgpack
 import pytest
 from libvirtd_files import Guard, Libvirtd, disk, guest_lease, lease
 from sanlock_driver import Guest, resource
-from small_cluster import PATIENCE, RawClient, eventually
+from small_cluster import PATIENCE, eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
 from test_libvirt_images import filer, key, path  # noqa: F401
@@ -26,55 +18,11 @@ from test_upgrade import SECOND, unpack
 
 # flake8: noqa: F811
 
-RESERVE, UNKNOWN_ACTION = 10, 127
-
 
 @pytest.fixture
 def hosts(cluster):
     cluster.format("--timers", "fast")
     return cluster.join("alpha", "beta")
-
-
-@pytest.fixture
-def older_host(hosts):
-    """The first host, behind a relay that makes its daemon take a reservation as 462efb08 does."""
-    class Relay(socketserver.StreamRequestHandler):
-        def pass_replies(self, daemon):
-            with contextlib.suppress(OSError):
-                while replies := daemon.recv(1 << 16):
-                    self.request.sendall(replies)
-
-        def handle(self):
-            with socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(OSError):
-                daemon.connect(str(hosts[0].socket))
-                replies = threading.Thread(target=self.pass_replies, args=[daemon], daemon=True)
-                replies.start()
-                while length := self.rfile.read(4):
-                    body = self.rfile.read(*struct.unpack("<I", length))
-                    frame = length + body
-                    if body[0] == RawClient.REQUESTS.index("for process"):
-                        number, _, pid, action, *rest = msgpack.unpackb(body[1:])
-                        action = UNKNOWN_ACTION if action == RESERVE else action
-                        frame = RawClient.frame("for process", number, os.getpid(), pid, action, *rest)
-                    daemon.sendall(frame)
-                daemon.shutdown(socket.SHUT_RDWR)
-                replies.join()
-
-    address = str(hosts[0].folder / "relay")
-    with socketserver.ThreadingUnixStreamServer(address, Relay) as relay:
-        relay.daemon_threads = True
-        threading.Thread(target=relay.serve_forever, daemon=True).start()
-        yield SimpleNamespace(cluster=hosts[0].cluster,
-                              environment={**hosts[0].environment, "TENURE_SOCKET": address})
-        relay.shutdown()
-
-
-@pytest.mark.parametrize("kind, runs", [("revert", True), ("revert", False), ("forget", False)])
-def test_a_daemon_that_knows_no_reservations_stops_no_call(filer, older_host, path, kind, runs):
-    (filer.start if runs else filer.define)("vm", disk(path), key("vm"))
-    call = Guard(older_host, kind, "vm", xml=snapshot(disk(path), key("vm"), state="shutoff"))
-    assert call.refusal is None
-    call.end()
 
 
 def generation_on(host):

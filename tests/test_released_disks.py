@@ -26,7 +26,7 @@ def disks(cluster):
 @pytest.mark.parametrize("maintained", [False, True], ids=["as they are", "maintained"])
 def test_no_guest_and_no_generation_is_lost(cluster, disks, python, maintained):
     if maintained:
-        done = cluster.tenure("maintain", *disks)
+        done = cluster.tenure("maintain", "--keep-lost", *disks)
         assert done.returncode == 0, done.stderr
     [host] = cluster.join("alpha", until="joined")
     assert host.gets("new", wait=55)
@@ -45,5 +45,5 @@ def test_no_guest_and_no_generation_is_lost(cluster, disks, python, maintained):
 def test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid(cluster, disks):
     """R500. Its floors began at 2**50 in 2026, and each of its maintenances added 2**45."""
     since = time.time() - calendar.timegm((2026, 1, 1, 0, 0, 0))
-    assert cluster.tenure("maintain", *disks).returncode == 0
+    assert cluster.tenure("maintain", "--keep-lost", *disks).returncode == 0
     assert header(cluster, disks[0])["floor"] > 2**50 + 4e6 * since + 60 * 2**45

@@ -83,15 +83,13 @@ def test_a_drive_that_is_not_attached_yet_can_have_any_name(cluster):
     assert done.returncode == 0, done.stderr
 
 
-def test_and_across_the_upgrade_from_a_daemon_that_noted_no_names(cluster):
+def test_a_reload_renames_no_folder_nor_the_files_of_its_mount(cluster):
     cluster.format()
     host = Host(cluster, "alpha")
     settings, pool = host.folder / "tenure.toml", host.folder / "pool"
     settings.write_text(names := f'[image_names]\n"{pool}" = "pool-9"\n')
     host.start_daemon("--config", settings, under=["env", f"RUNTIME_DIRECTORY={host.folder}"])
     eventually(lambda: host.event("voting"))
-    host.socket.with_suffix(".names").unlink()
-    (host.folder / "settings-in-use.toml").write_text(names + '"/mistyped " = "slip"\n')
 
     for line, refusal in [(f'"{pool}/gold" = "gold"', "other leases"),
                           (f'"{pool}2" = "pool-10"', 'sorts after "pool-9"')]:
@@ -99,13 +97,3 @@ def test_and_across_the_upgrade_from_a_daemon_that_noted_no_names(cluster):
         assert refusal in host.tenure("restart").stderr
     settings.write_text(names + f'"{pool}2" = "pool-9b"')
     eventually(lambda: host.tenure("restart").returncode == 0)
-
-
-def test_and_from_one_that_kept_no_copy_of_its_settings_either(cluster, join_lun_hosts):
-    alpha, beta, file = hosts_with_a_pool(cluster, join_lun_hosts, "fuse")
-    alpha.hold("--image", file)
-    assert beta.attempt("--image", file) == BUSY
-    beta.socket.with_suffix(".names").unlink()
-    edit(beta, file.parents[1], '"{pool}" = "pool-a"')
-    assert "kept no note of its [image_names]" in beta.tenure("restart").stderr
-    assert beta.attempt("--image", file) == BUSY

@@ -187,7 +187,7 @@ def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, runs_elsewhere)
         assert not start(guest.host)
         assert "run `tenure maintain --forget-lost`" in guest.host.log()
     words = ["--state-dir", guest.host.folder / "state", *cluster.disks]
-    refused = cluster.tenure("maintain", *words)
+    refused = cluster.tenure("maintain", "--keep-lost", *words)
     assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
 
     maintain(cluster, "--forget-lost", *words)
@@ -198,15 +198,14 @@ def test_a_backups_guests_are_not_taken_for_lost(cluster, guest, runs_elsewhere)
 def test_even_if_no_machine_has_run_since_the_backup(cluster, guest):
     stop_and_restore(cluster, guest)
     refused = cluster.tenure("maintain", "--state-dir", cluster.folder / "none", *cluster.disks)
-    assert refused.returncode == 2 and 'from a backup, so guests such as "db"' in refused.stderr
+    assert refused.returncode == 2 and 'guests such as "db" are lost' in refused.stderr
 
 
-@pytest.mark.parametrize("state, words", [("state", []), ("none", ["--keep-lost"])],
-                         ids=["state", "none"])
-def test_but_those_of_a_power_loss_are(cluster, guest, state, words):
+@pytest.mark.parametrize("state", ["state", "none"])
+def test_but_those_of_a_power_loss_are(cluster, guest, state):
     for process in guest.host.daemon, guest:
         process.kill()
-    maintain(cluster, *words, "--state-dir", guest.host.folder / state, *cluster.disks)
+    maintain(cluster, "--keep-lost", "--state-dir", guest.host.folder / state, *cluster.disks)
     beta = Host(cluster, "beta")
     shutil.copytree(guest.host.folder / "state", beta.folder / "state")
     assert start(beta)

@@ -2,7 +2,7 @@
 
 - **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc`
+- **Test:** `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `HiddenLeaps.AreOutdoneByAMaintenanceHoweverFarAhead` in `tools/sim/open_bugs/hidden_leaps_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc`
 - **Found by:** the work on H15
 - **Known issue:** If no host runs while a majority of the disks is restored, lost or down, a lease can later get a lower generation than a dead holder's. There is still only one holder. Keep the hosts' wall clocks within a fence time of each other, and run `tenure maintain` after you restore a majority, or after 50 days with every host off. `tenure doctor` notices only a date that is unset, or earlier than the disks'.
 
@@ -28,6 +28,8 @@ The test is that first run, and its twin with right clocks passes. The argument 
 The clock is no guide either if the floor is over 51 days ahead, after that long with every host off, or nine years with some host always on. D and Y then leap by the same bound.
 Y cannot tell that from a clock that is wrong by as much. With no bound, one such clock would lift the generations above the floor for as long as it was wrong by, and above a new format's.
 So each bound leaves one of the two. `tenure maintain` dates the floor anew.
+
+A maintenance is in Y's place if it leaves out the only disk that remembers D, whose clock was far ahead, or if its own clock is behind a backup. It could step past D, but generations then fall with right clocks: see [R500](R500.md).
 
 ## Attempts
 

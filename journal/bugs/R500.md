@@ -1,10 +1,9 @@
 # R500. Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `SteppedFloors.AreOutdoneAfterARestoreThoughTheHostsHadDied`, `SteppedFloors.OutdoAWrongClockThatRanOnlyAfterAnOrderlyStop` in `tools/sim/open_bugs/stepped_floors_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py`
+- **Test:** `RestoredBackups.LetNoneFallThoughTheyUndoAMaintenanceThatCouldNotSeeAll`, `RestoredBackups.GetNoMaintenanceFromAClockThatIsBehindWhileADiskIsLeftOut`, `RestoredBackups.LetNoneFallThoughTheWallClockIsUnset` in `tools/sim/stories/restored_backups_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py`
 - **Found by:** the work on K212
-- **Known issue:** A new host can be granted lower generations if every disk is restored to before a maintenance that had a wall clock that was behind, or that left a disk out after hosts died, within 17 days of the one before. Hosts that ran meanwhile refuse to join: run `tenure maintain` on one of those. Generations can also fall if a maintenance leaves out the only disk that remembers a host whose wall clock was far ahead.
 
 ## How it showed
 
@@ -16,24 +15,21 @@ Such a run steps past [K212](K212.md)'s line, for what the missing disk may hide
 
 ## Fix
 
-Hosts that remember the higher floor refuse to join, and name the remedy.
+The floor is the line, or one above the highest generation read. A run whose clock is behind the disks is refused if they may hide a record, or if its date is unset.
 
-The steps of release 0.4.0 are now covered. The line lies 2<sup>51</sup> higher, which is 64 of them, and every maintenance goes up to it.
+| Option | Outcome |
+| --- | --- |
+| Step by 2<sup>42</sup> for a disk that is left out, as 0.4.1 did after hosts had died | It covers a host with a wrong clock that only that disk remembers. But with right clocks, a later restore of an older backup lowers generations for 17 days. |
+| Raise the line by a leap in each fence time | It uses up the generations in a week. |
+| Refuse every run whose clock is behind | One host that starts the cluster with its clock an hour ahead would cause refusals for up to 64 hours, with nothing hidden. |
+| Refuse with no way on | After such a host, a right clock could mend no bad record for up to 51 days. So `--date-is-right` lets the run leap. |
+| **No step, and refuse only in doubt** | Generations can fall only if some machine's clock is wrong. |
 
-A wall clock that is behind leaves no guide at all, as in [H19](H19.md): the restored disks and the date are those of a first run.
-
-The step for a disk that is left out can only be traded. That run must allow for a leap that it cannot see: with the step taken out, generations fell in `WallClocks.AreOutdoneByAMaintenanceHoweverFarAhead`. A run on the restored disks reads what a first run would.
-If it steps above that, then so does a first run, and one with a disk left out can follow it. So the line would have to rise by a leap in each fence time, which uses up the generations in a week.
-A shorter leap shortens the 17 days, and H19's 51 days in proportion.
-
-So the step is now taken only where the disks leave room for such a leap. The host would have run on the missing disk and on one that has since been restored, with the third down.
-A disk that is backed up or cut off while hosts run shows hosts that never left. If none does, as after the runbook's stop, the run stays on the line.
-
-That mends the case that first showed, which took two faults and no wrong clock. Two stories show what is left:
-
-- Hosts had died with no verdict before the maintenance that the restore undid.
-- The backup and the outage both fell within orderly stops, a host with a wall clock far ahead then ran, and the one disk that shows it was left out. The step used to cover this, which takes four faults.
+What remains is [H19](H19.md). Hosts that remember a higher floor still refuse a lower one, and the line lies above the steps of release 0.4.0.
 
 ## Cost
 
-The first maintenance of a cluster from 0.4.0 raises its generations by up to 2<sup>51</sup>. They keep 16 digits.
+Two cases that the steps covered are now H19's. Each needs a wrong wall clock and a restore:
+
+- A maintenance leaves out the only disk that remembers a host whose clock was far ahead, within 17 days of the last one.
+- Every disk is listed, most are from a backup with no sign of that, and the maintenance's clock is behind.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.OfRunningHostsNeedAMachineThatRanWithThem`, `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc`
+- **Test:** `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc`
 - **Found by:** the work on T647
 
 ## How it showed
@@ -20,7 +20,7 @@ A maintenance that finds a lost guest is refused in two cases, until it gets `--
 - No host has used the disks for over 10 minutes. Each pulse has its wall time for that. The generation clock alone gives no such age, as a cold start puts it ahead of the date by a 64th of the revision's age.
 - The disks end with no leave, as any backup of running hosts does, and this machine's note does not show that it ran until then. If it did, the note tells a backup from a power loss. A pulse says whether its host keeps such a note, as each does under the package.
 
-The word is not always demanded, since release 0.4.0 documents that a plain maintenance just after a stop keeps the list. What that leaves is [R560](R560.md).
+The word is not always demanded, since release 0.4.0 documents that a plain maintenance just after a stop keeps the list. What that left was [R560](R560.md), whose fix replaced both rules.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Disks with no WWID are taken only on two pieces of evidence. Otherwise the maint
 - Every repair of their places was at the address and on the device where the daemon had used the old disk.
 - None of them shows the repair of another. A repair is posted on a majority, so if most disks are retired, one of those has the mark of the first to go. Disks from one backup that missed their own repairs have no such mark.
 
-Retired LUNs that have also gone back to a backup pass both, which is [R561](R561.md).
+Retired LUNs that have also gone back to a backup pass both, which was [R561](R561.md). Its fix replaced both.
 
 ## Cost
 

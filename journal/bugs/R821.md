@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py`
+- **Test:** `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc`
 - **Found by:** a second reader of the fixes, who wrote none of the code
 
 ## How it showed
@@ -16,6 +16,8 @@ Such a daemon left no note of its names and no copy of its settings, so the new 
 ## Fix
 
 That reload is refused if the file has names, and has changed since the old daemon began. A daemon now leaves its note even if it has no names. Upgraded hosts also [compare theirs](R143.md).
+
+That code has gone since, as a daemon of 0.4.0 is no longer upgraded in place: see [R448](R448.md).
 
 ## Cost
 

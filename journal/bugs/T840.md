@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py`
+- **Test:** `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc`
 - **Found by:** a tester of these fixes, who wrote none of the code
 
 ## How it showed
@@ -16,6 +16,8 @@ A host's file gained an inner folder's line before the upgrade. The host was the
 ## Fix
 
 The new program makes that note from the old daemon's copy of its settings.
+
+That code has gone since, as a daemon of 0.4.0 is no longer upgraded in place: see [R448](R448.md).
 
 ## Cost
 

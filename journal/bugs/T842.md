@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py`
+- **Test:** `test_a_reload_renames_no_folder_nor_the_files_of_its_mount` in `tests/test_renamed_images.py`
 - **Found by:** a tester of these fixes, who wrote none of the code
 
 ## How it showed

@@ -1,10 +1,9 @@
 # T943. A disk that a new daemon repaired in place needs `--restored`
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `RetiredLuns.AreNotSuspectedOfDisksThatANewDaemonRepairedInPlace` in `tools/sim/open_bugs/retired_luns_test.cc`
+- **Test:** `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc`
 - **Found by:** a tester of these fixes, who wrote none of the code
-- **Known issue:** With `--allow-no-wwid`, `tenure maintain` is refused after most disks are restored to before their repairs, if a daemon that started after a disk went blank repaired it. Add `--restored`, as the refusal says.
 
 ## How it showed
 
@@ -16,9 +15,8 @@ Such a daemon cannot tell a blanked LUN from a new one, and so cannot give [R521
 
 ## Fix
 
-Only the manual was corrected. Release 0.4.0 refused every such restore. Taking such disks with no evidence would widen [R561](R561.md).
-Left to try: the repair posts its disk's address, for a maintenance to compare with its own.
+The set-up is refused, with its remedy: since [R561](R561.md)'s fix, every such restore needs `--restored`, whoever made the repair. Posting the disk's address would not have helped, as a retired LUN can return at the same one.
 
 ## Cost
 
-None.
+None beyond R561's.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py`
+- **Test:** `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc`
 - **Found by:** a tester of guests, who wrote none of the code
 
 ## How it showed
@@ -16,6 +16,8 @@ The fix of [R423](R423.md) asks the daemon for a reservation, which that of `462
 ## Fix
 
 The guard goes on after that one refusal. It still checks that it can take what the call will write.
+
+That code has gone since, as a daemon of 0.4.0 is no longer upgraded in place: see [R448](R448.md).
 
 ## Cost
 

@@ -29,6 +29,7 @@ struct Arguments {
   bool forget_lost = false;
   bool keep_lost = false;
   bool restored = false;
+  bool date_is_right = false;
   bool add_disks = false;
   std::vector<size_t> without;
   bool take_over = false;
@@ -101,6 +102,7 @@ int maintain_disks(const Arguments& arguments) {
                              .forget_lost = arguments.forget_lost,
                              .keep_lost = arguments.keep_lost,
                              .restored = arguments.restored,
+                             .date_is_right = arguments.date_is_right,
                              .add_disks = arguments.add_disks,
                              .machine = *machine,
                              .take_over = arguments.take_over,
@@ -159,15 +161,18 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   // journal/lost-leases.md.
   command.add_flag("--forget-lost", arguments->forget_lost,
                    "Empty the list of lost leases, and the events");
-  // Off, because a backup's guests would be started as they were then. See journal/bugs/R520.md.
+  // Off, because a backup's guests would be started as they were then. See journal/bugs/R560.md.
   command
-      .add_flag(
-          "--keep-lost", arguments->keep_lost,
-          "Keep that list after a power loss or a long stop: the disks are not all from a backup")
+      .add_flag("--keep-lost", arguments->keep_lost,
+                "Keep the guests on that list: most disks are not from a backup")
       ->excludes("--forget-lost");
   // Off, because hosts on retired LUNs could run beside the others. See journal/bugs/R521.md.
   command.add_flag("--restored", arguments->restored,
                    "Disks from before their repairs were restored, and are no retired LUNs");
+  // Lets a run go on after another machine's clock was ahead, by a leap of the generations. Off,
+  // because after a restore of an older backup they would fall. See journal/bugs/R500.md.
+  command.add_flag("--date-is-right", arguments->date_is_right,
+                   "This machine's date is right, though the disks are ahead of it");
   // Off, so that a longer list never changes the cluster by mistake. See journal/more-disks.md.
   command.add_flag("--add-disks", arguments->add_disks,
                    "Add the blank disks that end the list, to make 3 or 5");

@@ -62,13 +62,6 @@ void Host::release_unclaimed() {
 }
 
 void Host::set_image_map(ImageMap map) {
-  // A daemon of 0.4.0 did not state the names of the images that it has left.
-  if (!map.names.empty() && std::ranges::any_of(node_.kept(), is_identity, &Kept::lease)) {
-    node_.agree_on_names(summary_of(map.names, system_root()), kWaitForever,
-                         [this](const auto& refusal) {
-                           if (refusal) loop_.log(LogLevel::kWarning, refusal->reason);
-                         });
-  }
   image_finder_.set_names(map.names);
   image_map_ = std::move(map);
 }

@@ -36,11 +36,7 @@ struct Options : Config {
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
   Candidate as_candidate() const {
-    return {{socket, watchdog_socket},
-            host_name(),
-            disks,
-            image_disks.names,
-            loaded.empty() ? TENURE_CONFIG_FILE : loaded};
+    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names};
   }
 };
 
@@ -212,7 +208,6 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
         loop.log(LogLevel::kWarning, kept.error());
       return files.newest(seen);
     };
-    node.notes_renewals = true;
     node.last_renewal =
         std::bind_front(&SeenClusters::last_renewal, SeenClusters(*options.state_dir));
     node.last_setting =
@@ -291,7 +286,6 @@ int main(int argc, char** argv) {
   if (inherited) options = *inherited;
   remember_feeders_settings(options);
   drop_mistyped(options.image_disks.names);
-  note_last_daemons_names(options.socket);
 
   EventLoop loop("tenured", log_levels().at(options.log_level));
   if (inherited) {

@@ -34,7 +34,7 @@ class PulseNoter {
     if (reached == 0) return rest();
     const TimerSetting setting = vitals.setting;
     threads_.run(IoThreads::Turn::kFirst, [=, this, files = files_, cluster = *vitals.cluster] {
-      // A daemon that has taken over from 0.4.0 has had no join at which to do so.
+      // A daemon that has taken over has had no join at which to do so.
       std::ignore = files.remember(cluster);
       files.note_renewal(cluster, reached, setting);
       return [this] { rest(); };

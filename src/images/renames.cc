@@ -95,18 +95,13 @@ Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
 }
 
 Result<> note_names_in_use(const std::string& socket, const ImageNames& names) {
-  if (has_noted_names(socket) && names == names_in_use(socket)) return {};
+  if (names == names_in_use(socket)) return {};
   const std::string path = file_beside(socket);
   const std::string draft = path + ".new";
   std::ofstream file(draft);
   for (const auto& [named, name] : names) file << named << '\0' << name << '\0';
   if (file.flush() && rename(draft.c_str(), path.c_str()) == 0) return {};
   return failure("cannot write {}: {}", path, std::strerror(errno));
-}
-
-bool has_noted_names(const std::string& socket) {
-  std::error_code missing;
-  return fs::exists(file_beside(socket), missing);
 }
 
 ImageNames names_in_use(const std::string& socket) {

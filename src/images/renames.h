@@ -21,7 +21,6 @@ NameSet summary_of(const ImageNames& names, const std::filesystem::path& root);
 // The daemon keeps its names in a file beside its socket, for its successors and for the programs
 // that read the settings themselves.
 Result<> note_names_in_use(const std::string& socket, const ImageNames& names);
-bool has_noted_names(const std::string& socket);
 ImageNames names_in_use(const std::string& socket);
 
 // If `names` would rename an image, it puts those in use in their place, and says why.

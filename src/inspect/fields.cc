@@ -137,10 +137,9 @@ Json page(const Page& page) {
 
 Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_served, has_settled,
-               is_noted, disowned, reach, heard, comparison, sees, word, cache, seen_on, watches,
-               lately_used, lacks, level, deepest_queue, skips, had_the_last, span, timers, needs,
-               has_its_span, votes, owes_drains, open_ids, release, leases, slow, wall,
-               image_names] = pulse;
+               disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
+               lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
+               votes, owes_drains, open_ids, release, leases, slow, image_names] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -160,7 +159,6 @@ Json pulse(const Pulse& pulse) {
           {"open_ids", open_ids},
           {"release", release_as_text(release)},
           {"leases", leases},
-          {"wall", wall.time_since_epoch() / 1s},
           {"image_names", image_names.count()},
           {"lags", lags},
           {"had_the_last", places_in(had_the_last)},
@@ -168,7 +166,6 @@ Json pulse(const Pulse& pulse) {
           {"vouches_fully", fully},
           {"has_served", has_served},
           {"has_settled", has_settled},
-          {"is_noted", is_noted},
           {"vouches_for_cache", cache.word != Voucher::kNone},
           {"vouches_for_cache_fully", cache.word == Voucher::kFull},
           {"laggards", cache.laggards},

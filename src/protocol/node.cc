@@ -8,6 +8,7 @@
 #include "protocol/admin/retimer.h"
 #include "protocol/core/departure.h"
 #include "protocol/core/joiner.h"
+#include "protocol/core/levels.h"
 #include "protocol/events/chronicle.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
@@ -198,6 +199,7 @@ class Node::Impl {
                                    member_->id(), release_as_text(this_release()))});
     if (config_.keeps_events) chronicle_.open(*member_, *roster_);
     roster_->board().note_joined();
+    keep_older_hosts_out(disks_, roster_->board());
     roster_->changed().notify();
     recovery_->set_own_id(member_->id());
     laggards_.emplace(disks_, *roster_, member_->resumed());
@@ -237,6 +239,7 @@ class Node::Impl {
     if (auto known = co_await identify(disks_, config_.newest_seen, config_.last_renewal); !known)
       co_return known;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
+    if (auto alike = co_await check_no_older_host_runs(disks_); !alike) co_return alike;
     disks_.recall(config_.last_setting(disks_.cluster()));
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
@@ -271,7 +274,6 @@ class Node::Impl {
   }
 
   void make_parts() {
-    disks_.set_noted(config_.notes_renewals);
     roster_.emplace(disks_);
     if (config_.keeps_events)
       roster_->on_verdict([this](HostId id) { chronicle_.record_verdict(*roster_, id); });

@@ -37,8 +37,6 @@ struct NodeConfig {
   ClusterMemory newest_seen = std::identity();
   LastRenewal last_renewal = never_renewed;
   LastSetting last_setting = [](const Cluster&) { return TimerSetting(); };
-  // Its owner keeps the note that `last_renewal` reads.
-  bool notes_renewals = false;
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.

@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "config/config.h"
-#include "images/renames.h"
 #include "platform/file_descriptor.h"
 
 namespace tenure {
@@ -45,15 +44,6 @@ void drop_mistyped(ImageNames& names) {
   std::erase_if(names, [](const auto& line) {
     return !check_image_name(line.first, line.second) && access(line.first.c_str(), F_OK) != 0;
   });
-}
-
-void note_last_daemons_names(const std::string& socket) {
-  const std::optional<std::string> copy = kept_settings();
-  if (!copy || !names_in_use(socket).empty()) return;
-  Result<Config> last = load_config(copy, BadKeys::kSkip);
-  if (!last) return;
-  drop_mistyped(last->image_disks.names);
-  std::ignore = note_names_in_use(socket, last->image_disks.names);
 }
 
 }  // namespace tenure

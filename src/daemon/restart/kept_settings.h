@@ -20,7 +20,5 @@ Result<> keep_settings(const std::string& text);
 
 // An earlier release accepted more. Such a line must be free to go, unless it does name something.
 void drop_mistyped(ImageNames& names);
-// Release 0.4.0 left its names only in that copy.
-void note_last_daemons_names(const std::string& socket);
 
 }  // namespace tenure

@@ -19,6 +19,7 @@
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
 #include "platform/unix_socket.h"
+#include "protocol/core/levels.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
 #include "protocol/notebook.h"
@@ -109,6 +110,7 @@ Result<> check_disks(EventLoop& loop, const DiskList& list, const std::vector<Ro
   if (!*identified) return *identified;
   own.cluster = disks.cluster().id;
   if (asked != describe(own)) return failure("it has {}, and not {}", describe(own), asked);
+  if (Result<> alike = loop.complete(check_no_older_host_runs(disks)); !alike) return alike;
   return loop.complete(check_moves(loop, disks, routes));
 }
 
@@ -133,19 +135,6 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const H
     return check_disks(loop, open, routes.targets, asked, own);
   };
   return list.and_then(check).map([&] { return routes.as_text(); });
-}
-
-// A daemon of 0.4.0 may have left no trace of its names. It made its socket as it read them.
-Result<> check_no_unseen_edit(const Candidate& own) {
-  std::error_code missing;
-  if (own.image_names.empty() || has_noted_names(own.heritage.socket) ||
-      std::filesystem::last_write_time(own.settings_file, missing) <=
-          std::filesystem::last_write_time(own.heritage.socket, missing))
-    return {};
-  return failure(
-      "{} has changed since the running daemon began, and that kept no note of its [image_names], "
-      "so an image could get other leases than its users have. Have this host leave and join again",
-      own.settings_file);
 }
 
 // Only a daemon with a real watchdog demands identities.
@@ -214,7 +203,6 @@ bool Candidate::was_vetted_as(const std::string& words) const {
 bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
   const Result<std::string> fit =
       check_host_name(own.host_name)
-          .and_then([&] { return check_no_unseen_edit(own); })
           .and_then(check_holders_can_be_followed)
           .and_then([&] {
             return check_no_renames(names_in_use(own.heritage.socket), own.image_names,

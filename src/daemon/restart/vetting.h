@@ -40,7 +40,6 @@ struct Candidate {
   std::string host_name;
   std::vector<std::string> disks;
   std::map<std::string, std::string> image_names;
-  std::string settings_file;
 
   // Whether these are the settings of which a program said `words`.
   bool was_vetted_as(const std::string& words) const;

@@ -80,13 +80,6 @@ Result<> check_rest_free(const GuestStatus& now, const std::vector<Holding>& hol
   return free;
 }
 
-// A daemon that has not been reloaded since an upgrade may know no reservations. The next process
-// then asks for its leases as any start does.
-Expected<> excuse_older_daemon(const Error& error) {
-  if (error.code == ErrorCode::kRefused && error.message == "the action is unknown") return {};
-  return tl::make_unexpected(error);
-}
-
 // Has tenured keep those leases for the revert. One that it must share is free for a moment, so
 // the gates are kept too.
 Result<> reserve(const GuestStatus& guest, const std::vector<Holding>& holdings, Leases written) {
@@ -104,7 +97,6 @@ Result<> reserve(const GuestStatus& guest, const std::vector<Holding>& holdings,
   for (LeaseRequest& lease : written) lease.image_disks = ImageDisks::none();
   const Proxy self = Proxy(getpid()).for_guest(guest.uuid.empty() ? "" : guest_lease(guest));
   return self.reserve(names)
-      .or_else(excuse_older_daemon)
       .and_then([&] {
         return patiently([&] { return name_image(self.hold(written, kWaitForStart), written); });
       })

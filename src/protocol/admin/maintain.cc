@@ -21,10 +21,6 @@ using State = Label::State;
 
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLateRenewal = 1s;
-// Less than it takes to back the disks up, stop every host, and restore them.
-constexpr Duration kShortStop = 10min;
-// A power loss can undo a local write that is this old.
-constexpr Duration kUnsyncedFor = 40s;
 // No checksum fits it, and it looks neither unused nor unreadable.
 constexpr uint8_t kDamage = 0xdb;
 
@@ -97,6 +93,8 @@ class Maintenance {
     if (done) done = co_await look_for_hosts();
     if (done) done = check_no_open_id_is_lost();
     if (done) done = co_await check_lost_guests();
+    // The seal is at least this far off, and asks again.
+    if (done) done = choose_floor(scheduler_.wall_time() + longest_fence()).map([](Generation) {});
     if (done) done = co_await announce();
     // A run that was killed may have a label on its way.
     if (done) done = co_await drain();
@@ -202,47 +200,6 @@ class Maintenance {
            options_.last_renewal(last) > date_of_wills() || may_have_lost_a_hosts_writes(remains_);
   }
 
-  // By the wall clock, or 0 if that is not known. A run that has sealed a disk has looked already.
-  WallTime last_use_of_wills() const {
-    std::pair<Generation, WallTime> last;
-    for (const Remains& disk : remains_) {
-      const Label& label = disk.label;
-      if (!has_wills(label)) continue;
-      if (disk.sealed()) return {};
-      last = std::max(last, disk.last_pulse);
-      if (label.guests_as_of != 0)
-        last = std::max(last, {label.cluster.floor, label.cluster.dated});
-    }
-    return last.second;
-  }
-
-  bool are_long_unused() const {
-    const WallTime used = last_use_of_wills();
-    return used != WallTime() &&
-           abs(plausible(scheduler_.wall_time()) - plausible(used)) > kShortStop + 1min;
-  }
-
-  // Whether the disks end with no leave, while hosts ran whose notes would tell a power loss from a
-  // backup, and this machine was none of those.
-  bool end_while_only_others_ran() const {
-    Generation noted = 0;
-    Generation left = 0;
-    for (const Remains& disk : remains_) {
-      if (!has_wills(disk.label)) continue;
-      if (disk.sealed()) return false;
-      noted = std::max(noted, disk.last_noted);
-      left = std::max(left, disk.last_leave);
-    }
-    const Generation lag = 2 * longest(&Timers::slow_renew).count();
-    const Generation own = options_.last_renewal(bench_.last_cluster());
-    return noted > left + lag && noted > own + lag + kUnsyncedFor.count();
-  }
-
-  // To a machine that has not run since, a backup looks just like a cluster that stopped then.
-  bool may_be_from_a_backup() const {
-    return !options_.keep_lost && (are_long_unused() || end_while_only_others_ran());
-  }
-
   // This machine may not have run since a backup. Hosts that have can then tell by that date.
   Task<Chore<>> date_lost_guests() {
     if (!keeps_wills()) co_return {};
@@ -269,29 +226,21 @@ class Maintenance {
     co_return {};
   }
 
+  // A backup has the same bytes as the disks of a cluster that stopped then, so only the operator
+  // can say whether its guests should come back.
   Task<Chore<>> check_lost_guests() {
-    if (options_.forget_lost || (keeps_wills() && !are_from_a_backup() && !may_be_from_a_backup()))
+    if (options_.forget_lost || (options_.keep_lost && keeps_wills() && !are_from_a_backup()))
       co_return {};
     const Result<std::optional<std::string>> lost = co_await bench_.find_lost_guest();
     if (!lost) co_return setback(Setback::kUnavailable, lost.error());
     if (!*lost) co_return {};
-    if (keeps_wills() && !are_from_a_backup() && !are_long_unused()) {
-      co_return setback(
-          Setback::kRefused,
-          fmt::format("the last hosts did not leave, and this machine was not one of them. The "
-                      "disks may be from a backup, so guests such as {} could be started as they "
-                      "were then. If so, add --forget-lost, and start the guests yourself. If not, "
-                      "add --keep-lost",
-                      in_quotes(**lost)));
-    }
     if (keeps_wills() && !are_from_a_backup()) {
       co_return setback(
           Setback::kRefused,
-          fmt::format(
-              "no host has used the disks in the last {} minutes. If all are from a backup, "
-              "guests such as {} would be started as they were then: add --forget-lost, "
-              "and start the guests yourself. If not, add --keep-lost",
-              kShortStop / 1min, in_quotes(**lost)));
+          fmt::format("guests such as {} are lost. Add --keep-lost to have them restarted. But if "
+                      "most disks are from a backup, they would be started as they were then: add "
+                      "--forget-lost, and start them yourself",
+                      in_quotes(**lost)));
     }
     if (keeps_wills()) {
       co_return setback(
@@ -544,21 +493,40 @@ class Maintenance {
     return label;
   }
 
+  // Only the date accounts for grants that the disks hide. If it is behind them, either this
+  // machine's clock is wrong or an earlier one was, and only the operator can tell which.
+  Chore<Generation> choose_floor(WallTime now) const {
+    Floor floor = floor_of(remains_, plausible(now));
+    // This machine has seen a revision that the disks have forgotten.
+    if (const Cluster seen = newest_seen(); seen.floor > bench_.last_cluster().floor) {
+      const Remains forgotten{.label = {.kind = Label::Kind::kTenure, .cluster = seen}};
+      const Floor other = floor_of({&forgotten, 1}, plausible(now));
+      floor = {std::max(floor.generation, other.generation),
+               floor.is_clock_behind || other.is_clock_behind};
+    }
+    const bool is_in_doubt =
+        now <= kEarliestWallTime || may_hide_a_record(remains_) || are_from_a_backup();
+    if (!floor.is_clock_behind || !is_in_doubt || !scheduler_.defends("maintenance-needs-a-date"))
+      return floor.generation;
+    if (options_.date_is_right) return floor.generation + kLeap;
+    return setback(Setback::kRefused,
+                   "this machine's date is behind the disks, and they may not show the last "
+                   "grants, so generations could fall. Set its clock. If that is right, and "
+                   "another's was ahead, add --date-is-right");
+  }
+
   // All that outlives the maintenance is in every label before any record is overwritten.
   Task<Chore<>> seal() {
     Cluster& next = result_.cluster;
+    const Chore<Generation> floor = choose_floor(scheduler_.wall_time());
+    if (!floor) co_return tl::make_unexpected(floor.error());
+    next.floor = *floor;
     next.dated = plausible(scheduler_.wall_time());
-    next.floor = floor_of(remains_, next.dated);
-    // This machine has seen a revision that the disks have forgotten.
-    if (const Cluster seen = options_.newest_seen(bench_.last_cluster());
-        seen.floor > bench_.last_cluster().floor) {
-      const Remains forgotten{.label = {.kind = Label::Kind::kTenure, .cluster = seen}};
-      next.floor = std::max(next.floor, floor_of(std::vector(seen.disks, forgotten), next.dated));
-    }
     for (const Remains& disk : remains_) result_.bad_sectors += disk.bad_sectors();
     options_.on_step("no host is running, so the disks are being rewritten");
-    return relabel_each([this, &next, keeps = keeps_wills(), last = bench_.last_cluster(),
-                         last_is_old = bench_.newest().is_old()](Label& label) {
+    co_return co_await relabel_each([this, &next, keeps = keeps_wills(),
+                                     last = bench_.last_cluster(),
+                                     last_is_old = bench_.newest().is_old()](Label& label) {
       Cluster& own = label.cluster;
       const bool keeps_own = keeps && has_wills(label);
       // While disks are being added, the IDs of sealed labels show how far that has come.

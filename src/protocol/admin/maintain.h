@@ -29,6 +29,8 @@ struct MaintenanceOptions {
   bool keep_lost = false;
   // The operator's word that disks from before their repairs are no retired LUNs.
   bool restored = false;
+  // The operator's word that this machine's date is right, though the disks are ahead of it.
+  bool date_is_right = false;
   // The operator's word that blank disks at the end of the list are to be added to the cluster.
   bool add_disks = false;
   // Disks to leave out, which must be a minority. They need a repair afterwards.

@@ -12,42 +12,12 @@
 namespace tenure {
 namespace {
 
-// Records that look whole may be those of a restored disk, and of one that missed the last grants.
-// This covers half a year of those, and four hosts that leapt to a wrong wall clock meanwhile.
-constexpr Generation kStep = (Generation{1} << 44) + 4 * kLongestWallLeap;
-
 uint32_t newest_revision(std::span<const Remains> disks) {
   uint32_t revision = 0;
   for (const Remains& disk : disks) {
     if (!disk.hides_every_record()) revision = std::max(revision, disk.label.cluster.revision);
   }
   return revision;
-}
-
-Generation step_without_a_clock(std::span<const Remains> disks) {
-  const size_t majority = majority_of(disks.front().label.cluster.disks);
-  const uint32_t revision = newest_revision(disks);
-  for (HostId id = 1; id <= kMaxHostIds; ++id) {
-    // A disk from an earlier revision may have been restored, and have lost this one's records.
-    const auto shows = [&](const Remains& disk) {
-      return disk.label.cluster.revision == revision && !disk.hides_record(id);
-    };
-    if (static_cast<size_t>(std::ranges::count_if(disks, shows)) < majority) return kLeap;
-  }
-  return kStep;
-}
-
-// A repair is posted on a majority. So if most disks are retired LUNs, as they were left, one of
-// them has seen another replaced. Disks from one backup have not.
-bool were_retired_in_turn(std::span<const Remains> disks, const Marks& newest) {
-  for (const Remains& later : disks) {
-    for (const Remains& earlier : disks) {
-      if (&earlier != &later && later.missed_a_repair(newest) &&
-          earlier.missed_a_repair(later.marks))
-        return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -70,15 +40,11 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     Remains::Host& host = remains.hosts.emplace_back();
     host.bad_doors = !disk.intact(layout.door(id, 0)) + !disk.intact(layout.door(id, 1));
     host.add_sign_of_life(layout.record(id), disk.bytes(layout.record(id)));
-    Generation renewed = 0;
     for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
       const SectorNo address = layout.pulse(id, slot);
       host.add_renewal(address, disk.bytes(address));
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
-      remains.last_pulse = std::max(remains.last_pulse, {pulse.clock, pulse.wall});
-      renewed = std::max(renewed, pulse.clock);
-      if (pulse.is_noted) remains.last_noted = std::max(remains.last_noted, pulse.clock);
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
@@ -87,7 +53,6 @@ Remains decode_remains(const Label& label, const Bytes& front) {
     const Notice notice = page ? decode_notices(*page)[Layout::place_in_notice_page(id)] : Notice();
     const auto sector = disk.intact(layout.record(id));
     const Record record = sector ? decode_record(*sector) : Record();
-    if (record.left) remains.last_leave = std::max(remains.last_leave, renewed);
     host.has_record = sector.has_value();
     host.may_live = !record.left && !notice.has_verdict_on(record);
     host.lags_its_verdict = notice.highest > std::max(host.highest, record.highest);
@@ -132,10 +97,6 @@ Generation Remains::highest() const {
   Generation highest = label.cluster.floor;
   for (const Host& host : hosts) highest = std::max(highest, host.highest);
   return highest;
-}
-
-bool Remains::hides_record(HostId id) const {
-  return id <= hosts.size() && !hosts[id - 1].has_record;
 }
 
 bool Remains::hides_every_record() const {
@@ -197,9 +158,8 @@ Result<> check_enough(std::span<const Remains> disks, bool restored) {
           most_are_restored ? ". If most disks are clones from a backup, leave out the others"
                             : "");
     }
-    // With no WWID, a LUN can be replaced behind its address.
-    const bool may_be_swapped = disk.lun.empty() && were_retired_in_turn(disks, newest);
-    if (!restored && (!is_needed || may_be_swapped || !newest.names_lun(label.place, disk.lun))) {
+    // With no WWID, a LUN can be replaced behind its address, and nothing shows it.
+    if (!restored && (!is_needed || disk.lun.empty() || !newest.names_lun(label.place, disk.lun))) {
       return failure(
           "disk {} has been replaced, and this may be the old LUN: list the new one. If this is "
           "the new one, restored from a backup, add --restored",
@@ -254,10 +214,21 @@ bool may_have_lost_a_hosts_writes(std::span<const Remains> disks) {
   return false;
 }
 
+// A majority is not enough: one of those may have been restored, and the other have missed the last
+// record.
+bool may_hide_a_record(std::span<const Remains> disks) {
+  const uint32_t revision = newest_revision(disks);
+  const auto may_hide_one = [&](const Remains& disk) {
+    return disk.label.cluster.revision != revision ||
+           !std::ranges::all_of(disk.hosts, &Remains::Host::has_record);
+  };
+  return disks.size() < disks.front().label.cluster.disks ||
+         std::ranges::any_of(disks, may_hide_one);
+}
+
 // A step of any fixed size would put this revision ahead of one that is later made from an older
-// backup. So while the wall clock agrees with the disks, the floors of all revisions lie on one
-// line, which rises faster than any host's clock.
-Generation floor_of(std::span<const Remains> disks, WallTime now) {
+// backup. So the floors of all revisions lie on one line, which rises faster than any host's clock.
+Floor floor_of(std::span<const Remains> disks, WallTime now) {
   Generation highest = 0;
   for (const Remains& disk : disks) highest = std::max(highest, disk.highest());
   Generation reach = 0;
@@ -266,6 +237,7 @@ Generation floor_of(std::span<const Remains> disks, WallTime now) {
     const Cluster& cluster = disk.label.cluster;
     if (disk.label.is_old()) {
       line = std::max(line, first_floor(now));
+      reach = std::max(reach, first_floor(now));
       continue;
     }
     // A clock that is centuries ahead must not use up the generations.
@@ -276,12 +248,7 @@ Generation floor_of(std::span<const Remains> disks, WallTime now) {
     line = std::max(
         {line, cluster.floor + kPaceOfFloors * elapsed, first_floor(std::min(now, latest))});
   }
-  if (reach <= highest) return std::max(line, highest + step_without_a_clock(disks));
-  // A disk that is left out may be the only one to show that a host followed a wrong wall clock.
-  // Each of the others was then cut off or backed up, and so shows hosts that never left.
-  const bool may_hide_a_leap = disks.size() < disks.front().label.cluster.disks &&
-                               std::ranges::any_of(disks, &Remains::may_have_hosts);
-  return std::max(line, may_hide_a_leap ? reach + kLongestWallLeap : 0);
+  return {std::max(line, highest + 1), reach <= highest};
 }
 
 size_t depth_of(std::span<const Remains> disks) {

@@ -41,7 +41,6 @@ struct Remains {
 
   // At least every generation that it shows.
   Generation highest() const;
-  bool hides_record(HostId id) const;
   bool hides_every_record() const;
   size_t bad_sectors() const;
 
@@ -54,12 +53,6 @@ struct Remains {
   std::vector<Host> hosts;  // From ID 1.
   Marks marks;
   size_t depth = 0;  // The deepest queue that any host has told of.
-  // The generation clock and the wall clock of its last pulse. Release 0.4.0 wrote 0 for the
-  // latter.
-  std::pair<Generation, WallTime> last_pulse;
-  // The clock of the last pulse whose host keeps notes, and of the last whose host has left.
-  Generation last_noted = 0;
-  Generation last_leave = 0;
 };
 
 // The sectors that a disk's remains are decoded from.
@@ -88,8 +81,17 @@ Result<> check_enough(std::span<const Remains> disks, bool restored = false);
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
 // Whether most disks are behind, as after a restore, and some host fell silent on the rest.
 bool may_have_lost_a_hosts_writes(std::span<const Remains> disks);
-// Above every generation so far, even if the disks are from a backup. See journal/bugs/K212.md.
-Generation floor_of(std::span<const Remains> disks, WallTime now);
+// Whether some ID's last record may be one that these disks do not show.
+bool may_hide_a_record(std::span<const Remains> disks);
+
+// Where the generations of a new revision start.
+struct Floor {
+  Generation generation = 0;
+  // The disks have come further than the date allows. The floor is then only above what they show.
+  bool is_clock_behind = false;
+};
+// With a right clock it is above every generation so far, even if the disks are from a backup.
+Floor floor_of(std::span<const Remains> disks, WallTime now);
 size_t depth_of(std::span<const Remains> disks);
 
 }  // namespace tenure

@@ -87,10 +87,8 @@ Task<Chore<>> post_marks(Disks& disks, Roster& roster, const Label& label) {
   const size_t place = label.place;
   Marks marks = roster.board().marks();
   marks.lost[place] = std::max(marks.lost[place], marks.healed[place]) + 1;
-  const bool is_the_first_lun =
-      disks[place].is_where_it_was() && (marks.copies[place] == 0 || marks.names_lun(place, ""));
   marks.copies[place] = label.copy;
-  if (is_the_first_lun || !label.wwid.empty()) marks.name_lun(place, label.wwid);
+  if (!label.wwid.empty()) marks.name_lun(place, label.wwid);
   roster.board().post(marks);
   if (co_await await_mark(disks, roster, place, label.copy)) co_return {};
   co_return setback(Setback::kUnavailable, "the other disks did not take the news of the repair");

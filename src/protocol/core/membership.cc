@@ -183,7 +183,6 @@ void Membership::send_pulse() {
        .interval = renewed_ - date_,
        .age = renewed_ - armed_,
        .saved = saved(),
-       .is_noted = disks_.are_noted(),
        .disowned = disowned_,
        .heard = heard_disks(disks_),
        .comparison = recovery_.last_comparison(),
@@ -208,7 +207,6 @@ void Membership::send_pulse() {
        .slow = disks_.where([this](size_t d) {
          return disks_[d].latency() > latency_limit(disks_.timers().expiry);
        }),
-       .wall = scheduler_.wall_time(),
        .image_names = names_.stated},
       span_.newest.fence);
 }

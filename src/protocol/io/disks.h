@@ -18,9 +18,6 @@ class Disks {
   void demand_identities() {
     for (Link& link : links_) link.demand_identity();
   }
-  // Whether this machine notes how far they have come: see Pulse::is_noted.
-  void set_noted(bool noted) { are_noted_ = noted; }
-  bool are_noted() const { return are_noted_; }
   // Sets the cluster that the disks must belong to. A host that joins learns it by `identify`.
   void expect(const Cluster& cluster);
   bool identified() const { return cluster_.disks != 0; }
@@ -215,7 +212,6 @@ class Disks {
   std::array<LargeRead, kMaxDisks> large_reads_;
   Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
-  bool are_noted_ = false;
   bool was_briefly_away_ = false;
   bool puts_off_audit_ = false;
   Tasks tasks_;

@@ -118,7 +118,7 @@ struct Marks {
     return copy < copies[place] && !gone(place);
   }
   uint32_t next_copy(size_t place) const { return (copies[place] | 1) + 1; }
-  // These are about the newest copy in that place. An empty WWID stands for its first LUN.
+  // These are about the newest copy in that place.
   void name_lun(size_t place, std::string_view wwid);
   bool names_lun(size_t place, std::string_view wwid) const;
   bool names_another_lun(size_t place, std::string_view wwid) const;

@@ -21,6 +21,11 @@ std::optional<Pulse::Reach> decode_reach(FieldReader& fields) {
   return counts ? std::optional(reach) : std::nullopt;
 }
 
+NameSet decode_names(FieldReader& fields) {
+  fields.get<uint32_t>();  // Unused.
+  return {decode_bytes<NameSet::Bytes>(fields)};
+}
+
 }  // namespace
 
 void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
@@ -30,8 +35,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint64_t>(pulse.age.count()).put(pulse.saved);
   for (const uint8_t lag : pulse.lags) out.put(lag);
   out.put<uint8_t>((pulse.vouches ? 1 : 0) | (pulse.vouches_fully ? 2 : 0) |
-                   (pulse.has_served ? 4 : 0) | (pulse.is_noted ? 64 : 0) |
-                   (pulse.has_settled ? 128 : 0))
+                   (pulse.has_served ? 4 : 0) | (pulse.has_settled ? 128 : 0))
       .put_disks(pulse.disowned);
   const Pulse::Reach reach = pulse.reach.value_or(Pulse::Reach());
   out.put<uint8_t>(pulse.reach ? 1 : 0).put_disks(reach.answering).put_disks(reach.in_use);
@@ -50,7 +54,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
                    pulse.owes_drains.to_ulong() << 2);
   out.put<uint16_t>(pulse.open_ids);
   out.put_bytes(pulse.release).put(pulse.leases).put_disks(pulse.slow);
-  out.put<uint32_t>(pulse.wall.time_since_epoch() / 1min);
+  out.put<uint32_t>(0);  // Unused.
   out.put_bytes(pulse.image_names.bytes);
 }
 
@@ -65,8 +69,7 @@ Pulse decode_pulse(SectorView sector) {
           .vouches = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .vouches_fully = (FieldReader(fields).get<uint8_t>() & 2) != 0,
           .has_served = (FieldReader(fields).get<uint8_t>() & 4) != 0,
-          .has_settled = (FieldReader(fields).get<uint8_t>() & 128) != 0,
-          .is_noted = (fields.get<uint8_t>() & 64) != 0,
+          .has_settled = (fields.get<uint8_t>() & 128) != 0,
           .disowned = fields.get_disks(),
           .reach = decode_reach(fields),
           .heard = fields.get_disks(),
@@ -92,8 +95,7 @@ Pulse decode_pulse(SectorView sector) {
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>(),
           .slow = fields.get_disks(),
-          .wall = WallTime(fields.get<uint32_t>() * 1min),
-          .image_names = {decode_bytes<NameSet::Bytes>(fields)}};
+          .image_names = decode_names(fields)};
 }
 
 }  // namespace tenure

@@ -26,7 +26,6 @@ struct Pulse {
   bool vouches_fully = false;  // That word stems from a comparison of every disk.
   bool has_served = false;     // Its host is past its probation, even if it trusts no majority.
   bool has_settled = false;    // It has not broken every connection for a fence time.
-  bool is_noted = false;       // Its host keeps a LastRenewal. Only maintenance uses it.
   DiskSet disowned;  // Its host's disks in these places are not its peers': see Divergence.
   // Unset in a daemon's first pulse.
   struct Reach {
@@ -78,7 +77,6 @@ struct Pulse {
   ReleaseNumber release{};  // Of its daemon.
   uint16_t leases = 0;      // How many its host holds, claims or is giving up.
   DiskSet slow;             // The disks that take its host longer than its latency_limit.
-  WallTime wall{};          // By its host's wall clock, to the minute. Only maintenance uses it.
   NameSet image_names;      // See NameAgreement.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }

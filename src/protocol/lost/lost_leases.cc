@@ -34,7 +34,7 @@ LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member, FindTak
       reader_(disks, roster),
       estates_(disks, roster, reader_),
       will_(disks, reader_, estates_, member, pen_),
-      migrations_(roster, member, estates_, scribe_, disks.cluster(), changed_),
+      migrations_(member, estates_, scribe_, disks.cluster(), changed_),
       news_(disks, roster, reader_, estates_, pen_),
       sweeper_(disks, roster, reader_, will_, pen_) {}
 

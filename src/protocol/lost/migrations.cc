@@ -22,13 +22,8 @@ void Migrations::start(const Holdings& kept) {
   }
 }
 
-// An older daemon may write no receipt for a guest that arrives.
 void Migrations::keep_listed(const std::string& lease, bool keeps) {
-  const auto is_older = [this](HostId id) {
-    const Pulse& last = roster_.pulse(id);
-    return last.release != ReleaseNumber() && last.level < kFeatureLevel;
-  };
-  if (keeps && std::ranges::none_of(roster_.live_ids(), is_older)) {
+  if (keeps) {
     leaving_.insert(lease);
     member_.notebook().put(kNote, leaving_note(lease), true);
   } else if (leaving_.erase(lease) > 0) {

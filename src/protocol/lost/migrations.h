@@ -10,14 +10,9 @@ namespace tenure::wills {
 class Migrations {
  public:
   // `changed` is notified after each receipt.
-  Migrations(Roster& roster, Membership& member, Estates& estates, Scribe& scribe,
-             const Cluster& cluster, Signal& changed)
-      : roster_(roster),
-        member_(member),
-        estates_(estates),
-        scribe_(scribe),
-        cluster_(cluster),
-        changed_(changed) {}
+  Migrations(Membership& member, Estates& estates, Scribe& scribe, const Cluster& cluster,
+             Signal& changed)
+      : member_(member), estates_(estates), scribe_(scribe), cluster_(cluster), changed_(changed) {}
   // Call it first, with what the last daemon left.
   void start(const Holdings& kept);
 
@@ -35,7 +30,6 @@ class Migrations {
  private:
   Task<> sign(std::string lease, HostId giver);
 
-  Roster& roster_;
   Membership& member_;
   Estates& estates_;
   Scribe& scribe_;

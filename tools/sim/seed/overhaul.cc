@@ -38,7 +38,7 @@ void Overhaul::run() {
 }
 
 MaintenanceOptions Overhaul::pick_options() {
-  MaintenanceOptions options{.keep_lost = true};
+  MaintenanceOptions options{.keep_lost = true, .date_is_right = true};
   if (random_.chance(0.7)) options.timers = *Timers::custom(1s, random_.pick({14s, 20s, 40s}));
   if (random_.chance(0.7)) options.hosts = plan_.setup.hosts + random_.below(10);
   if (left_out_) options.without.set(*left_out_);

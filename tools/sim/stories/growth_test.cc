@@ -138,7 +138,7 @@ TEST_F(Growth, MaintenanceGivesWayToAHostBehindAGate) {
 TEST_F(Growth, MaintenanceKeepsTheWillsBehindAGate) {
   move_holder_behind_a_gate();
   for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
-  ASSERT_TRUE(Maintainer(cluster.world, kRival, {}).await());
+  ASSERT_TRUE(Maintainer(cluster.world, kRival, {.keep_lost = true}).await());
   cluster.world.start(kRival);
   ASSERT_TRUE(cluster.joins(kRival));
   EXPECT_THAT(cluster.names(kRival), ElementsAre("vm"));

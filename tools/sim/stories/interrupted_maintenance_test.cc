@@ -1,5 +1,6 @@
 // What a maintenance keeps, it keeps wherever it is interrupted, and however often.
 
+#include "protocol/admin/remains.h"
 #include "protocol/layout/notices.h"
 #include "sim/stories/lost_stage.h"
 #include "sim/stories/retiming.h"
@@ -47,8 +48,8 @@ TEST(InterruptedMaintenance, KeepsTheFloorThoughTheWallClockIsUnset) {
     cluster.world.context().wall_errors[kWitness] = -std::chrono::years(50);
     cluster.wait(1min);
     const Generation last = cluster.acquire(kHolder, "vm").generation;
-    interrupt(cluster, {});
-    EXPECT_GE(maintain(cluster).value().cluster.floor, last + (Generation{1} << 45));
+    interrupt(cluster, {.date_is_right = true});
+    EXPECT_GE(maintain(cluster, {.date_is_right = true}).value().cluster.floor, last + kLeap);
   });
 }
 
@@ -107,10 +108,10 @@ TEST(InterruptedMaintenance, KeepsTheLostGuestsThoughADiskMissedTheLastOne) {
     LostStage cluster;
     cluster.run_guest(kHolder, "db", "x");
     cluster.wait(2s);
-    ASSERT_TRUE(maintain(cluster, kWithoutC));
-    interrupt(cluster, {});
-    interrupt(cluster, {});
-    ASSERT_TRUE(maintain(cluster));
+    ASSERT_TRUE(maintain(cluster, {.keep_lost = true, .without = kWithoutC.without}));
+    interrupt(cluster, {.keep_lost = true});
+    interrupt(cluster, {.keep_lost = true});
+    ASSERT_TRUE(maintain(cluster, {.keep_lost = true}));
     ASSERT_TRUE(cluster.start_all());
     EXPECT_THAT(cluster.names(kRival), ElementsAre("db"));
     EXPECT_EQ(cluster.body(kRival, "db"), "x");

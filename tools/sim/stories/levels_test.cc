@@ -1,7 +1,9 @@
 // What this release does with the room that format 3 leaves for later ones.
 
+#include "protocol/core/levels.h"
 #include "protocol/layout/notices.h"
 #include "protocol/layout/reseal.h"
+#include "sim/stories/rings.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 
@@ -83,6 +85,62 @@ TEST(Levels, OfANewRevisionKeepOutHostsThatDoNotWait) {
   }
   ASSERT_TRUE(Maintainer(cluster.world, kWitness, {}).await());
   for (const DiskNumber disk : {kA, kB, kC}) EXPECT_GT(cluster.label(disk).cluster.level, 0);
+}
+
+// Disks that release 0.4.0 formatted, on which nobody has posted a level.
+class OlderCluster : public LaterRelease {
+ public:
+  OlderCluster() {
+    for (const HostNumber host : world.all_hosts()) kill_host(host);
+    wait(5s);
+    for (const DiskNumber disk : {kA, kB, kC}) {
+      Label old = label(disk);
+      old.cluster.level = 0;
+      contents(disk).write(Layout::kHeaders.first, *encode_headers(old).data);
+    }
+  }
+
+  // From now on the rival passes for a host of that release.
+  void age_the_rival() {
+    when(kRival, Moment::kWriteLanded, [this](DiskNumber disk) {
+      for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
+        const SectorNo sector = slot_of(*this, kRival, slot);
+        Pulse pulse = pulse_at(*this, disk, sector);
+        pulse.level = 0;
+        ExtentBuilder out(cluster_id(*this), sector);
+        encode_pulse(pulse, out);
+        contents(disk).write(sector, *out.finish().data);
+      }
+      Marks unraised = marks(disk);
+      unraised.level = 0;
+      ExtentBuilder out(cluster_id(*this), layout().marks());
+      encode_marks(unraised, out);
+      contents(disk).write(layout().marks(), *out.finish().data);
+      age_the_rival();
+    });
+  }
+};
+
+// R448.
+TEST(Levels, KeepOlderHostsFromJoiningThisRelease) {
+  OlderCluster cluster;
+  ASSERT_TRUE(cluster.start_all());
+  cluster.wait(5s);
+  for (const DiskNumber disk : {kA, kB, kC}) EXPECT_EQ(cluster.marks(disk).level, kOldestPeerLevel);
+}
+
+TEST(Levels, AndThisReleaseFromJoiningOneThatRuns) {
+  for (const bool runs : {true, false}) {
+    OlderCluster cluster;
+    cluster.world.start(kRival);
+    ASSERT_TRUE(cluster.joins(kRival));
+    cluster.age_the_rival();
+    cluster.wait(1min);
+    if (!runs) cluster.kill_host(kRival);
+    Boot& boot = cluster.world.start(kHolder);
+    ASSERT_EQ(cluster.joins(kHolder), !runs);
+    if (runs) EXPECT_THAT(boot.daemon().fatal_error(), HasSubstr("to 0.4.1 first"));
+  }
 }
 
 }  // namespace

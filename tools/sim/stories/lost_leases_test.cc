@@ -391,7 +391,7 @@ TEST(LostLeases, MaintenanceKeepsThemOrRefuses) {
     EXPECT_TRUE(cluster.start_all());
     return run.result().value();
   };
-  ASSERT_TRUE(maintain({.timers = *Timers::profile("fast")}));
+  ASSERT_TRUE(maintain({.timers = *Timers::profile("fast"), .keep_lost = true}));
   EXPECT_THAT(cluster.names(kWitness), ElementsAre("last", "lost"));
   EXPECT_EQ(cluster.body(kWitness, "last"), "y");
   cluster.await(cluster.ask(kRival, {.lease = "last", .hold = 0s}));

@@ -70,19 +70,68 @@ TEST(RestoredBackups, LetNoneFallThoughTheWallClockIsUnset) {
   for (const bool missed_one : {false, true}) {
     SCOPED_TRACE(missed_one);
     Backups cluster;
-    cluster.world.context().wall_errors[kWitness] = -years(50);
     cluster.back_up();
     if (missed_one) cluster.maintain_and_grant();
+    cluster.world.context().wall_errors[kWitness] = -years(50);
     cluster.cut(cluster.world.all_hosts(), {kC}, Cut::kLoseRequests, 11min);
     cluster.wait(10min);
     const Generation last = cluster.acquire(kHolder, image_on(kB), 30s).generation;
     ASSERT_GT(last, 0);
     cluster.restore({kA, kB});
     cluster.wait(2min);
-    // Disks from an earlier revision may hide years of grants.
-    const Duration hidden = years(missed_one ? 8 : 0);
-    EXPECT_GT(cluster.maintain().value().cluster.floor, last + hidden.count());
+    const Chore<Maintained> refused = cluster.maintain();
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().reason, HasSubstr("date is behind the disks"));
+    // The disks may hide years of grants.
+    EXPECT_GT(cluster.maintain({.date_is_right = true}).value().cluster.floor,
+              last + Duration(years(8)).count());
   }
+}
+
+// R500. No run steps ahead of the date, whatever it leaves out and however far behind its clock is.
+TEST(RestoredBackups, LetNoneFallThoughTheyUndoAMaintenanceThatCouldNotSeeAll) {
+  for (const bool is_behind : {false, true}) {
+    SCOPED_TRACE(is_behind);
+    Backups cluster;
+    cluster.back_up();
+    cluster.wait(10min);
+    cluster.world.context().wall_errors[kWitness] = is_behind ? -5min : 0min;
+    const Chore<Maintained> undone = cluster.maintain({.without = DiskSet().set(kC, !is_behind)});
+    cluster.world.context().wall_errors[kWitness] = 0s;
+    cluster.restore({kA, kB, kC});
+    EXPECT_GT(cluster.maintain().value().cluster.floor, undone.value().cluster.floor);
+  }
+}
+
+// R500. Only A and B had the last grant, and B has forgotten it.
+TEST(RestoredBackups, GetNoMaintenanceFromAClockThatIsBehindWhileADiskIsLeftOut) {
+  Backups cluster;
+  cluster.wait(10min);
+  cluster.back_up();
+  cluster.cut(cluster.world.all_hosts(), {kC}, Cut::kLoseRequests, 11min);
+  cluster.wait(10min);
+  const Generation last = cluster.acquire(kHolder, image_on(kB), 30s).generation;
+  cluster.restore({kB});
+  cluster.wait(2min);
+  cluster.world.context().wall_errors[kWitness] = -21min;
+  const MaintenanceOptions without_a{.without = DiskSet().set(kA)};
+  const Chore<Maintained> refused = cluster.maintain(without_a);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().reason, HasSubstr("Set its clock"));
+  cluster.world.context().wall_errors[kWitness] = 0s;
+  EXPECT_GT(cluster.maintain(without_a).value().cluster.floor, last);
+}
+
+// C shows no host at all, though any may have run on A and B.
+TEST(RestoredBackups, NorWhileMostAreFromAnEarlierRevision) {
+  Backups cluster;
+  cluster.back_up();
+  ASSERT_TRUE(cluster.maintain());
+  cluster.restore({kA, kB});
+  cluster.world.context().wall_errors[kWitness] = -1h;
+  const Chore<Maintained> refused = cluster.maintain();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().reason, HasSubstr("Set its clock"));
 }
 
 TEST(RestoredBackups, AClockThatIsCenturiesAheadUsesUpFewGenerations) {
@@ -115,9 +164,9 @@ TEST(RestoredBackups, OutrankADiskThatReturnsWithTheHistoryThatWasGivenUp) {
       ASSERT_TRUE(cluster.release(kRival, image_on(kA)));
 
       cluster.restore({});
-      if (Maintainer run(cluster.world, kWitness, {}); nth > 5)
+      if (Maintainer run(cluster.world, kWitness, {.keep_lost = true}); nth > 5)
         run.upon_write(nth, [&] { run.kill(); }, [](DiskNumber) { return Layout::scratch(); });
-      ASSERT_TRUE(cluster.maintain());
+      ASSERT_TRUE(cluster.maintain({.keep_lost = true}));
       ASSERT_TRUE(cluster.start_all());
       EXPECT_THAT(cluster.names(kRival), testing::ElementsAre(image_on(kB)));
     }
@@ -132,7 +181,9 @@ TEST(RestoredBackups, AreTakenThoughMostAreFromBeforeTheirRepairs) {
     for (const DiskNumber disk : {kB, kC}) cluster.replace(disk);
     const Generation last = cluster.acquire(kHolder, image_on(kA)).generation;
     cluster.restore({kB, kC});
-    EXPECT_GT(cluster.maintain_and_grant(), last);
+    ASSERT_TRUE(cluster.maintain({.restored = !names_luns}));
+    ASSERT_TRUE(cluster.start_all());
+    EXPECT_GT(cluster.acquire(kHolder, image_on(kA), 2min).generation, last);
     for (const DiskNumber disk : {kB, kC})
       EXPECT_EQ(cluster.state_of(disk, kRival), DiskState::kOk);
   }
@@ -190,48 +241,49 @@ TEST(RestoredBackups, AreToldFromRetiredLunsThatSawEachOthersRepairs) {
   }
 }
 
-// R520. A backup of running hosts has the same bytes as their disks after a power loss.
-TEST(RestoredBackups, OfRunningHostsNeedAMachineThatRanWithThem) {
-  for (const bool one_leaves : {false, true}) {
-    Backups cluster;
-    cluster.reboot(kHolder, {.notes_renewals = true});
-    cluster.wait(2min);
-    const Generation early = cluster.acquire(kRival, "early").generation;
-    cluster.run_guest(kHolder, "db", "old");
-    cluster.wait(2min);
-    const Generation late = cluster.acquire(kRival, "late").generation;
-    cluster.wait(35s);
-    if (one_leaves) {
-      cluster.kill_host(kHolder);
-      cluster.world.boots(kWitness).back().stop();
-      cluster.wait(5s);
-      ASSERT_TRUE(cluster.maintain());
-    } else {
-      const Chore<Maintained> done = cluster.maintain();
-      ASSERT_FALSE(done);
-      EXPECT_THAT(done.error().reason, HasSubstr("this machine was not one of them"));
-      EXPECT_FALSE(cluster.maintain({.last_renewal = [=](const Cluster&) { return early; }}));
-      ASSERT_TRUE(cluster.maintain({.last_renewal = [=](const Cluster&) { return late; }}));
-    }
-    ASSERT_TRUE(cluster.start_all());
-    EXPECT_THAT(cluster.names(kRival), testing::Contains("db"));
-  }
+// R561. They read just as the new LUNs would, if the backup had been restored onto those.
+TEST(RestoredBackups, AreNotTakenForRetiredLunsThatHaveGoneBackToThem) {
+  Backups cluster({.hostility = {.names_luns = false}});
+  cluster.back_up();
+  for (const DiskNumber disk : {kA, kB}) cluster.replace(disk);
+  cluster.restore({});
+  cluster.show_backup({kA, kB});
+  const Chore<Maintained> done = cluster.maintain();
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().reason, HasSubstr("this may be the old LUN"));
 }
 
-// R520. No machine here keeps notes.
+// R560. The one disk that was not restored shows a host that fell silent with all the others.
+TEST(RestoredBackups, KeepNoGuestUnaskedThoughItsHostLackedTheLastDiskOnlyAtTheEnd) {
+  Backups cluster;
+  cluster.run_guest(kHolder, image_on(kA), "x");
+  cluster.wait(1min);
+  cluster.back_up();
+  cluster.wait(1min);
+  cluster.hide(kHolder, {kC});
+  EXPECT_TRUE(cluster.release(kHolder, image_on(kA)));
+  cluster.restore({kA, kB});
+  const Chore<Maintained> done = cluster.maintain();
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().reason, HasSubstr("--forget-lost"));
+  ASSERT_TRUE(cluster.maintain({.forget_lost = true}));
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_THAT(cluster.names(kRival), testing::IsEmpty());
+}
+
+// R520, R560. However young, a backup has the same bytes as the disks after a power loss.
 TEST(RestoredBackups, KeepTheirGuestsOnlyOnTheOperatorsWord) {
   for (const bool forgets : {false, true}) {
     for (const bool just_maintained : {false, true}) {
       Backups cluster;
       cluster.run_guest(kHolder, "db", "old");
       cluster.wait(5s);
-      ASSERT_TRUE(!just_maintained || cluster.maintain());
+      ASSERT_TRUE(!just_maintained || cluster.maintain({.keep_lost = true}));
       cluster.back_up();
-      cluster.wait(12min);
       cluster.restore({kA, kB, kC});
       const Chore<Maintained> done = cluster.maintain();
       ASSERT_FALSE(done);
-      EXPECT_THAT(done.error().reason, HasSubstr("from a backup, guests such as \"db\""));
+      EXPECT_THAT(done.error().reason, HasSubstr("guests such as \"db\" are lost"));
       ASSERT_TRUE(cluster.maintain({.forget_lost = forgets, .keep_lost = !forgets}));
       ASSERT_TRUE(cluster.start_all());
       EXPECT_THAT(cluster.names(kRival), testing::SizeIs(forgets ? 0 : 1));

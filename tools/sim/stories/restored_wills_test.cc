@@ -7,6 +7,8 @@
 namespace tenure::sim {
 namespace {
 
+const MaintenanceOptions kKeepLost{.keep_lost = true};
+
 class Backup : public LostStage {
  public:
   void take() { copies_ = {contents(kA), contents(kB)}; }
@@ -20,10 +22,10 @@ class Backup : public LostStage {
     for (const DiskNumber disk : {kA, kB}) swap_disk(disk, copies_[disk]);
     wait(1s);
   }
-  bool maintain(MaintenanceOptions options = {}) {
+  bool maintain(MaintenanceOptions options = kKeepLost) {
     return Maintainer(world, kWitness, std::move(options)).await();
   }
-  std::string refusal(MaintenanceOptions options = {}) {
+  std::string refusal(MaintenanceOptions options = kKeepLost) {
     Maintainer run(world, kWitness, std::move(options));
     return run.await() ? "none" : run.result()->error().reason;
   }
@@ -69,7 +71,7 @@ TEST(RestoredWills, GetTheirReceiptsWhereverTheRunIsKilled) {
     cluster.run_guest(kRival, "web", "z");
     cluster.restore();
     {
-      Maintainer run(cluster.world, kWitness, {});
+      Maintainer run(cluster.world, kWitness, kKeepLost);
       was_killed =
           run.upon_write(nth, [&] { run.kill(); }, [](DiskNumber) { return Layout::scratch(); });
     }
@@ -126,7 +128,7 @@ TEST(RestoredWills, DoNotComeFromADiskThatWasLeftSealed) {
   cluster.run_guest(kHolder, "db", "x");
   cluster.stop_all();
   {
-    const Maintainer run(cluster.world, kWitness, {});
+    const Maintainer run(cluster.world, kWitness, kKeepLost);
     const auto is_sealed = [&] {
       const Buffer headers = cluster.contents(kC).read(Layout::kHeaders.first, 2);
       return decode_headers(*headers).state == Label::State::kSealed;
@@ -152,10 +154,10 @@ TEST(RestoredWills, OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize) {
   run_guest("old");
   ASSERT_TRUE(cluster.release(kHolder, "old"));
   cluster.restore();
-  ASSERT_TRUE(cluster.maintain({.without = DiskSet().set(kC)}));
+  ASSERT_TRUE(cluster.maintain({.keep_lost = true, .without = DiskSet().set(kC)}));
   run_guest(image_on(kB));
   cluster.stop_all();
-  EXPECT_THAT(cluster.refusal({.hosts = 2}), HasSubstr("a change of size"));
+  EXPECT_THAT(cluster.refusal({.hosts = 2, .keep_lost = true}), HasSubstr("a change of size"));
 }
 
 // T792.
@@ -172,7 +174,9 @@ TEST(RestoredWills, AreNotSuspectedOfDisksThatWereOnlyReplaced) {
   }
   cluster.run_guest(kHolder, "db", "x");
   cluster.stop_all();
-  EXPECT_EQ(cluster.refusal({.last_renewal = [=](const Cluster&) { return noted; }}), "none");
+  EXPECT_EQ(
+      cluster.refusal({.keep_lost = true, .last_renewal = [=](const Cluster&) { return noted; }}),
+      "none");
 }
 
 TEST(RestoredWills, AMaintenanceMendsHeadsThatCannotBeRead) {

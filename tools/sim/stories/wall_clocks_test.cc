@@ -79,7 +79,8 @@ TEST(WallClocks, MoveNothingAfterALongWaitForAnId) {
 }
 
 // The holder's leap is on A and B alone. B forgets it, and maintenance leaves A out.
-TEST(WallClocks, AreOutdoneByAMaintenanceHoweverFarAhead) {
+// Only A remembers the holder. The floors' line gains one leap on the hosts' clocks in 17 days.
+TEST(WallClocks, AreOutdoneByALaterMaintenanceHoweverFarAhead) {
   Stage cluster;
   stop_all(cluster);
   const Storage old_b = cluster.contents(kB);
@@ -92,6 +93,7 @@ TEST(WallClocks, AreOutdoneByAMaintenanceHoweverFarAhead) {
   cluster.start_disk(kC);
   cluster.swap_disk(kB, old_b);
   cluster.wait(1min);
+  cluster.world.context().wall_errors[kWitness] = std::chrono::days(18);
   Maintainer run(cluster.world, kWitness, {.without = DiskSet().set(kA)});
   ASSERT_TRUE(run.await());
   EXPECT_GT((*run.result())->cluster.floor, hidden);

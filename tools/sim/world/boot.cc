@@ -29,7 +29,6 @@ Daemon& Boot::add_daemon() {
                                           .host_id = options_.host_id,
                                           .demands_identities = options_.demands_identities,
                                           .last_setting = last_setting,
-                                          .notes_renewals = options_.notes_renewals,
                                           .follows_cordons = options_.follows_cordons,
                                           .take_head_start = take_head_start},
                                [this] { stop_holders(); });

@@ -18,7 +18,6 @@ struct BootOptions {
   DeviceTraits watchdog;
   judge::Line line = 0;             // Of the workload event that asked for it.
   bool demands_identities = false;  // As with a real watchdog.
-  bool notes_renewals = false;
   bool follows_cordons = false;
   TimerSetting last_setting;  // As its machine has on file.
 };
