@@ -718,3 +718,4 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | The two stories with an unset clock, and the seeds, give `--date-is-right`. | [R500](bugs/R500.md). The first also demands the refusal without it, and both demand a longer leap. |
 | `AreOutdoneByAMaintenanceHoweverFarAhead` is an expected failure of H19. A twin passes 18 days later. | The price of R500's fix. |
 | Three tests of running beside 0.4.0 have gone, and T842's no longer starts from that release. | [R448](bugs/R448.md) refuses the set-up. |
+| `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` gets its high floor from a clock that is a day ahead. | No maintenance steps ahead of the date any more. |

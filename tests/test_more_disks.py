@@ -34,8 +34,8 @@ def test_the_new_disks_can_do_without_the_first_and_nothing_is_forgotten(cluster
     stop([alpha])
 
     cluster.disks = disks
-    start_maintenance(cluster, "--add-disks").kill()
-    done = cluster.tenure("maintain", "--add-disks", *disks)
+    start_maintenance(cluster, "--add-disks", "--keep-lost").kill()
+    done = cluster.tenure("maintain", "--add-disks", "--keep-lost", *disks)
     assert f"The cluster now has {after} disks" in done.stdout, done.stderr
 
     unedited = Host(cluster, "unedited")

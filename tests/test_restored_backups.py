@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 from small_cluster import PATIENCE, Host, eventually
@@ -21,6 +22,12 @@ def restore(cluster, count):
 def maintain(cluster, *words):
     done = cluster.tenure("maintain", *words)
     assert done.returncode == 0, done.stderr
+
+
+def maintain_with_clock(cluster, error, *words):
+    return subprocess.run(["faketime", "--exclude-monotonic", "-f", error,
+                           cluster.bin_dir / "tenure", "maintain", *words, *cluster.disks],
+                          capture_output=True, text=True, timeout=2 * PATIENCE)
 
 
 def start(host, disks=None):
@@ -91,8 +98,7 @@ def test_no_host_joins_beside_one_that_runs_on_the_old_list(cluster, old_list):
 def test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen(cluster):
     cluster.format(*QUICK)
     back_up(cluster, 3)
-    cluster.join("beta")[0].daemon.kill()  # So the maintenance steps ahead of the date.
-    maintain(cluster, "--without", "2", *cluster.disks)
+    assert maintain_with_clock(cluster, "+1d", "--without", "2").returncode == 0
     alpha = Host(cluster, "alpha")
     assert start(alpha)
     before = generation(alpha, "--image-disk", "0")
@@ -102,9 +108,23 @@ def test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen(cluster
 
     assert not start(alpha)
     assert "run `tenure maintain` on this one" in alpha.log()
-    maintain(cluster, "--state-dir", alpha.folder / "state", *cluster.disks)
+    words = ["--state-dir", alpha.folder / "state", *cluster.disks]
+    refused = cluster.tenure("maintain", *words)
+    assert refused.returncode == 2 and "add --date-is-right" in refused.stderr
+    maintain(cluster, "--date-is-right", *words)
     assert start(alpha)
     assert generation(alpha) > before
+
+
+def test_a_clock_that_is_behind_leaves_no_disk_out(cluster):
+    """R500."""
+    cluster.format(*QUICK)
+    before = header(cluster, cluster.disks[0])
+    refused = maintain_with_clock(cluster, "-1h", "--without", "2")
+    assert refused.returncode == 2 and "Set its clock" in refused.stderr
+    assert header(cluster, cluster.disks[0]) == before
+    assert maintain_with_clock(cluster, "-1h").returncode == 0
+    assert header(cluster, cluster.disks[0])["floor"] > before["floor"]
 
 
 def test_a_daemon_that_takes_over_with_no_note_makes_one(cluster, old_list):

@@ -1,6 +1,6 @@
 # R162. A guest that has shut down is restarted if its script left its own mount
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py`
 - **Found by:** the work on [T965](T965.md)
@@ -17,6 +17,17 @@ Nothing tells that script from one whose mount is the guest.
 ## Fix
 
 Reporting an end after every script was T882's fix, and caused T965, which left a volume unmounted for good. An option could say which is meant. None was built.
+
+## Why no fix exists
+
+Take one script that mounts a volume, runs a program to its end, and exits with 0. In the first run the program was the guest, and the mount is a leftover. In the second it only prepared the volume, whose mount is the guest. The host then dies.
+
+Every system call and every sector is the same in both. The first must not be listed, and the second must.
+
+## Checked
+
+A language model that wrote neither the code nor the first argument checked it. The two runs differ only in what the script's author meant, so an option would move the choice and leave a default that is wrong for one.
+Refusing every script that leaves a mount comes too late, as the mount is there by then. Neither answer gives two writers.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # R440. A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc`
 - **Found by:** the fix of [R429](R429.md)
@@ -17,6 +17,17 @@ The disks that answer read as they do if the guest was never rescued.
 ## Fix
 
 Counting zeros as damage on every disk was built and run. This story passed, and `SpareWill.OfAHostThatNeverHadOneDiskIsListedWhenAnotherFails` failed: no guest of that host came back. That takes two faults, and this takes four.
+
+## Why no fix exists
+
+In the first run the rescuer writes its receipt to A and B, and B turns each sector that the rescuer wrote for it back to the zeros that it had. In the second there was no rescue. In both, the host that lists reaches B and C.
+
+It reads the same sectors, and no connection has broken. In the second the guest must come back from a majority.
+
+## Checked
+
+A language model that wrote neither the code nor the first argument checked it. On a sector that was never filled, zeroing is the silent loss of a write on the only disk that two hosts share, as in [G6b](G6b.md). A second copy of the receipt only doubles the sectors that B must lose.
+A format that filled every spare ID would tell zeros from a loss. It could not do so for released disks, and a disk that went back to the filler would give the same wrong list.
 
 ## Cost
 
