@@ -719,3 +719,10 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | `AreOutdoneByAMaintenanceHoweverFarAhead` is an expected failure of H19. A twin passes 18 days later. | The price of R500's fix. |
 | Three tests of running beside 0.4.0 have gone, and T842's no longer starts from that release. | [R448](bugs/R448.md) refuses the set-up. |
 | `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` gets its high floor from a clock that is a day ahead. | No maintenance steps ahead of the date any more. |
+
+## Storage that carries its name
+
+| Change | Why |
+| --- | --- |
+| `test_a_host_with_another_name_for_a_held_image_is_refused` deletes `.tenure-name` before the folder is used under its new name. | [R144](bugs/R144.md): that is now a step of a rename. |
+| `test_and_its_adder_shuts_down`, the expected failure of R563, has gone. `tests/test_lvm_labels.py` replaces it. | It asked for the LUN's lease by its hash, on made-up devices. Only a request that names the device shows where a label could be read. |

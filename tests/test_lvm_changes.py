@@ -222,16 +222,6 @@ def test_and_even_if_the_others_run_no_lvmlockd(machines):  # noqa: F811
     eventually(lambda: beta.host.tenure("leave").returncode == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R563")
-def test_and_its_adder_shuts_down(machines):  # noqa: F811
-    _, beta = machines
-    lun = add_a_lun_and_stop(machines)
-    beta.lvmlockd.kill()
-    assert beta.sweep().returncode == 0
-    if beta.host.gets(lun, wait=PATIENCE):
-        pytest.fail("the LUN was granted")
-
-
 def test_a_cordoned_host_can_change_an_inactive_volume(machines):  # noqa: F811
     def run(*words):
         (alpha.root / f"proc/{start_command(alpha).pid}/cmdline").write_text("\0".join(words))

@@ -50,6 +50,9 @@ enum {
 /* Flags of a request. */
 #define TENURE_SHARED UINT32_C(1)   /* Any number of readers hold it, while no writer does. */
 #define TENURE_NO_IMAGE UINT32_C(2) /* The holder writes to none of the disks. */
+/* The image is a guest's disk, so an LVM label on it is the guest's own. Without this, a LUN that
+ * has the label of a shared volume group is refused. */
+#define TENURE_NESTED_LVM UINT32_C(4)
 
 /* Flags of a release. */
 #define TENURE_WRITES_ABORTED UINT32_C(1) /* Some may still land, so the image's disks drain. */

@@ -78,6 +78,9 @@ struct LeaseRequest {
   bool is_alias = false;
   // Only for Tenure's own library for libvirt: a summary of [image_names], if that names its image.
   std::string image_names;
+  // The image is a guest's disk, so an LVM label on it is the guest's own. Without this, a LUN that
+  // has the label of a shared volume group is refused.
+  bool nested_lvm = false;
 };
 
 // The name by which its client releases it.

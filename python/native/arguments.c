@@ -1,6 +1,6 @@
 #include "native.h"
 
-enum { kName, kImageDisks, kShared, kPresents, kValue, kImage, kRequestFields };
+enum { kName, kImageDisks, kShared, kPresents, kValue, kImage, kNestedLvm, kRequestFields };
 
 int to_name(PyObject* text, const char** name) {
   Py_ssize_t size = 0;
@@ -75,6 +75,9 @@ static bool to_request(PyObject* fields, tenure_request* request) {
   const int shared = PyObject_IsTrue(PyTuple_GetItem(fields, kShared));
   if (shared < 0) return false;
   if (shared) request->flags |= TENURE_SHARED;
+  const int nested_lvm = PyObject_IsTrue(PyTuple_GetItem(fields, kNestedLvm));
+  if (nested_lvm < 0) return false;
+  if (nested_lvm) request->flags |= TENURE_NESTED_LVM;
   request->presents = PyLong_AsUnsignedLongLong(PyTuple_GetItem(fields, kPresents));
   if (request->presents == UINT64_MAX && PyErr_Occurred()) return false;
   char* value = NULL;

@@ -147,19 +147,20 @@ class Client:
     def acquire(self, name: str = "", *, image: str | PathLike[str] | None = None,
                 wait: float = 0, image_disks: Sequence[int] | None = None,
                 shared: bool = False, presents: int = 0, value: bytes = b"",
-                canceller: Canceller | None = None) -> Lease:
+                nested_lvm: bool = False, canceller: Canceller | None = None) -> Lease:
         """Takes one lease, and keeps trying for `wait`.
 
         With `image`, it keeps out that image's other users, guests included, by whatever path they
         name it. Its image disks are found, and its release waits only for that image. It then
-        needs no `name`, and goes by that path.
+        needs no `name`, and goes by that path. A LUN that has the label of a shared volume group is
+        refused, unless `nested_lvm` says that a guest wrote it.
 
         A takeover waits until the `image_disks` (default: all) have drained the old holder's
         writes. With `shared`, any number of readers can hold the lease while no writer does. With
         `presents`, it takes the lease only if that generation is on offer. Anybody can read
         `value`, of up to 200 bytes, while the lease is held.
         """
-        request = Request(name, image_disks, shared, presents, value, path_of(image))
+        request = Request(name, image_disks, shared, presents, value, path_of(image), nested_lvm)
         return self._take(request, wait, canceller, partial(Lease, self, request))
 
     def acquire_all(self, leases: Iterable[str | Request], *, wait: float = 0,
@@ -234,7 +235,7 @@ class Client:
 
     def campaign(self, election: str, value: bytes = b"", *, wait: float = FOREVER,
                  image: str | PathLike[str] | None = None,
-                 image_disks: Sequence[int] | None = None,
+                 image_disks: Sequence[int] | None = None, nested_lvm: bool = False,
                  canceller: Canceller | None = None) -> Leadership:
         """Waits to be leader, and publishes `value`, such as this host's address.
 
@@ -242,7 +243,8 @@ class Client:
         have drained its writes. Pass `[]` if leaders write to none of the disks, or
         the one `image` that they write to.
         """
-        request = Request(election, image_disks, value=value, image=path_of(image))
+        request = Request(election, image_disks, value=value, image=path_of(image),
+                          nested_lvm=nested_lvm)
         return self._take(request, wait, canceller, partial(Leadership, self, request))
 
     def leader(self, election: str, *, canceller: Canceller | None = None) -> Holder | None:

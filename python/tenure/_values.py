@@ -14,6 +14,7 @@ class Request(NamedTuple):
     presents: int = 0
     value: bytes = b""
     image: str | None = None
+    nested_lvm: bool = False
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,8 @@ void add_lease(Found& found, const wire::Packed& leases, uint32_t index) {
   } else if (!leases.name(index).starts_with(kLibvirtLeases)) {
     add(found, index, leases.image(index));
   }
+  if (!found.empty() && found.back().index == index)
+    found.back().location.nested_lvm = leases.item(index).nested_lvm;
 }
 
 }  // namespace

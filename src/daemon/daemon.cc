@@ -22,6 +22,11 @@ Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
       server_(loop, host_, std::move(acceptor), addresses_of(disks.pointers())) {
   host_.rescuers().set_socket(restarting_.heritage.socket);
+  const Uncarried rule =
+      config.demands_identities ? Uncarried::kRefused : Uncarried::kTrustedInALab;
+  host_.image_finder().set_rule_for_names(rule);
+  if (const Result<> noted = note_rule_for_names(restarting_.heritage.socket, rule); !noted)
+    loop_.log(LogLevel::kWarning, noted.error());
 }
 
 void Daemon::explain_resets(const std::string& state_dir) {

@@ -27,8 +27,10 @@ inline constexpr std::string_view kLibvirtLeases = "__LIBVIRT__";
 
 // It follows the path of an image that other hosts may reach.
 inline constexpr std::string_view kHasNoIdentity =
-    "it has no identity, such as a WWID, so nothing shows whether another host uses it. Name it "
-    "under [image_names] in every host's tenure.toml, or call it \"local\" there";
+    "it has no identity, such as a WWID, so nothing shows whether another host uses it. Give a "
+    "drive a WWID, or use a logical volume on it. Name a file's folder under [image_names] in "
+    "every "
+    "host's tenure.toml, or call it \"local\" there";
 
 // In hex, as libvirt names its automatic leases.
 std::string md5_of(std::string_view text);

@@ -49,6 +49,7 @@ struct Location {
   uint64_t born = 0;         // When a file was made, in nanoseconds. 0 if that is not known.
   uint64_t file_system = 0;  // A file's st_dev.
   int32_t error = 0;         // For kOther: the errno, if an image may be there all the same.
+  bool nested_lvm = false;   // From the LeaseRequest.
 };
 
 uint64_t birth_in(const struct statx& file);

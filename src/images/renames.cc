@@ -14,11 +14,6 @@ namespace fs = std::filesystem;
 
 std::string file_beside(const std::string& socket) { return socket + ".names"; }
 
-std::optional<fs::path> path_inside(const fs::path& path, const fs::path& folder) {
-  const fs::path inside = path.lexically_relative(folder);
-  return inside.empty() || *inside.begin() == ".." ? std::nullopt : std::optional(inside);
-}
-
 // Whether that further line gives other identities to what the first has named.
 bool overrides(const ImageNames::value_type& added, const ImageNames::value_type& old,
                const fs::path& root) {
@@ -27,7 +22,7 @@ bool overrides(const ImageNames::value_type& added, const ImageNames::value_type
     return storage_of_device(device, drive).identity !=
            storage_of_device(device, named_drives({old, added}, root)).identity;
   }
-  return path_inside(added.first, old.first).has_value();
+  return path_within(added.first, old.first).has_value();
 }
 
 // The first name of a mount's folders stands for them all. In /dev, an absent path is a drive's.
@@ -49,9 +44,9 @@ std::string meaning_of(const ImageNames::value_type& line, const ImageNames& nam
   }
   std::string meaning = line.second;
   for (const auto& [path, name] : names) {
-    if (const auto inside = path_inside(path, line.first);
+    if (const auto inside = path_within(path, line.first);
         inside && path != line.first && name != ImageMap::kLocal)
-      meaning += '\0' + (*inside / "").native() + '\0' + name;
+      meaning += '\0' + (fs::path(*inside) / "").native() + '\0' + name;
   }
   return meaning;
 }

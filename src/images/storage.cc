@@ -137,10 +137,6 @@ std::vector<Storage::Array> arrays_under(const fs::path& device) {
   return arrays;
 }
 
-fs::path folder_of_number(dev_t number, const fs::path& root) {
-  return root / "sys/dev/block" / fmt::format("{}:{}", major(number), minor(number));
-}
-
 // NOLINTNEXTLINE(misc-no-recursion): only down the layers of one device.
 bool lies_in(const fs::path& device, const fs::path& whole) {
   const fs::path own = resolved(device);
@@ -243,27 +239,19 @@ Storage as_a_file_in(Storage device, ino_t inode) {
   return device;
 }
 
-// Unset if the path is not in that folder.
-std::optional<std::string> path_within(const fs::path& path, const std::string& folder) {
-  const fs::path rest = path.lexically_relative(folder);
-  return rest.empty() || *rest.begin() == ".." ? std::nullopt : std::optional(rest.native());
-}
-
 // Each mount in a named folder numbers its own inodes.
 std::string identity_by_inode(const Location& location, const ImageNames::value_type& named) {
   return fmt::format("inode {} of {}/{}", location.inode, identity_by_name(named.second),
                      path_within(location.mount.folder, named.first).value_or("."));
 }
 
-// The innermost folder comes last, and counts. Hosts may be shown different inode numbers, so the
-// file's path in it counts too. A file can move to any other named folder of its mount, so the
-// first of all their names stands for them.
+// Hosts may be shown different inode numbers, so the file's path in its named folder counts too. A
+// file can move to any other named folder of its mount, so the first of all their names stands for
+// them.
 void apply_names(const Location& location, const ImageNames& names, const fs::path& root,
                  Storage& storage) {
-  const auto own = std::find_if(names.rbegin(), names.rend(), [&](const auto& named) {
-    return path_within(location.file, named.first).has_value();
-  });
-  if (own == names.rend()) return;
+  const auto own = line_for(location.file, names);
+  if (!own) return;
   storage.local = own->second == ImageMap::kLocal;
   if (storage.local) return;
   storage.is_named = true;
@@ -302,6 +290,23 @@ std::optional<fs::path> follow_first_link(const fs::path& path) {
 
 }  // namespace
 
+std::optional<std::string> path_within(const fs::path& path, const std::string& folder) {
+  const fs::path rest = path.lexically_relative(folder);
+  return rest.empty() || *rest.begin() == ".." ? std::nullopt : std::optional(rest.native());
+}
+
+// The innermost folder comes last.
+std::optional<ImageNames::value_type> line_for(const fs::path& path, const ImageNames& names) {
+  const auto line = std::find_if(names.rbegin(), names.rend(), [&](const auto& named) {
+    return path_within(path, named.first).has_value();
+  });
+  return line != names.rend() ? std::optional(*line) : std::nullopt;
+}
+
+fs::path folder_of_number(dev_t number, const fs::path& root) {
+  return root / "sys/dev/block" / fmt::format("{}:{}", major(number), minor(number));
+}
+
 bool gives_handles(const Mount& mount) {
   return mount.kind.starts_with("nfs") || mount.kind == "ceph";
 }
@@ -329,7 +334,8 @@ NamedDrives named_drives(const ImageNames& names, const fs::path& root) {
 
 Storage storage_of_device(const fs::path& device, const NamedDrives& named) {
   Storage storage{.identity = identity_of_device(device, named), .arrays = arrays_under(device)};
-  if (storage.arrays.empty() && is_called_local(device, named)) return {.local = true};
+  // It keeps the identity that it shows: a host that does reach it takes that lease.
+  storage.local = storage.arrays.empty() && is_called_local(device, named);
   add_wholes(device, named, storage.wholes);
   storage.is_named = std::ranges::any_of(storage.wholes, [](const std::string& each) {
     return each.starts_with(identity_by_name(""));

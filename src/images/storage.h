@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,7 +19,7 @@ struct Storage {
   using Array = std::set<std::string>;
 
   // No other host reaches it: a file in this host's own filesystem, or what the map calls local.
-  // QEMU's own locks guard it.
+  // QEMU's own locks guard it, and so does its lease if it shows an identity.
   bool local = false;
   // Whether every write changes its modification time, whichever host makes it.
   bool dated = false;
@@ -44,6 +45,12 @@ struct Storage {
 using ImageNames = std::map<std::string, std::string>;
 using NamedDrives = std::map<std::filesystem::path, std::string>;
 NamedDrives named_drives(const ImageNames& names, const std::filesystem::path& root);
+// The line of the innermost folder that has the path, or is it.
+std::optional<ImageNames::value_type> line_for(const std::filesystem::path& path,
+                                               const ImageNames& names);
+// Unset if the path is not in that folder.
+std::optional<std::string> path_within(const std::filesystem::path& path,
+                                       const std::string& folder);
 
 // /proc and /sys are looked for under `root`. An address shows only its identity.
 Storage storage_of(const std::string& path, const std::filesystem::path& root,
@@ -70,6 +77,7 @@ FileSystems second_devices_of_host();
 bool overlap(const std::string& one, const std::string& other, const std::filesystem::path& root);
 // Its folder in sysfs. Empty if it is no block device.
 std::filesystem::path folder_of_device(const std::string& path, const std::filesystem::path& root);
+std::filesystem::path folder_of_number(dev_t number, const std::filesystem::path& root);
 
 // Whether its files go by Location::handle.
 bool gives_handles(const Mount& mount);

@@ -143,6 +143,7 @@ ImageDisks disks_for(const GuestStatus& guest, const LeaseRequest& lease,
 
 Result<> check_drained(const GuestStatus& guest, const GuestStatus::Disk& disk,
                        const Settings& settings) {
+  if (Result<> carried = settings.check_name_of(disk.path); !carried) return carried;
   const std::optional<Arrays> arrays = arrays_with(disk, settings);
   if (!arrays) return {};
   if (!settings.tenure) return failure("{}", settings.tenure.error());
@@ -199,6 +200,9 @@ Result<> check_drained(const GuestStatus& guest, const Settings& settings) {
         guest.leases.empty() && !settings.requires_leases && !(settings.automatic && disk.local);
     if (comes_later || waived) continue;
     if (Result<> drained = check_drained(guest, disk, settings); !drained) return drained;
+  }
+  for (const std::string& image : guest.read_only) {
+    if (Result<> carried = settings.check_name_of(image); !carried) return carried;
   }
   return {};
 }

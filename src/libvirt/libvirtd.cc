@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/in_quotes.h"
+#include "images/carried_names.h"
 #include "images/renames.h"
 #include "libvirt/pid_files.h"
 #include "platform/small_files.h"
@@ -65,6 +66,13 @@ Storage Settings::storage_of(const std::string& image) const {
       tenure::storage_of(image, root, tenure ? tenure->image_disks.names : ImageNames());
   if (known_storage) known_storage->emplace(image, found);
   return found;
+}
+
+Result<> Settings::check_name_of(const std::string& image) const {
+  if (!tenure || tenure->image_disks.names.empty() || image.empty()) return {};
+  const auto rule = noted_rule_for_names(default_socket_path()).value_or(Uncarried::kRefused);
+  return check_carried_name(locate(image, root), tenure->image_disks.names, root, rule)
+      .map_error([&](const std::string& why) { return in_quotes(image) + ": " + why; });
 }
 
 // libvirtd leaves a guest's files behind while it is down, and the number may have been reused. An

@@ -32,6 +32,8 @@ struct Settings {
   std::shared_ptr<std::map<std::string, Storage>> known_storage;
 
   Storage storage_of(const std::string& image) const;
+  // Fails if the image's storage does not carry what [image_names] calls it.
+  Result<> check_name_of(const std::string& image) const;
 };
 
 inline constexpr std::string_view kPreload = "/tenure-libvirt-preload.so";

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/in_quotes.h"
+#include "images/lvm_labels.h"
 #include "images/storage.h"
 #include "libvirt/devices.h"
 #include "libvirt/gates.h"
@@ -22,16 +23,25 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<GuestStatus::Lease> leases_of_writers(const std::string& image,
-                                                  const std::vector<GuestStatus>& guests) {
-  const auto is_it = [&](const GuestStatus::Disk& disk) {
+bool writes(const GuestStatus& guest, const std::string& image) {
+  return std::ranges::any_of(guest.disks, [&](const GuestStatus::Disk& disk) {
     std::error_code missing;
     return fs::weakly_canonical(disk.image(), missing) == fs::weakly_canonical(image, missing);
-  };
+  });
+}
+
+// A tenant can write any label on its own disk.
+Result<> check_label(const std::string& image, const Libvirtd& libvirtd) {
+  const Result<> apart = check_in_no_shared_group(folder_of_device(image, "/"), call_directly);
+  const auto is_its_guest = [&](const GuestStatus& guest) { return writes(guest, image); };
+  return apart || std::ranges::any_of(libvirtd.known_guests(), is_its_guest) ? Result<>() : apart;
+}
+
+std::vector<GuestStatus::Lease> leases_of_writers(const std::string& image,
+                                                  const std::vector<GuestStatus>& guests) {
   std::vector<GuestStatus::Lease> leases;
   for (const GuestStatus& guest : guests) {
-    if (std::ranges::any_of(guest.disks, is_it))
-      std::ranges::copy(guest.leases, std::back_inserter(leases));
+    if (writes(guest, image)) std::ranges::copy(guest.leases, std::back_inserter(leases));
   }
   return leases;
 }
@@ -126,6 +136,7 @@ Result<> hold_images(const Proxy& self, const std::vector<std::string>& images,
         Result<> unused;
         for (const std::string& image : images) {
           if (unused) unused = check_other_paths(image, libvirtd);
+          if (unused) unused = check_label(image, libvirtd);
         }
         return unused;
       })
@@ -156,7 +167,8 @@ Result<> hold_here(const std::vector<LeaseRequest>& leases) {
 }
 
 Result<> check_has_identity(const std::string& image, const Settings& settings) {
-  if (!settings.requires_leases || !lacks_identity(image, settings)) return {};
+  if (!settings.requires_leases || !lacks_identity(image, settings))
+    return settings.check_name_of(image);
   return failure("{}: {}", in_quotes(image), kHasNoIdentity);
 }
 

@@ -1,17 +1,14 @@
 #include "lvm/physical_volumes.h"
 
-#include <endian.h>
-
-#include <cstring>
 #include <iomanip>
 #include <sstream>
 
 #include "images/failure_counts.h"
 #include "images/leases.h"
 #include "images/lock_arrays.h"
+#include "images/lvm_labels.h"
 #include "libvirt/libvirtd.h"
 #include "lvm/activity.h"
-#include "lvm/sectors.h"
 #include "platform/small_files.h"
 
 namespace tenure::lvm {
@@ -19,54 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// LVM has no library that reads its metadata, and its commands would scan every array.
-constexpr size_t kSector = 512;
-constexpr size_t kUuid = 32;
+constexpr size_t kUuid = LvmLabel::kUuidBytes;
 constexpr size_t kUsualTextBytes = 64 << 10;  // Enough for 250 physical volumes.
 constexpr size_t kMostTextBytes = 4 << 20;
-
-// 0 beyond the end.
-uint64_t number_at(std::string_view bytes, size_t at) {
-  uint64_t number = 0;
-  if (at + sizeof number <= bytes.size()) std::memcpy(&number, &bytes[at], sizeof number);
-  return le64toh(number);
-}
-
-// It is in one of the first four sectors. Empty if there is none.
-std::string label_of(const std::string& device) {
-  const std::string start = read_uncached(device, 0, 4 * kSector).value_or("");
-  return start.substr(std::min(start.find("LABELONE"), start.size()));
-}
-
-std::string uuid_in_label(const std::string& device) {
-  const std::string label = label_of(device);
-  const std::string uuid = label.substr(std::min<size_t>(32, label.size()), kUuid);
-  return uuid.substr(0, uuid.find('\0'));
-}
-
-// After 72 bytes, a label lists the offset and size of each data area, and then of each metadata
-// area. Each list ends with zeros.
-uint64_t first_metadata_area(const std::string& device) {
-  const std::string label = label_of(device);
-  size_t at = 72;
-  while (number_at(label, at) != 0) at += 16;
-  return number_at(label, at + 16);
-}
-
-// An area is a header and a ring of text.
-std::string start_of_metadata(const std::string& device, size_t most) {
-  const uint64_t area = first_metadata_area(device);
-  const std::string header = area != 0 ? read_uncached(device, area, kSector).value_or("") : "";
-  const uint64_t end = number_at(header, 32);
-  const uint64_t text = number_at(header, 40);
-  const uint64_t bytes = std::min(number_at(header, 48), most);
-  const bool is_ignored = (number_at(header, 60) & 1) != 0;
-  if (is_ignored || text == 0 || text >= end) return "";
-  const uint64_t first = std::min(bytes, end - text);
-  const auto start = read_uncached(device, area + text, first);
-  if (!start || first == bytes) return start.value_or("");
-  return *start + read_uncached(device, area + kSector, bytes - first).value_or("");
-}
 
 struct Listed {
   std::string uuid;
@@ -116,7 +68,8 @@ std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_
   std::vector<Listed> newest;
   uint64_t highest = 0;
   for (const fs::path& device : devices) {
-    const std::string text = start_of_metadata(device, kUsualTextBytes);
+    LvmLabel label(device);
+    const std::string text = label.metadata(kUsualTextBytes);
     std::string head = text.substr(0, text.find("\nphysical_volumes {"));
     std::erase(head, '-');
     uint64_t version = 0;
@@ -124,7 +77,7 @@ std::vector<Listed> listed_on(const std::vector<fs::path>& devices, std::string_
       std::istringstream(head.substr(at + kVersion.size())) >> version;
     if (text.empty() || head.find(group) == std::string::npos || version < highest) continue;
     std::vector<Listed> listed = listed_in(text);
-    if (listed.empty()) listed = listed_in(start_of_metadata(device, kMostTextBytes));
+    if (listed.empty()) listed = listed_in(label.metadata(kMostTextBytes));
     if (listed.empty()) continue;
     newest = std::move(listed);
     highest = version;
@@ -149,7 +102,7 @@ Devices find_devices(const std::vector<Listed>& listed, const std::vector<fs::pa
   const auto consider = [&](const fs::path& device) {
     const fs::path folder = folder_behind(device, root);
     if (folder.empty()) return;
-    if (!uuids.contains(folder)) uuids[folder] = uuid_in_label(device);
+    if (!uuids.contains(folder)) uuids[folder] = LvmLabel(device).uuid();
     if (const auto volume = unsure.find(uuids[folder]); volume != unsure.end())
       found[volume->second].insert(folder);
   };

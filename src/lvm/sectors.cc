@@ -9,6 +9,7 @@
 #include <sstream>
 #include <vector>
 
+#include "images/blocking_calls.h"
 #include "libvirt/sanlock_api.h"
 #include "platform/file_descriptor.h"
 
@@ -34,14 +35,7 @@ Outcome<FileDescriptor> open_up_to(const std::string& device, uint64_t end, int 
 }  // namespace
 
 Outcome<std::string> read_uncached(const std::string& device, uint64_t offset, size_t count) {
-  const auto file = open_up_to(device, offset + count, O_RDONLY);
-  if (!file) return tl::make_unexpected(file.error());
-  const size_t before = offset % kBlockBytes;
-  std::vector<Block> blocks((before + count + kBlockBytes - 1) / kBlockBytes);
-  const ssize_t got = pread(file->get(), blocks.data(), blocks.size() * kBlockBytes,
-                            static_cast<off_t>(offset - before));
-  if (std::cmp_less(got, before + count)) return tl::make_unexpected(-EIO);
-  return std::string(reinterpret_cast<const char*>(blocks.data()) + before, count);
+  return read_past_cache(device, offset, count).map_error(std::negate());
 }
 
 Outcome<> check_slot_exists(const std::string& volume, uint64_t offset) {

@@ -27,7 +27,8 @@ Packed::Packed(size_t expected) : bytes_(expected * kUsualItemBytes, '\0') {
 
 Packed::Packed(const std::vector<LeaseRequest>& leases) : Packed(leases.size()) {
   for (const LeaseRequest& lease : leases)
-    add({lease.name, lease.image_disks, lease.presents, lease.shared, lease.value, lease.image});
+    add({lease.name, lease.image_disks, lease.presents, lease.shared, lease.value, lease.image,
+         lease.nested_lvm});
 }
 
 Packed::Writer Packed::make_room(size_t bytes) {
@@ -61,6 +62,7 @@ void Packed::add(const LeaseView& lease) {
   used_ = out.next - bytes_.data();
   items_.back().image_at = used_ - lease.image.size();
   items_.back().image_size = lease.image.size();
+  items_.back().nested_lvm = lease.nested_lvm;
   if (!lease.name.empty() || lease.image.empty()) return;
   items_.back().name_at = items_.back().image_at;
   items_.back().name_size = items_.back().image_size;

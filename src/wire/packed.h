@@ -19,6 +19,7 @@ struct LeaseView {
   bool shared = false;
   std::string_view value;
   std::string_view image;
+  bool nested_lvm = false;  // It goes with the image's Location.
 };
 
 // A call's list of leases or of names, as it goes on the wire. A client packs its caller's list
@@ -32,6 +33,7 @@ class Packed {
     uint64_t presents = 0;
     uint32_t image_at = 0;
     uint32_t image_size = 0;
+    bool nested_lvm = false;
   };
 
   explicit Packed(size_t expected);

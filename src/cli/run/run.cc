@@ -43,6 +43,10 @@ void add_job_options(CLI::App& command, const std::string& wait) {
   // command, or writes to no image. See journal/bugs/N4.md.
   command.add_flag("--allow-service")
       ->description("Run even a command that asks a service, whose work no lease covers");
+  // Off, because the volumes of the hosts' own group would be overwritten. See
+  // journal/bugs/R563.md.
+  command.add_flag("--nested-lvm")
+      ->description("Hold even a LUN with a shared volume group's label, which its guest wrote");
 }
 
 std::optional<microseconds> time_of(const CLI::App& command, const std::string& option) {
@@ -171,6 +175,7 @@ int run(const std::string& socket, const CLI::App& command, const Invocation& in
     throw CLI::ValidationError("run takes LEASE... -- COMMAND, or --image PATH -- COMMAND");
   if (command.count("--definition") > 0) job.definition = definition_for(job.leases[0], command);
   present_rescue(job);
+  for (LeaseRequest& lease : job.leases) lease.nested_lvm = is_on(command, "--nested-lvm");
   return carry_out(socket, job);
 }
 
@@ -186,10 +191,10 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
   const std::vector<std::string> names = lease_names(command);
   if (names.size() != 1) throw CLI::ValidationError("elect takes one NAME, then -- COMMAND");
   if (invocation.after_dashes.empty()) {
-    refuse_any(
-        command,
-        {"--value", "--offer", "--take", "--notice", "--image", "--image-disk", "--allow-service"},
-        "needs -- COMMAND");
+    refuse_any(command,
+               {"--value", "--offer", "--take", "--notice", "--image", "--image-disk",
+                "--allow-service", "--nested-lvm"},
+               "needs -- COMMAND");
     if (is_on(command, "--watch")) {
       refuse_any(command, {"--wait"}, "does not go with --watch");
       return watch_leader(socket, names[0]);
@@ -205,7 +210,8 @@ int elect(const std::string& socket, const CLI::App& command, const Invocation& 
                     {{.name = names[0],
                       .image_disks = image_disks_of(command),
                       .value = value.empty() ? "" : value.back(),
-                      .image = images.empty() ? "" : images[0]}});
+                      .image = images.empty() ? "" : images[0],
+                      .nested_lvm = is_on(command, "--nested-lvm")}});
   job.is_election = true;
   return carry_out(socket, job);
 }

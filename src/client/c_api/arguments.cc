@@ -24,7 +24,7 @@ std::string_view view_value(const void* value, size_t size) {
 
 // An option that is ignored could cost its caller a safety that it asked for.
 void check_options(const tenure_request& request) {
-  if ((request.flags & ~(TENURE_SHARED | TENURE_NO_IMAGE)) != 0 ||
+  if ((request.flags & ~(TENURE_SHARED | TENURE_NO_IMAGE | TENURE_NESTED_LVM)) != 0 ||
       std::ranges::any_of(request.reserved, std::identity())) {
     throw BadArgument("a request has a flag or a reserved field that this libtenure does not know");
   }
@@ -103,7 +103,8 @@ wire::Packed to_requests(const tenure_request* requests, size_t count) {
                           request.presents,
                           (request.flags & TENURE_SHARED) != 0,
                           view_value(request.value, request.value_size),
-                          image};
+                          image,
+                          (request.flags & TENURE_NESTED_LVM) != 0};
     size_t named = 0;
     for (uint32_t rest = request.image_disks; rest != 0; rest &= rest - 1)
       disks[named++] = std::countr_zero(rest);

@@ -13,6 +13,7 @@
 namespace tenure {
 namespace {
 
+using Check = ImageFinder::Check;
 using Ending = AcquireResult::Outcome;
 using Part = BundlePlan::Part;
 
@@ -158,9 +159,15 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
       call->plan.parts[place].request.comes_last = call->comes_last(place);
     call->ties.clear();
     refusal = co_await agree_on_names(call, images);
+    if (!refusal && !call->cancelled) refusal = co_await check_storage(call, Check::kNames);
     if (refusal || call->cancelled) break;
     co_await find_presented_alias(call, images.front().storage.aliases.size());
-    if (!call->cancelled) refusal = co_await take_all(call);
+    // Nothing may follow the win of an offer, so a presenter reads the labels first.
+    const bool is_presenter = call->plan.parts.front().request.presents != 0;
+    if (!call->cancelled && is_presenter) refusal = co_await check_storage(call, Check::kLabels);
+    if (!refusal && !call->cancelled) refusal = co_await take_all(call);
+    if (!refusal && !call->cancelled && !is_presenter)
+      refusal = co_await check_storage(call, Check::kLabels);
     if (refusal || call->cancelled || scheduler_.now() < found + kImagesAreFreshFor) break;
 
     // During a wait, a device's number can pass to another drive, and a volume can grow.
@@ -191,6 +198,27 @@ Task<BundleTaker::Refused> BundleTaker::agree_on_names(Shared call,
       co_return Together::Refusal{static_cast<size_t>(named - images.begin()), std::move(*refusal)};
   }
   co_return std::nullopt;
+}
+
+Task<BundleTaker::Refused> BundleTaker::check_storage(Shared call, Check check) {
+  std::vector<size_t> places;
+  std::vector<Location> locations;
+  for (size_t place = 0; place < call->order.leases.size(); ++place) {
+    const Location& location = call->order.leases[place].location;
+    if (!finder_.is_needed(check, location)) continue;
+    places.push_back(place);
+    locations.push_back(location);
+  }
+  if (places.empty()) co_return std::nullopt;
+  const auto refusal = std::make_shared<Refused>();
+  const auto checked = [call, places, refusal](const std::vector<Result<>>& results) {
+    if (!results.back())
+      *refusal = Together::Refusal{places[results.size() - 1], refused(results.back().error())};
+    call->end_step();
+  };
+  co_await call->await_step(
+      finder_.check(check, std::move(locations), call->order.privileged, checked));
+  co_return *refusal;
 }
 
 // Winning an offer cannot be undone, so offers come last. Of those the identity lease comes first,

@@ -38,6 +38,7 @@ class BundleTaker {
   Task<std::vector<ImageFinder::Found>> find_images(Shared call);
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> agree_on_names(Shared call, std::vector<ImageFinder::Found> images);
+  Task<Refused> check_storage(Shared call, ImageFinder::Check check);
   Task<Refused> take_all(Shared call);
   Task<Refused> take_afresh(Shared call);
   bool is_rescue(const Call& call, size_t place) const;

@@ -1,8 +1,12 @@
 #include "daemon/images/image_finder.h"
 
+#include "base/in_quotes.h"
+#include "daemon/holders/device_calls.h"
 #include "images/leases.h"
 #include "images/lock_arrays.h"
+#include "images/lvm_labels.h"
 #include "images/renames.h"
+#include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
 
 namespace tenure {
@@ -30,22 +34,73 @@ std::vector<ImageFinder::Found> find_each(const std::vector<Location>& locations
   return all;
 }
 
+Result<> call_aside(const std::string& path, std::function<void()> call) {
+  static constexpr Duration kPatience = 5s;
+  const auto make = [call = std::move(call)](const char*) {
+    call();
+    return true;
+  };
+  bool gave_up = false;
+  const auto gives_up = [&, limit = host_now() + kPatience](const std::string&, Duration) {
+    return gave_up = host_now() > limit;
+  };
+  const Result<bool> made = device_calls::make_all({{make, path}}, gives_up);
+  if (gave_up) return failure("{} does not answer", in_quotes(path));
+  return made.map([](bool) {});
+}
+
+template <typename Work, typename Done>
+std::function<void()> run_on(IoThreads& threads, bool privileged, Work work, Done done) {
+  // What `done` keeps alive must not be destroyed on a thread, so only the loop empties this.
+  const auto waiting = std::make_shared<Done>(std::move(done));
+  const IoThreads::Ticket ticket =
+      threads.run(privileged ? IoThreads::Turn::kFirst : IoThreads::Turn::kLater,
+                  [work = std::move(work), waiting] {
+                    return [found = work(), waiting]() mutable {
+                      std::exchange(*waiting, {})(std::move(found));
+                    };
+                  });
+  return [&threads, ticket, waiting] {
+    if (threads.withdraw(ticket)) *waiting = {};
+  };
+}
+
 }  // namespace
 
 std::function<void()> ImageFinder::find(std::vector<Location> locations, bool privileged,
                                         std::function<void(std::vector<Found>)> done) {
-  // What `done` keeps alive must not be destroyed on a thread, so only the loop empties this.
-  const auto waiting = std::make_shared<decltype(done)>(std::move(done));
-  const IoThreads::Ticket ticket = threads_.run(
-      privileged ? IoThreads::Turn::kFirst : IoThreads::Turn::kLater,
-      [locations = std::move(locations), disks = lock_disks_, names = names_, waiting] {
-        return [found = find_each(locations, disks, names), waiting]() mutable {
-          std::exchange(*waiting, {})(std::move(found));
-        };
-      });
-  return [this, ticket, waiting] {
-    if (threads_.withdraw(ticket)) *waiting = {};
+  return run_on(
+      threads_, privileged,
+      [locations = std::move(locations), disks = lock_disks_, names = names_] {
+        return find_each(locations, disks, names);
+      },
+      std::move(done));
+}
+
+bool ImageFinder::is_needed(Check check, const Location& location) const {
+  const bool is_device = location.kind == Location::Kind::kDevice;
+  if (check == Check::kLabels) return is_device && !location.nested_lvm;
+  return is_device ? !names_.empty() : line_for(location.file, names_).has_value();
+}
+
+std::function<void()> ImageFinder::check(Check check, std::vector<Location> locations,
+                                         bool privileged,
+                                         std::function<void(std::vector<Result<>>)> done) {
+  const auto check_one = [check, names = names_, uncarried = uncarried_](const Location& image) {
+    if (check == Check::kLabels)
+      return check_in_no_shared_group(folder_of_number(image.device.number, "/"), call_aside);
+    return check_carried_name(image, names, system_root(), uncarried, call_aside);
   };
+  return run_on(
+      readers_, privileged,
+      [locations = std::move(locations), check_one] {
+        std::vector<Result<>> results;
+        for (const Location& location : locations) {
+          if (!results.emplace_back(check_one(location))) break;
+        }
+        return results;
+      },
+      std::move(done));
 }
 
 std::string explain_no_identity(const Location& location, const Storage& storage) {

@@ -6,14 +6,15 @@
 #include <vector>
 
 #include "base/name_set.h"
+#include "images/carried_names.h"
 #include "images/storage.h"
 #include "platform/io_threads.h"
 #include "protocol/types.h"
 
 namespace tenure {
 
-// Finds the identities and the arrays of clients' images, off the event loop. It reads only what
-// sysfs and the table of mounts show to everybody.
+// Finds the identities and the arrays of clients' images, off the event loop. For that it reads
+// only what sysfs and the table of mounts show to everybody.
 class ImageFinder {
  public:
   struct Found {
@@ -24,18 +25,31 @@ class ImageFinder {
   };
 
   ImageFinder(asio::io_context& io, std::vector<std::string> lock_disks)
-      : lock_disks_(std::move(lock_disks)), threads_(io, {.threads = 4, .later = 2}) {}
+      : lock_disks_(std::move(lock_disks)),
+        threads_(io, {.threads = 4, .later = 2}),
+        readers_(io, {.threads = 64, .later = 32}) {}
 
   void set_names(ImageNames names) { names_ = std::move(names); }
+  void set_rule_for_names(Uncarried uncarried) { uncarried_ = uncarried; }
 
   // Returns a call that withdraws the work if it has not begun. Otherwise `done` still runs.
   std::function<void()> find(std::vector<Location> locations, bool privileged,
                              std::function<void(std::vector<Found>)> done);
 
+  // What the storage itself must show: that it carries its name, or that it has no label of a
+  // shared volume group.
+  enum class Check { kNames, kLabels };
+  bool is_needed(Check check, const Location& location) const;
+  // As `find`. The results end with the first that fails, as one does if its storage stalls.
+  std::function<void()> check(Check check, std::vector<Location> locations, bool privileged,
+                              std::function<void(std::vector<Result<>>)> done);
+
  private:
   std::vector<std::string> lock_disks_;
   ImageNames names_;
+  Uncarried uncarried_ = Uncarried::kRefused;
   IoThreads threads_;
+  IoThreads readers_;  // Apart, so that stalled storage holds up no other image.
 };
 
 // Why an image has no identity lease, and the remedy.

@@ -14,6 +14,7 @@
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/moves.h"
 #include "daemon/set_up.h"
+#include "images/carried_names.h"
 #include "images/renames.h"
 #include "platform/disks/disk_list.h"
 #include "platform/file_descriptor.h"
@@ -142,6 +143,17 @@ Result<> check_holders_can_be_followed() {
   return std::getenv(kIdentitiesVariable) != nullptr ? check_forks_are_recorded() : Result<>();
 }
 
+// A guest that runs on storage which this program refuses could not be started again after its
+// host's death. The lines that a daemon with that rule has are skipped, as a server may be down.
+Result<> check_names_are_carried(const Candidate& own) {
+  const std::string& socket = own.heritage.socket;
+  return check_carried_names(
+      own.image_names, noted_rule_for_names(socket) ? names_in_use(socket) : ImageNames(),
+      system_root(),
+      std::getenv(kIdentitiesVariable) != nullptr ? Uncarried::kRefused
+                                                  : Uncarried::kTrustedInALab);
+}
+
 }  // namespace
 
 void Heritage::take_from(const Vitals& vitals) {
@@ -208,6 +220,7 @@ bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& 
             return check_no_renames(names_in_use(own.heritage.socket), own.image_names,
                                     system_root());
           })
+          .and_then([&] { return check_names_are_carried(own); })
           .and_then([&] { return check_fit(loop, asked, own.heritage, own.disks); });
   fmt::print("{}", fit ? fmt::format("{}{}{}", describe(own), *fit, kFit) : fit.error() + "\n");
   std::fflush(stdout);
