@@ -726,3 +726,10 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | --- | --- |
 | `test_a_host_with_another_name_for_a_held_image_is_refused` deletes `.tenure-name` before the folder is used under its new name. | [R144](bugs/R144.md): that is now a step of a rename. |
 | `test_and_its_adder_shuts_down`, the expected failure of R563, has gone. `tests/test_lvm_labels.py` replaces it. | It asked for the LUN's lease by its hash, on made-up devices. Only a request that names the device shows where a label could be read. |
+## The prices of Q1 and K123
+
+| Change | Why |
+| --- | --- |
+| `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` is now the expected failure of [S161](bugs/S161.md), unchanged. | [Q1](bugs/Q1.md)'s fix. Two new stories demand the wait, and a grant within 39 s of the last break. |
+| Four stories of `OneArrayDown`, `BlindGrants.ComeAFenceTime…` and the last step of `MissingArrays.MakeNoHostBlindThatHasThreeOfFive` ask for a lease that is mapped to a working array. It was unmapped. Their times are the same. | [K123](bugs/K123.md)'s fix. The old request is the expected failure of [S160](bugs/S160.md), and a new story demands that it waits until the array is back. |
+| Five mutations are deleted. | So are their defences. |

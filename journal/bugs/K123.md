@@ -1,10 +1,9 @@
 # K123. With one array down and another restored, a dead holder's last write is not waited for
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc`
+- **Test:** `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease`, `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** If one array is down and a second loses all trace of a dead holder's grant, its last write to the first can land after the next grant of a lease that names no image disks. Name them for each lease, as `tenure doctor` demands.
 
 ## How it showed
 
@@ -16,11 +15,11 @@ Since [K17](K17.md), grants do not wait for an array that is down for every host
 
 ## Fix
 
-A lease that names the missing array now always waits for it, as it did before K17. So the eased story passes as it first was. Any other lease waits if a dead host needed that array for its majority, as its last pulse says.
+The shortcut is deleted: a blind host drains every image disk of a lease, whether or not the array is down for everyone.
+A host that fully trusts three of five disks no longer goes blind for a fourth, which that shortcut had made harmless.
 
-What is left is a lease that names no image disks, whose holder joined or lost its third path within the lost writes. If another host lost a pulse too, the disk is caught and nothing is granted.
-Otherwise the disks read as after a plain restart beside a dead array. There the image may be on a sound array, and the brief wants its lease to move. As in [P3](P3.md), only the request can tell the two apart.
+Release 0.4.1 had kept it for unmapped leases, unless a dead host's last pulse said that it had needed that array. That missed a holder which joined, or lost its third path, within the lost writes. The disks then read as after a plain restart beside a dead array.
 
 ## Cost
 
-While an array is down, a host that trusts the others blind grants no lease that names it, even a new one. That lasts until it is back or is declared gone. Such a lease's image is out of reach anyway.
+While an array is down, a host that trusts the others blind grants no lease that may write there, even a new one. That lasts until it is back or is declared gone. For unmapped leases that undoes [K17](K17.md)'s fix, and is [S160](S160.md).

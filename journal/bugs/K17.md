@@ -22,8 +22,8 @@ While a disk is away, daemons that are told to reload take turns, so that one ke
 
 Status from the disks said `free`, which was true of that name. But it also said so of a held lease, if it lacked one disk and another had just come back old. With a disk away it now wants a running host's voucher for a majority.
 
-## Cost
+[K123](K123.md)'s fix has since deleted the first of these, so an unmapped lease waits again: [S160](S160.md).
 
-Beyond the Minority assumption, a defence is gone. If one array is down for everyone, a second loses a claim and no running host's pulse, and that holder dies unseen by the third, its last image write is not drained for.
+## Cost
 
 With a disk away, the first host's `tenure restart` takes 2 to 12 s longer. Daemons that are all killed still wait for blind trust. An array that hangs counts as down only after 70 s.

@@ -1,10 +1,9 @@
 # R272. A short freeze ends the wait of a host on young snapshots, where the watchdog is a stand-in
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids` in `tools/sim/open_bugs/frozen_strays_test.cc`; `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc`
+- **Test:** `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids`, `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc`
 - **Found by:** the stories on restores and rollbacks, run with short freezes at random steps
-- **Known issue:** With a stand-in watchdog, disks that have no WWID and one far array, a host that is moved to snapshots of the others and frozen for a moment can be granted a lease that a peer is granted too. Format such disks with `--allow-no-wwid`, as a real watchdog demands.
 
 ## How it showed
 
@@ -16,8 +15,8 @@ As in [R270](R270.md), the host holds its claims only while one disk seems far t
 
 ## Fix
 
-None was tried. Such a host could wait whenever the marks date any disk, as R270's joiner does.
+Such a host waits whenever the marks date any disk, as R270's joiner does. Its own timing no longer decides.
 
 ## Cost
 
-None.
+Within a fence time of a disk's being passed over, a host that has reconnected to most disks holds its claims for a renewal interval and 4 s. That is only on disks with no WWID.

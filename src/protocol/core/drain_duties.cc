@@ -9,13 +9,6 @@ constexpr size_t kMostSightings = 4 * kMaxLeasesPerHost;
 
 }  // namespace
 
-DiskSet drain_for_the_unknown(const Disks& disks, Roster& roster, const Bid& bid, DiskSet wanted,
-                              Time read_at) {
-  const bool excuses_none = bid.image_disks != disks.all() &&
-                            disks.scheduler().defends("a-named-array-is-never-passed-over");
-  return roster.drain_for_the_unknown(bid.key, wanted, excuses_none ? kLongAgo : read_at);
-}
-
 EarlierWriter DrainDuties::on_every_disk(HostId id) const {
   const std::string name = roster_.in_use(id) ? "" : roster_.record(id).host_name;
   return {.shown = {.host = {id, roster_.board()[id].retired, name}},
@@ -89,9 +82,7 @@ std::optional<Outcome> DrainDuties::undrained(const Bid& bid) {
     if (!first) first = std::move(obstacle);
   }
   if (first) return first;
-  const DiskSet undrained =
-      drain_for_the_unknown(disks_, roster_, bid, wanted,
-                            bid.stage >= Bid::Stage::kClaiming ? bid.sight.read_at : kNever);
+  const DiskSet undrained = roster_.drain_for_the_unknown(bid.key, wanted);
   if (undrained.any()) {
     scheduler_.reached("ballots: waits for a hidden host's drain");
     return Outcome{.kind = Kind::kUndrained,

@@ -77,9 +77,4 @@ class DrainDuties {
   std::deque<Sighting> oldest_first_;
 };
 
-// See Roster::drain_for_the_unknown. Only a bid that does not say where its image is passes over an
-// array that is down for everyone. One whose image is there has nothing to gain by that risk.
-DiskSet drain_for_the_unknown(const Disks& disks, Roster& roster, const Bid& bid, DiskSet wanted,
-                              Time read_at = kNever);
-
 }  // namespace tenure

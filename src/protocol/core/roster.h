@@ -70,8 +70,8 @@ class Roster {
   bool inherit_strays(HostId id);
   // Starts drain checks on those of `wanted` where a host that no record shows may have written
   // under that lease, and returns them.
-  DiskSet drain_for_the_unknown(const LeaseKey& lease, DiskSet wanted, Time read_at = kNever) {
-    return hidden_.drain(wanted, read_at) | strays_.drain(lease, wanted);
+  DiskSet drain_for_the_unknown(const LeaseKey& lease, DiskSet wanted) {
+    return hidden_.drain(wanted) | strays_.drain(lease, wanted);
   }
   Divergence& divergence() { return divergence_; }
   const Divergence& divergence() const { return divergence_; }

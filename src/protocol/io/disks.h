@@ -81,9 +81,6 @@ class Disks {
   }
   Time probation_ends() const { return probation_ends_; }
   void set_probation_ends(Time time) { probation_ends_ = time; }
-  // Whether the last probation began with only a brief break of the connections.
-  bool was_briefly_away() const { return was_briefly_away_; }
-  void set_was_briefly_away(bool briefly) { was_briefly_away_ = briefly; }
   // A host that boots in a Crowd does. Until then, a read counts if every disk answers it.
   bool puts_off_audit() const { return puts_off_audit_; }
   void put_off_audit(bool puts_off);
@@ -212,7 +209,6 @@ class Disks {
   std::array<LargeRead, kMaxDisks> large_reads_;
   Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
-  bool was_briefly_away_ = false;
   bool puts_off_audit_ = false;
   Tasks tasks_;
 };

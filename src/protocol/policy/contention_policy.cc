@@ -177,7 +177,7 @@ Task<bool> ContentionPolicy::await_news_of_drain(const Bid& bid, Outcome drain) 
     co_await exits_.await(bid, drain, Pace::kQuick, kNever);
   } else if (id == 0) {
     const auto some_have = [&] {
-      return drain_for_the_unknown(disks_, roster_, bid, drain.undrained) != drain.undrained;
+      return roster_.drain_for_the_unknown(bid.key, drain.undrained) != drain.undrained;
     };
     co_await disks_.changed().until(some_have, scheduler_.now() + kRecheckHiddenAfter);
   } else if (drain.checks_since) {

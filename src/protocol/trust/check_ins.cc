@@ -77,9 +77,7 @@ class CheckIns {
 bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
   const Time long_ago = reading.started() - disks.longest_span().fence_with_drift();
   const DiskSet old = disks.where([&](size_t d) { return disks[d].session_opened() <= long_ago; });
-  // Disks that flap must not put off a verdict for good: see Probation::last_death.
-  const DiskSet believed = disks.was_briefly_away() ? disks.audited(false) : disks.trusted();
-  return !disks.is_majority(believed | old) &&
+  return !disks.is_majority(disks.trusted() | old) &&
          disks.scheduler().defends("no-expiry-before-check-ins");
 }
 

@@ -21,14 +21,7 @@ void HiddenRecords::note_audit(bool complete) {
 // The first grant would otherwise wait for these checks.
 void HiddenRecords::note_blindness(Time reset_by) {
   unseen_reset_by_ = std::max(unseen_reset_by_, reset_by);
-  down_for_everyone_.reset();
   disks_.drain_since(unseen_reset_by_, disks_.answering());
-}
-
-void HiddenRecords::note_down_for_everyone(DiskSet disks) {
-  found_down_ = disks_.scheduler().now();
-  down_for_everyone_ = disks;
-  disks_.changed().notify();
 }
 
 void HiddenRecords::note_bad_record() {
@@ -84,14 +77,10 @@ Generation HiddenRecords::highest() const {
 
 // A host that is hidden but has no verdict was reset before we went blind, or it would have
 // rewritten its record where we can read it.
-DiskSet HiddenRecords::drain(DiskSet wanted, Time read_at) {
-  const bool is_blind = disks_.blind_since() != kLongAgo;
-  const DiskSet excused =
-      is_blind && read_at >= found_down_ ? down_for_everyone_ & ~disks_.answering() : DiskSet();
-  DiskSet undrained =
-      disks_.drain_since(lost_claims_.ended_by, wanted & ~excused & lost_claims_.undrained);
-  if (is_blind && disks_.scheduler().defends("blind-host-drains"))
-    undrained |= disks_.drain_since(unseen_reset_by_, wanted & ~excused);
+DiskSet HiddenRecords::drain(DiskSet wanted) {
+  DiskSet undrained = disks_.drain_since(lost_claims_.ended_by, wanted & lost_claims_.undrained);
+  if (disks_.blind_since() != kLongAgo && disks_.scheduler().defends("blind-host-drains"))
+    undrained |= disks_.drain_since(unseen_reset_by_, wanted);
   for (const HostId id : ids()) {
     if (roster_.retired(id, roster_.newest_epoch(id))) {
       roster_.drain_for(id, wanted);

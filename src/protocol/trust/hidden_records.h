@@ -22,8 +22,6 @@ class HiddenRecords {
   void note_audit(bool complete);
   // A disk is trusted blind. Any holder that it hides had been reset by that time.
   void note_blindness(Time reset_by);
-  // No holder is hidden after all, so grants need not wait until these disks are back.
-  void note_down_for_everyone(DiskSet disks);
   void note_bad_record();
   // Every disk may have lost claims of hosts that have been reset, so each grant and each claim of
   // an ID waits for a later drain check: see Probation.
@@ -47,9 +45,9 @@ class HiddenRecords {
   // The highest generation that such a host may have written.
   Generation highest() const;
   // Starts drain checks on those of `wanted` where such a host's writes may land, and returns them.
-  // On blind trust, there may be one of which the board does not tell. `read_at` is when the caller
-  // read the records.
-  DiskSet drain(DiskSet wanted, Time read_at);
+  // On blind trust, there may be one of which the board does not tell. An array that is down for
+  // every host is no exception: it may have the only trace of that holder, and its last write.
+  DiskSet drain(DiskSet wanted);
 
  private:
   bool is_behind_the_board(HostId id) const;
@@ -59,8 +57,6 @@ class HiddenRecords {
   Time blind_since_ = kNever;
   Time audited_ = kNever;
   Time unseen_reset_by_ = kLongAgo;
-  DiskSet down_for_everyone_;
-  Time found_down_ = kLongAgo;
   LostClaims lost_claims_;
   std::set<HostId> behind_;  // Those whose records are behind the board.
   std::set<HostId> lost_;    // The last audit found their records on no disk.

@@ -120,9 +120,12 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
     return roster.board().marks().skipped[d] + disks.timers().fence.count() >=
            roster.clock().at(now);
   });
+  // Its own timing is no guide to what peers pass over: a short freeze makes every disk look far.
+  if (has_reconnected && may_be_on_snapshots && dated.any() &&
+      scheduler.defends("reconnections-believe-the-marks"))
+    return true;
   const bool is_unannounced = now < joined + kLeaveLasts && disks_lost(disks).any() &&
                               scheduler.defends("joiner-outlasts-leave");
-  // Its own timing is no guide to what peers pass over: a short freeze makes every disk look far.
   // A disk that it had as it joined is lost as any host's is, and the surveys will tell of that.
   const DiskSet lacked = disks_lost(disks) & disks.where([&](size_t d) {
     return disks[d].last_answer() < joined - kMayBeLost || !disks.taking_writes()[d];

@@ -93,7 +93,7 @@ void Probation::look_for_an_outage() {
   if (has_a_new_return_ && returned_.any() && disks_.is_majority(returned_ | away)) {
     has_a_new_return_ = false;
     if (scheduler_.defends("hosts-check-in") && !has_outlasted_on_a_majority())
-      begin(Sign::kOutage, last_connected(returned_));
+      begin(Sign::kBreak, last_connected(returned_));
   }
   returned_ &= ~disks_.audited(false);
 }
@@ -101,7 +101,7 @@ void Probation::look_for_an_outage() {
 // Whether most disks have kept their connections for a fence time since the last sign. Each host
 // has then renewed on one of those, or has been reset, whatever the other disks have lost since.
 bool Probation::has_outlasted_on_a_majority() const {
-  if (!saw_a_sign_ || was_brief_) return false;
+  if (!saw_a_sign_) return false;
   const DiskSet steady = disks_.where([this](size_t d) {
     return disks_[d].session_opened() <= since_ && disks_[d].last_heard() > reset_by();
   });
@@ -109,7 +109,12 @@ bool Probation::has_outlasted_on_a_majority() const {
          scheduler_.defends("a-late-disk-restarts-no-probation");
 }
 
-// An array can go back to a snapshot in a moment.
+// An array can go back to a snapshot in a moment, so even the briefest break begins the wait again:
+//
+//     0 s   H renews, and is cut off.      J sees that pulse.
+//    33 s   H renews once more.            J has yet to look.
+//           The disks go back a second, and H is cut off again.
+//    36 s   H may run until 69 s.          J reads what it would if H had died at 0 s.
 void Probation::look_for_a_break() {
   bool is_new = false;
   for (const size_t place : places_in(disks_.usable())) {
@@ -122,16 +127,7 @@ void Probation::look_for_a_break() {
   const bool is_a_sign = is_new && disks_.is_majority(reconnected_ | away) &&
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
-  const bool has_a_new_peer = pioneer_ && pioneer_ != roster_.board().marks().pioneer &&
-                              scheduler_.defends("a-break-may-hide-a-pioneer");
-  if (is_a_sign && (is_served() || was_brief_)) {
-    begin(Sign::kBriefBreak, scheduler_.now());
-  } else if (is_a_sign && !may_hide_hosts_) {
-    // Only the check-ins begin again, or disks that flap would keep a dead host's leases for good.
-    begin(Sign::kOutage, since_);
-  } else if (is_a_sign && has_a_new_peer) {
-    begin(Sign::kOutage, scheduler_.now());
-  }
+  if (is_a_sign) begin(Sign::kBreak, scheduler_.now());
   reconnected_ &= ~disks_.audited(false);
 }
 
@@ -149,7 +145,6 @@ void Probation::look_for_losses() {
 // Copies that have a running host's last pulse are too young to lack another host that votes.
 void Probation::begin(Sign sign, Time since) {
   scheduler_.reached("probation: saw a sign of a restore");
-  was_brief_ = sign == Sign::kBriefBreak;
   may_hide_hosts_ = sign == Sign::kLoss || (is_open_ && may_hide_hosts_) ||
                     roster_.is_on_probation() || !roster_.board().has_joined() ||
                     disks_.is_majority(caught());
@@ -166,7 +161,6 @@ void Probation::on_change() {
   if (is_served()) disks_.recall({});
   // A newcomer needs trust to join, and abstains from ballots by itself.
   disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
-  disks_.set_was_briefly_away(was_brief_);
   disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo
                                                             : reset_by() + disks_.timers().drain);
 }
@@ -187,7 +181,6 @@ Task<> Probation::serve() {
     saw_a_sign_ = saw_a_sign_ || recalls_a_longer_span_;
     on_change();
     list_the_shown();
-    pioneer_ = roster_.board().marks().pioneer;
     finding_out.spawn(find_out());
   }
   const auto needs_no_word = [this] {
@@ -294,8 +287,6 @@ Task<bool> Probation::account_for_every_host() {
     if (roster_.are_many() && !source_.goes_first())
       co_await scheduler_.sleep(kRenewalsForAWord * disks_.timers().renew);
     co_await await_check_ins(disks_, roster_);
-    if (was_brief_ && scheduler_.defends("a-brief-break-may-hide-pulses"))
-      co_await scheduler_.sleep_until(last_death() + time_for_a_restore(disks_.timers()));
     co_return true;
   }
   if (!saw_a_sign_ && !scheduler_.defends("newcomers-wait-for-a-voter")) co_return true;
@@ -324,20 +315,7 @@ bool Probation::have_all_shown_left() const {
                              [this](const auto& host) { return roster_.record(host.first).left; });
 }
 
-// After a brief break verdicts go on. If the disks lost pulses, one came that much too early.
-Time Probation::last_death() const {
-  Time last = kLongAgo;
-  for (HostId id = 1; id <= roster_.size(); ++id) {
-    const Record& record = roster_.record(id);
-    if (record.stamp.epoch != 0 && !record.left && !roster_.in_use(id))
-      last = std::max(last, roster_.board().retired_at(id));
-  }
-  return last;
-}
-
 DiskSet Probation::undrained_for_the_dead() const {
-  if (was_brief_ && last_death() > since_ - time_for_a_restore(disks_.timers()))
-    return disks_.all();
   DiskSet undrained;
   for (HostId id = 1; id <= roster_.size(); ++id) {
     const Record& record = roster_.record(id);

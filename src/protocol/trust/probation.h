@@ -64,12 +64,13 @@ class Probation {
   Task<> await_quick_drains() const;
 
  private:
-  enum class Sign { kBriefBreak, kOutage, kLoss };
+  enum class Sign { kBreak, kLoss };
 
-  // All that a successor needs. Only append to it.
+  // All that a successor needs. Only append to it, after the byte that release 0.4.1 has at its
+  // end.
   auto noted() {
     return std::tie(is_open_, saw_a_sign_, may_hide_hosts_, since_, returned_, unmarked_,
-                    silent_since_, lost_claims_.ended_by, lost_claims_.undrained, was_brief_);
+                    silent_since_, lost_claims_.ended_by, lost_claims_.undrained);
   }
   void note();
   void run();
@@ -92,7 +93,6 @@ class Probation {
   bool has_a_head_start();
   void list_the_shown();
   bool have_all_shown_left() const;
-  Time last_death() const;
   DiskSet undrained_for_the_dead() const;
   Task<> outlast_every_host(Traces& saved);
   Task<> admit_newcomer();
@@ -109,7 +109,6 @@ class Probation {
 
   bool is_open_ = true;
   bool saw_a_sign_ = false;
-  bool was_brief_ = false;  // It was only a brief break.
   // The copies may be so old that they lack whole hosts, so check-ins prove nothing.
   bool may_hide_hosts_ = true;
   Time since_ = kNever;  // Any restore had been done by then. A newcomer's first audit sets it.
@@ -126,9 +125,8 @@ class Probation {
   DiskSet caught_before_;
   DiskSet reconnected_;  // And not audited since.
   std::array<uint64_t, kMaxDisks> sessions_seen_{};
-  std::map<HostId, Epoch> shown_;    // The hosts that seemed to run as it began.
-  TakeHeadStart take_head_start_;    // Null once it has been asked.
-  std::optional<uint64_t> pioneer_;  // As the marks showed when it began.
+  std::map<HostId, Epoch> shown_;  // The hosts that seemed to run as it began.
+  TakeHeadStart take_head_start_;  // Null once it has been asked.
   Time head_start_ends_ = kLongAgo;
   Tasks serving_;
   Tasks tasks_;

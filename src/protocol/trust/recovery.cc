@@ -70,14 +70,6 @@ bool Recovery::needs_blind_trust() const {
          disks_.is_everything(disks_.answering()) || !scheduler_.defends("no-needless-blind-trust");
 }
 
-// Whether no grant would wait for those drains. It starts them.
-bool Recovery::has_drained_to_trust(DiskSet places) {
-  Time from = kLongAgo;
-  for (const size_t place : places_in(places)) from = std::max(from, blind_trust_from(place));
-  return from != kNever &&
-         disks_.drain_since(from - disks_.timers().drain, heard_disks(disks_)).none();
-}
-
 Time Recovery::next_blind_trust() const {
   Time next = kNever;
   for (const size_t place : places_in(unaudited())) next = std::min(next, blind_trust_from(place));
@@ -174,10 +166,9 @@ Task<> Recovery::audit() {
   const DiskSet waited = passing(reading.answered()) &
                          disks_.where([&](size_t d) { return began >= blind_trust_from(d); });
   if (waited.none()) co_return;
-  const auto is_worth_it = [&] { return needs_blind_trust() || has_drained_to_trust(waited); };
-  if (!is_worth_it()) {
+  if (!needs_blind_trust()) {
     hurry.reset();
-    while (!is_worth_it() && sessions() == before)
+    while (!needs_blind_trust() && sessions() == before)
       co_await disks_.changed().wait(scheduler_.now() + kPollMarksEvery);
     co_return;
   }
@@ -194,7 +185,7 @@ Task<> Recovery::audit() {
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) {
     trust(place, false);
-    go_blind(blind_trust_from(place) - disks_.timers().drain);
+    roster_.hidden().note_blindness(blind_trust_from(place) - disks_.timers().drain);
   }
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
 }
@@ -248,15 +239,6 @@ void Recovery::trust(size_t place, bool complete) {
   scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
   disks_[place].standing().pass_audit(complete);
-}
-
-void Recovery::go_blind(Time reset_by) {
-  roster_.hidden().note_blindness(reset_by);
-  finding_disks_down_.cancel();
-  finding_disks_down_.spawn([](Disks& disks, Roster& roster, LastReads last) -> Task<> {
-    const DiskSet down = co_await await_disks_down_for_everyone(disks, roster, last);
-    roster.hidden().note_down_for_everyone(down);
-  }(disks_, roster_, last_reads_));
 }
 
 Task<> Recovery::await_another_chance(Duration rest) {
@@ -316,7 +298,7 @@ Task<> Recovery::accept_a_voucher(size_t place) {
                            : "recovery: took a blind voucher's word");
   roster_.hidden().note_audit(false);
   link.standing().take_voucher(fully);
-  if (!fully) go_blind(scheduler_.now());
+  if (!fully) roster_.hidden().note_blindness(scheduler_.now());
 }
 
 Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {

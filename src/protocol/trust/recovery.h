@@ -17,7 +17,6 @@ namespace tenure {
 // disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
 // Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
 // the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
-// Only a lease that names it waits for a disk that is down for everyone.
 class Recovery {
  public:
   Recovery(Disks& disks, Roster& roster, Notebook& notebook);
@@ -69,7 +68,6 @@ class Recovery {
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
   bool needs_blind_trust() const;
-  bool has_drained_to_trust(DiskSet places);
   Time next_blind_trust() const;
   bool audits_first() const;
   Lane audit_lane() const;
@@ -82,7 +80,6 @@ class Recovery {
   Task<> look_at_pulses();
   Task<> await_another_chance(Duration rest);
   void trust(size_t place, bool complete);
-  void go_blind(Time reset_by);
   Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);
@@ -112,7 +109,6 @@ class Recovery {
   Comparer comparer_{disks_, roster_, std::bind_front(&Recovery::compare_for_others, this)};
   Probation probation_;
   std::array<Tasks, kMaxDisks> marking_;
-  Tasks finding_disks_down_;
   Tasks tasks_;
 };
 

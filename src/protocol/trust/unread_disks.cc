@@ -38,33 +38,6 @@ std::optional<std::string> who_reaches(const Disks& disks, const Roster& roster,
   return std::nullopt;
 }
 
-// A connection that broke lately, or a daemon that is new, may be back in a moment. But nothing can
-// be read on a disk that answers with the wrong label.
-DiskSet reached_by_anybody(const Disks& disks, const Roster& roster) {
-  DiskSet reached = heard_disks(disks);
-  for (const HostId id : roster.live_ids()) {
-    if (roster.silence(id, disks.scheduler().now()) >= roster.span(id).fence) continue;
-    const Pulse& pulse = roster.pulse(id);
-    const DiskSet answering = pulse.reach.value_or(Pulse::Reach()).answering;
-    reached |= pulse.heard | ((pulse.lately_used | pulse.seen_on) & ~answering);
-  }
-  return disks.scheduler().defends("a-peers-disk-is-not-down") ? reached : heard_disks(disks);
-}
-
-// A dead host that lacked one of `used` made its claims on the others, and if one of those has
-// forgotten its last, nothing here shows it. Returns the disks on which it may still have writes.
-DiskSet owed_to_unseen_claims(const Disks& disks, const Roster& roster, DiskSet used) {
-  DiskSet owed;
-  for (const HostId id : roster.ids()) {
-    const std::optional<Pulse::Reach>& reach = roster.pulse(id).reach;
-    const bool runs =
-        roster.in_use(id) && roster.silence(id, disks.scheduler().now()) < roster.span(id).fence;
-    if (!runs && !roster.record(id).left && reach && !disks.is_majority(reach->in_use & used))
-      owed |= roster.pulse(id).heard & ~roster.drained(id);
-  }
-  return disks.scheduler().defends("a-missing-disk-drains-for-its-dependants") ? owed : DiskSet();
-}
-
 // A slow disk's window is small for the sake of renewals, and the survey would take a hundred round
 // trips. That is needless if every running host can renew without those disks. One that needs them
 // renews seldom, so a host counts unless its whole span had passed when the rings were read.
@@ -146,39 +119,6 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
     if (pass.rest.count > 0 || pass.open_ids < roster.size()) continue;
     last.survey = pass.began;
     last.surveyed = pass.answered;
-  }
-}
-
-Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastReads last) {
-  Scheduler& scheduler = disks.scheduler();
-  const Layout& layout = disks.layout();
-  const auto are_down = [&](DiskSet some) {
-    return some.any() && (some & reached_by_anybody(disks, roster)).none();
-  };
-  const auto read = [&] {
-    return last.surveyed &
-           disks.where([&](size_t d) { return disks[d].session_opened() <= last.survey; });
-  };
-  for (;; co_await scheduler.sleep(disks.timers().refresh() / kLooksPerRenewal)) {
-    // A probation that began with the blind wait ends at about the same time.
-    co_await disks.changed().until([&] { return disks.is_majority(disks.trusted()); });
-    if (disks.blind_since() == kLongAgo) co_return DiskSet();
-    const DiskSet used = disks.answering() & disks.trusted();
-    const DiskSet rest = disks.all() & ~used;
-    if (!disks.is_majority(used) || !are_down(rest)) continue;
-    if ((used & ~read()).any()) {
-      const Reading survey = co_await roster.read(survey_of(layout), ReadOptions::patiently());
-      last = {survey.started(), survey.answered()};
-    }
-    if (last.rings < scheduler.now() - disks.timers().refresh()) {
-      Ranges rings;
-      const std::vector<HostId> ids = roster.live_ids();
-      last.rings = (co_await roster.read(add_rings(rings, layout, ids), From::kAll)).started();
-    }
-    if ((used & ~read()).none() && are_down(rest)) {
-      scheduler.reached("recovery: found a disk down for everyone");
-      co_return rest & ~owed_to_unseen_claims(disks, roster, used);
-    }
   }
 }
 

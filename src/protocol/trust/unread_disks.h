@@ -21,9 +21,4 @@ struct LastReads {
 // Returns once this host may claim an ID, which is at once if it is not blind.
 Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last);
 
-// Returns the disks that this host has not read, once all of them are down for every running host.
-// By the Minority assumption, those that it has read then tell of every holder. Returns none once
-// this host is no longer blind.
-Task<DiskSet> await_disks_down_for_everyone(Disks& disks, Roster& roster, LastReads last);
-
 }  // namespace tenure

@@ -1,6 +1,6 @@
 // One array is down for every host.
 
-#include "sim/stories/forgotten_holder.h"
+#include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
@@ -13,9 +13,16 @@ TEST(MissingArray, KeepsNoHostFromTheFirstIdBehindAGate) {
   EXPECT_TRUE(cluster.joins(kHolder, 10min));
 }
 
-// K123.
-TEST(MissingArrays, AreDrainedForAForgottenHolderOfAnUnmappedLease) {
-  expect_a_forgotten_holders_write_to_be_awaited(false);
+// S160.
+TEST(MissingArray, HoldsUpNoUnmappedLeaseAfterASecondRestarts) {
+  Stage cluster;
+  cluster.wait(2min);
+  cluster.kill_disk(kA);
+  cluster.wait(5s);
+  cluster.crash_disk(kB, 10ms, 500ms);
+  const Story::Call& call =
+      cluster.ask(kRival, {.lease = "new", .wait = 5min, .names_disk = false});
+  EXPECT_THAT(cluster.await(call), granted());
 }
 
 }  // namespace

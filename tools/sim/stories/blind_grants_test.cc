@@ -13,8 +13,7 @@ TEST(BlindGrants, ComeAFenceTimeAndADrainAfterARestartWhateverTheDraw) {
     cluster.wait(5s);
     cluster.crash_disk(kB, 10ms, 500ms);
     cluster.wait(500ms);
-    const Story::Call& call =
-        cluster.ask(kRival, {.lease = "new", .wait = 5min, .names_disk = false});
+    const Story::Call& call = cluster.ask(kRival, image_on(kC), 5min);
     cluster.wait(kDefaultTimers.fence + kDrain + 2 * kReconnect);
     EXPECT_TRUE(call.granted()) << seed;
   }

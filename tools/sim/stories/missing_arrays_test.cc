@@ -1,6 +1,6 @@
 // When a grant waits for an array that is away.
 
-#include "sim/stories/forgotten_holder.h"
+#include "sim/stories/stage.h"
 
 namespace tenure::sim {
 namespace {
@@ -40,9 +40,10 @@ TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
     cluster.wait(10s);
     ASSERT_THAT(ask(std::to_string(lease), 0s), granted()) << lease;
   }
-  // Now it does need the fourth.
+  // Now it does need the fourth, and is blind. An unmapped lease would wait for the dead arrays.
   cluster.kill_disk(kC);
-  EXPECT_THAT(ask("last", kFailover + 3s), granted());
+  ASSERT_EQ(judge::image_disk("last-1", 5), kA);
+  EXPECT_THAT(cluster.acquire(kHolder, "last-1", kFailover + 3s), granted());
 }
 
 // K123. B restarts, and so may have lost the claim of a dead host whose last write is queued at A.
@@ -59,9 +60,37 @@ TEST(MissingArrays, KeepABlindFleetFromGrantingWhatNamesThem) {
   EXPECT_THAT(cluster.acquire(kHolder, image_on(kA), 10s), granted());
 }
 
+// The holder loses C, is granted a lease on A and B, and dies with a write queued at A. B forgets
+// only that grant, so nobody catches it, and no pulse tells that the holder lacked C.
+void expect_a_forgotten_holders_write_to_be_awaited(bool names_disk) {
+  Stage cluster({.hosts = 2, .timers = kRareRenewals, .hostility = kHostile});
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kHolder);
+  cluster.freeze(kRival, Part::kDaemon, 4s);
+  cluster.wait(200ms);
+  const Storage old_b = cluster.contents(kB);
+  cluster.hide(kHolder, {kC});
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  cluster.stall({kA}, 10min);
+  const Instant back = cluster.now() + 10min;
+  cluster.wait(1s);
+  cluster.kill_host(kHolder);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(4s);
+  const Story::Call& call =
+      cluster.ask(kRival, {.lease = image_on(kA), .wait = 15min, .names_disk = names_disk});
+  EXPECT_THAT(cluster.await(call), granted());
+  EXPECT_GT(cluster.now(), back);
+  cluster.wait(11min);
+}
+
 // K123.
 TEST(MissingArrays, AreDrainedForAForgottenHolderIfTheLeaseNamesThem) {
   expect_a_forgotten_holders_write_to_be_awaited(true);
+}
+
+TEST(MissingArrays, AreDrainedForAForgottenHolderOfAnUnmappedLease) {
+  expect_a_forgotten_holders_write_to_be_awaited(false);
 }
 
 }  // namespace

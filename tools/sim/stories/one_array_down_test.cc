@@ -26,10 +26,12 @@ struct OneArrayDown : testing::Test {
     stage.wait(5s);
   }
 
-  double seconds_until_a_grant(HostNumber host) {
+  // A blind host drains every image disk, so the lease must say that its image is not on A.
+  double seconds_until_a_grant(HostNumber host, bool is_mapped = true) {
     const Instant asked = stage.now();
+    const std::string lease = is_mapped ? image_on(kC) : fmt::format("new-{}", host);
     const Story::Call& call =
-        stage.ask(host, {.lease = fmt::format("new-{}", host), .wait = 5min, .names_disk = false});
+        stage.ask(host, {.lease = lease, .wait = 5min, .names_disk = is_mapped});
     EXPECT_THAT(stage.await(call), granted());
     return to_seconds(call.returned - asked);
   }
@@ -44,6 +46,19 @@ TEST_F(OneArrayDown, ANewNameIsGrantedAfterASecondRestarts) {
   EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain);
   stage.wait(5s);
   EXPECT_EQ(status_from_the_disks(stage, "vm").problem, "");
+}
+
+// K123.
+TEST_F(OneArrayDown, AnUnmappedLeaseThenWaitsUntilThatArrayIsBack) {
+  stage.crash_disk(kB, 10ms, 500ms);
+  stage.wait(500ms);
+  const Story::Call& call = stage.ask(kRival, {.lease = "new", .wait = 10min, .names_disk = false});
+  stage.wait(5min);
+  EXPECT_FALSE(call.result);
+  stage.start_disk(kA);
+  const Instant back = stage.now();
+  EXPECT_THAT(stage.await(call), granted());
+  EXPECT_LT(call.returned - back, 10s);
 }
 
 TEST_F(OneArrayDown, ANewNameIsGrantedAfterEveryDaemonCrashes) {
@@ -86,7 +101,7 @@ void reload_at_once(Stage& stage, const Hosts& hosts) {
 TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
   const Instant began = stage.now();
   reload_at_once(stage, stage.world.all_hosts());
-  for (const HostNumber host : stage.world.all_hosts()) seconds_until_a_grant(host);
+  for (const HostNumber host : stage.world.all_hosts()) seconds_until_a_grant(host, false);
   EXPECT_LT(to_seconds(stage.now() - began), 15);
 }
 

@@ -22,6 +22,21 @@ TEST_P(RestoredMajority, ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesSh
 }
 
 // Q1.
+TEST_P(RestoredMajority, ABriefBreakHidesNoRenewalThatEndsALongCut) {
+  ASSERT_THAT(ask(kHolder, {}), granted());
+  cluster.cut({kHolder}, cluster.world.all_disks(), Cut::kHoldRequests, 20s);
+  cluster.wait(19s);
+  cluster.freeze(kRival, Part::kDaemon, 3s);
+  cluster.wait(50ms);
+  take_copies();
+  cluster.wait(2500ms);
+  restore(kForGood, 10ms);
+  cluster.wait(1s);
+  ask(kRival, {.wait = 3min});
+  EXPECT_TRUE(cluster.reset_at(kHolder));
+}
+
+// Q1.
 TEST_P(RestoredMajority, ARivalWaitsThoughTheDisksAreBackAtOnce) {
   cluster.wait_for_renewal(kRival);
   cluster.wait(50ms);

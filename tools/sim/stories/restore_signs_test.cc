@@ -223,19 +223,43 @@ TEST_F(RestoreSigns, IncludeABriefBreakThatHidesPulses) {
   expect_a_grant_after_the_reset(kRival);
 }
 
-TEST(BriefBreaks, OfEveryDiskDelayNoFailoverPastAMinute) {
-  for (const Duration period : {3s, 4s, 5s, 10s, 17s, 30s, 35s}) {
+// Q1. A break after the proof of the expiry costs only the check-ins.
+TEST(BriefBreaks, OfEveryDiskBeginAFailoversWaitAgain) {
+  for (const Duration after : {1s, 17s, 33s, 36s}) {
+    Stage cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.wait(1min);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    const Instant died = cluster.now();
+    const Story::Call& call = cluster.ask(kRival, "vm", 5min);
+    cluster.wait(after);
+    for (const DiskNumber disk : {kA, kB, kC}) cluster.crash_disk(disk, 1ms, 100ms);
+    EXPECT_THAT(cluster.await(call), granted());
+    const bool had_expired = after > kDefaultTimers.expiry;
+    const double took = to_seconds(call.returned - died - after);
+    EXPECT_GT(took, had_expired ? 0 : to_seconds(kDefaultTimers.fence)) << to_seconds(after);
+    EXPECT_LT(took, had_expired ? 8 : to_seconds(kFailover + kReconnect)) << to_seconds(after);
+  }
+}
+
+// Q1.
+TEST(BriefBreaks, ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd) {
+  for (const Duration period : {3s, 10s, 30s}) {
     Stage cluster;
     ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
     cluster.wait(1min);
     cluster.kill_host(kHolder);
-    const Instant died = cluster.now();
-    const Story::Call& call = cluster.ask(kRival, "vm", 5min);
-    while (!cluster.world.run_until([&] { return call.result.has_value(); }, period)) {
+    const Story::Call& call = cluster.ask(kRival, "vm", 10min);
+    for (const Instant end = cluster.now() + 3min; cluster.now() < end;) {
+      cluster.wait(period);
       for (const DiskNumber disk : {kA, kB, kC}) cluster.crash_disk(disk, 1ms, 100ms);
     }
-    EXPECT_TRUE(call.granted());
-    EXPECT_LT(to_seconds(call.returned - died), 60) << to_seconds(period);
+    const Instant last = cluster.now();
+    EXPECT_FALSE(call.result);
+    EXPECT_THAT(cluster.await(call), granted());
+    EXPECT_LT(call.returned - last, kFailover + kReconnect) << to_seconds(period);
+    EXPECT_EQ(cluster.resets(), 0);
   }
 }
 

@@ -1,0 +1,25 @@
+# S160. With one array down, a restart of a second stops every unmapped lease until the first is back
+
+- **Status:** open
+- **Rank:** 4
+- **Test:** `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc`
+- **Found by:** the stories that [K123](K123.md)'s fix changed
+- **Known issue:** While an array is down, a restart of a second, a power loss or a crash of every daemon stops each lease and election that names no image disks, even a new one. Map them, as `tenure doctor` demands. If the array is lost for good, run `tenure disk gone`.
+
+**This is a regression,** and the price of K123's fix.
+
+## How it showed
+
+A is down, and B restarts. A new unmapped name used to be granted 38 s later. Now it waits for A. One that is mapped to B or C is granted as before.
+
+## Cause
+
+B may have lost the claim of a holder that has died with a write queued at A. An unmapped lease may have its image there.
+
+## Fix
+
+None while A and B are still a majority: K123's story reads the same. It would end once a dead array could be voted out, so that every claim is on both of the others.
+
+## Cost
+
+None.
