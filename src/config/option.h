@@ -2,8 +2,8 @@
 
 #include <CLI/App.hpp>
 
-#include "base/printable.h"
 #include "config/config.h"
+#include "config/misread_words.h"
 
 namespace tenure {
 
@@ -59,19 +59,19 @@ inline CLI::Validator size_in_bytes() {
   const auto to_bytes = [](std::string& text) {
     const std::optional<uint64_t> bytes = parse_size(text);
     if (!bytes) return '"' + text + "\" is not a size, such as 4GiB";
+    // Other tools take a bare number for MiB, and the unit may be the next word.
+    if (*bytes != 0 && text.find_first_not_of("0123456789 ") == std::string::npos)
+      return '"' + text + "\" needs a unit in the same word, as in 4GiB or 4096MiB";
     text = std::to_string(*bytes);
     return std::string();
   };
   return {to_bytes, ""};
 }
 
-// Use it in place of App::parse. Given --name=$UNSET, that would take the next word for the value,
-// or turn a flag on.
+// Use it in place of App::parse, which would misread some words.
 inline void parse_words(CLI::App& app, const std::vector<std::string>& words) {
-  for (const std::string& word : words) {
-    if (word.starts_with("--") && word.find('=') == word.size() - 1)
-      throw CLI::ValidationError(printable(word) + " has nothing after its equals sign");
-  }
+  if (const Result<> sound = check_words(app, words); !sound)
+    throw CLI::ValidationError(sound.error());
   app.parse(std::vector(words.rbegin(), words.rend()));  // It takes them last first.
 }
 
