@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/errors.h"
+#include "client/kept_inodes.h"
 #include "client/lease_time.h"
 #include "client/locations.h"
 #include "client/stale_cache.h"
@@ -42,8 +43,12 @@ std::vector<uint32_t> granted_paths(const wire::Decisions& reply, const wire::Pa
 // Readies the granted images for use, unless one has moved. It then returns where all are now.
 std::optional<std::vector<wire::Located>> look_again(const wire::Decisions& reply,
                                                      const wire::Packed& leases,
-                                                     const std::vector<wire::Located>& earlier) {
+                                                     const std::vector<wire::Located>& earlier,
+                                                     Acquires::Inodes& inodes) {
   for (const uint32_t index : granted_paths(reply, leases)) {
+    const auto image = std::ranges::lower_bound(earlier, index, {}, &wire::Located::index);
+    if (image != earlier.end() && image->index == index)
+      inodes[index] = keep_inode_of(image->location);
     if (has_moved(leases, index, earlier)) return locate_images(leases);
     drop_stale_cache(leases.name(index));
     drop_stale_cache(leases.image(index));
@@ -141,7 +146,7 @@ Result<> Acquires::on_reply(wire::Id id, wire::Reply& reply) {
       open.unchecked.push_back(std::move(*decisions));
       return {};
     }
-    auto moved = look_again(*decisions, *open.leases, open.images);
+    auto moved = look_again(*decisions, *open.leases, open.images, open.inodes);
     return moved ? ask_again(id, std::move(*moved)) : deliver_if_fresh(*decisions, open.asked);
   }
   const Error* error = Conversation::error_in(reply);
@@ -160,7 +165,9 @@ Result<> Acquires::check_paths(wire::Id id) {
   const std::shared_ptr<Open> open = open_.at(id);
   wire::Decisions reply = std::move(open->unchecked.front());
   open->unchecked.pop_front();
-  auto moved = lookups_.run([&] { return look_again(reply, *open->leases, open->images); });
+  Inodes inodes;
+  auto moved = lookups_.run([&] { return look_again(reply, *open->leases, open->images, inodes); });
+  open->inodes.merge(inodes);
   --open->confirming;
   if (!open_.contains(id)) return {};  // It has failed meanwhile, and its grants are disowned.
   return moved ? ask_again(id, std::move(*moved)) : deliver_if_fresh(reply, open->asked);
@@ -250,9 +257,13 @@ Result<> Acquires::deliver(wire::Decisions& reply) {
     ++sound;
     const wire::Packed::Item& asked = leases.item(index);
     if (!error) {
-      if (holdings_.add(
-              leases.name(index),
-              {generation, asked.shared, asked.presents, open->caller, {reply.id, index}}))
+      const auto inode = open->inodes.extract(index);
+      if (holdings_.add(leases.name(index), {generation,
+                                             asked.shared,
+                                             asked.presents,
+                                             open->caller,
+                                             {reply.id, index},
+                                             inode ? inode.mapped() : nullptr}))
         ended.offers.emplace_back(leases.name(index));
       const size_t rescue = std::ranges::find(reply.rescues, index) - reply.rescues.begin();
       if (rescue < std::min(reply.rescues.size(), reply.marks.size()))

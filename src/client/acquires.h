@@ -16,6 +16,7 @@ class Acquires {
  public:
   // Each decision is sound, and its lease has had no other.
   using OnDecisions = std::function<void(std::span<wire::Decision>)>;
+  using Inodes = std::map<uint32_t, std::shared_ptr<void>>;  // By place: see keep_inode_of.
 
   Acquires(Conversation& conversation, Holdings& holdings, const Lookups& lookups)
       : conversation_(conversation), holdings_(holdings), lookups_(lookups) {}
@@ -48,6 +49,7 @@ class Acquires {
     size_t confirming = 0;  // Replies whose grants are held back until they are confirmed.
     std::list<wire::Decisions> unchecked;  // Those of them that wait for check_paths.
     std::vector<wire::Located> images;
+    Inodes inodes;
     std::chrono::microseconds wait{};
     bool together = false;
     bool is_cancelled = false;

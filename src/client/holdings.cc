@@ -36,6 +36,7 @@ bool Holdings::add(std::string_view name, const Grant& grant) {
   entries_.emplace(names.substr(names.size() - name.size()), Entry{.generation = grant.generation,
                                                                    .arrival = arrival_,
                                                                    .origin = grant.origin,
+                                                                   .inode = grant.inode,
                                                                    .shared = grant.shared});
   return ends_a_share;
 }

@@ -28,6 +28,7 @@ class Holdings {
     uint64_t presented = 0;
     Caller caller = kAnyCaller;
     wire::Origin origin;
+    std::shared_ptr<void> inode;  // See keep_inode_of.
   };
 
   // Call it as grants arrive, with their number and the length of all their names.
@@ -69,6 +70,7 @@ class Holdings {
     Caller giver = kAnyCaller;  // Of an offer.
     std::shared_ptr<Arrival> arrival;
     wire::Origin origin;
+    std::shared_ptr<void> inode;
     bool shared = false;
     bool offered = false;
     bool picked = false;  // By an earlier name of the call that is being checked.

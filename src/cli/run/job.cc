@@ -1,6 +1,5 @@
 #include "cli/run/job.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -23,8 +22,6 @@
 #include "client/shared_connection.h"
 #include "client/stale_cache.h"
 #include "client/write_tally.h"
-#include "images/location.h"
-#include "platform/file_descriptor.h"
 #include "protocol/timers.h"
 
 namespace tenure::cli {
@@ -257,17 +254,6 @@ Expected<> await_writes(Client& client, const Job& job, const Ending& ending,
   });
 }
 
-// A file with no handle goes by its inode, which must not pass to a new file while it is held.
-std::vector<FileDescriptor> keep_inodes_of(const Job& job) {
-  std::vector<FileDescriptor> files;
-  for (const LeaseRequest& lease : job.leases) {
-    const Location image = lease.image.empty() ? Location() : locate(lease.image, system_root());
-    if (image.kind == Location::Kind::kFile && image.handle.empty())
-      files.emplace_back(open(image.file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  }
-  return files;
-}
-
 // Each offer's generation, by lease.
 using Offers = std::map<std::string, uint64_t>;
 
@@ -340,7 +326,6 @@ int carry_out(const std::string& socket, const Job& job) {
   export_generations(job, *generations);
 
   for (const std::string& device : named_devices(job)) drop_cache_of_device(device);
-  const std::vector<FileDescriptor> images = keep_inodes_of(job);
   const WriteTally before = WriteTally::now();
   const StartedGuests guests(job);
   // A leader may well start guests, and its term must not wait for them.
