@@ -6,6 +6,7 @@ import re
 import pytest
 from small_cluster import PATIENCE, Host, eventually
 from test_bundles import attempt, await_waiter, offer
+from test_users import paused
 
 
 @pytest.fixture
@@ -145,11 +146,35 @@ def test_so_does_a_refusal_by_its_sharer(hosts, pool):
                in beta.tenure("run", "--image", pool / "old", "--", "true").stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R570")
 def test_and_the_status_of_a_file_that_is_on_offer(hosts, pool):
     giver = hosts[0].start_tenure("run", "--image", pool / "old", "--wait", "60", "--offer",
                                   "forever", "--", "true")
-    assert any("--take" in line for line in giver.stderr)
+    told = next(line for line in giver.stderr if "--take" in line)
     status = eventually(lambda: "on offer" in (seen := hosts[1].tenure("status").stdout) and seen)
-    if len(re.findall(r"generation \d+", status)) != 1:
-        pytest.fail(status)
+    assert re.findall(r"generation (\d+)", status) == re.findall(r"--take (\d+)", told)
+
+
+def hold_and_tell(host, option, image):
+    holder = host.start_tenure("run", option, image, "--wait", "60", "--", "sh", "-c",
+                               "echo $TENURE_GENERATION; read _; false")
+    return holder, holder.stdout.readline().strip()
+
+
+def test_or_is_draining(cluster, hosts, pool):
+    holder, granted = hold_and_tell(hosts[0], "--image", pool / "old")
+    with paused(cluster.servers[cluster.disks[2]]):
+        holder.stdin.close()
+        status = eventually(
+            lambda: (seen := hosts[1].tenure("status").stdout).count("draining: ") == 2 and seen,
+            4 * PATIENCE)
+    assert re.findall(r"generation (\d+)", status) == [granted]
+
+
+@pytest.mark.parametrize("option", ["--image", "--shared-image"])
+def test_a_file_that_has_taken_a_held_ones_path_shows_no_generation(hosts, pool, option):
+    hold_and_tell(hosts[0], option, pool / "old")
+    eventually(lambda: hosts[1].status(pool / "old")["leases"][0]["state"] in ("held", "shared"))
+    (pool / "new").replace(pool / "old")
+    for words in ["who", "--image", pool / "old"], ["run", "--image", pool / "old", "--", "true"]:
+        done = hosts[1].tenure(*words)
+        assert "alpha" in (said := done.stdout + done.stderr) and "generation" not in said, said

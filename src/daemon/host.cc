@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "daemon/images/hidden_aliases.h"
 #include "images/leases.h"
 #include "images/renames.h"
 #include "monitor/event_wording.h"
@@ -136,7 +137,8 @@ Result<> Host::status(std::vector<std::string> leases, std::function<void(Status
 void Host::read_status(std::vector<std::string> leases, StatusScope scope,
                        std::function<void(Status)> done) {
   if (leases.empty()) monitor_.check_sectors();
-  auto finish = [this, done = std::move(done)](ClusterStatus cluster) {
+  auto finish = [this, lists_all = leases.empty(), done = std::move(done)](ClusterStatus cluster) {
+    if (lists_all) hide_aliases(cluster.leases);
     Status status = to_client(std::move(cluster));
     status.host_name = name_;
     status.state = state();

@@ -5,12 +5,26 @@
 #include "images/leases.h"
 
 namespace tenure {
+namespace {
+
+// Its holder has another file by that path, and was told that one's generation, not the alias's.
+void hide_generations(Status::Lease& alias) {
+  if (alias.holder) alias.holder->generation = 0;
+  if (alias.last_holder) alias.last_holder->generation = 0;
+  for (LeaseHolder& host : alias.readers) host.generation = 0;
+  for (LeaseHolder& host : alias.claimants) host.generation = 0;
+}
+
+}  // namespace
 
 void ImageQuestion::add(std::string name, const std::string& lease, const Storage& storage) {
   Subject subject{std::move(name)};
   if (!lease.empty()) subject.rivals.push_back(place_of(lease));
   if (!storage.identity.empty()) {
-    for (const std::string& own : identity_leases(storage)) subject.rivals.push_back(place_of(own));
+    for (const std::string& own : identity_leases(storage)) {
+      subject.rivals.push_back(place_of(own));
+      if (own != lease_of_identity(storage.identity)) subject.aliases.push_back(place_of(own));
+    }
     for (const std::string& share : shares_beside(storage, ImageUse::kWritesAlone)) {
       if (!is_mark(share)) {
         subject.wholes.push_back(place_of(share));
@@ -37,13 +51,15 @@ Status ImageQuestion::answer(Status status) const {
     return seen[place].holder ||
            std::ranges::count(seen[place].claimants, false, &LeaseHolder::shared) != 0;
   };
-  for (const auto& [name, rivals, wholes] : subjects_) {
+  for (const auto& [name, rivals, wholes, aliases] : subjects_) {
     const auto rival = std::ranges::find_if(rivals, is_in_use);
     const auto whole = std::ranges::find_if(wholes, is_held_alone);
     const size_t shown = rival != rivals.end()   ? *rival
                          : whole != wholes.end() ? *whole
                                                  : rivals[0];
-    status.leases.emplace_back(seen[shown]).name = name;
+    Status::Lease& lease = status.leases.emplace_back(seen[shown]);
+    lease.name = name;
+    if (std::ranges::count(aliases, shown) != 0) hide_generations(lease);
   }
   return status;
 }

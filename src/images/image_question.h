@@ -23,8 +23,9 @@ class ImageQuestion {
  private:
   struct Subject {
     std::string name;
-    std::vector<size_t> rivals;  // Any user of these is in the way. They are places in `leases_`.
-    std::vector<size_t> wholes;  // Only one that holds these alone is.
+    std::vector<size_t> rivals;   // Any user of these is in the way. They are places in `leases_`.
+    std::vector<size_t> wholes;   // Only one that holds these alone is.
+    std::vector<size_t> aliases;  // Among the rivals.
   };
 
   size_t place_of(const std::string& lease);

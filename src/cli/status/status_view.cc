@@ -315,8 +315,9 @@ std::string lease_table(const Status& status, const StatusStyle& style) {
 }  // namespace
 
 std::string describe(const LeaseHolder& holder, std::string_view generation) {
-  return fmt::format("{} (ID {}), {} {}", printable(holder.host_name), holder.host_id, generation,
-                     holder.generation);
+  const std::string host = fmt::format("{} (ID {})", printable(holder.host_name), holder.host_id);
+  return holder.generation == 0 ? host
+                                : fmt::format("{}, {} {}", host, generation, holder.generation);
 }
 
 std::string describe_process(const LeaseHolder& holder) {

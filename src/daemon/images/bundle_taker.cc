@@ -591,17 +591,21 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
   }
   AcquireResult& result = refusal.result;
   if (!is_identity(lease[0]) || !result.holder) co_return;
-  const auto show_generation_of = [&](const Holder& holder) {
+  const bool is_alias = lease.size() > 1;
+  // It is 0 if that host has another file by this path.
+  const auto show_generation = [&](Generation own) {
     const std::string of_alias =
-        std::to_string(std::exchange(result.holder->generation, holder.generation));
+        fmt::format(", generation {}", std::exchange(result.holder->generation, own));
     if (const size_t at = result.reason.rfind(of_alias); at != std::string::npos)
-      result.reason.replace(at, of_alias.size(), std::to_string(holder.generation));
+      result.reason.replace(at, of_alias.size(),
+                            own != 0 ? fmt::format(", generation {}", own) : "");
   };
   if (result.holder->shared) {
     lease.erase(lease.begin());
     const std::vector<LeaseStatus> own = co_await look_at(call, lease);
-    for (const Holder& reader : own.empty() ? std::span<const Holder>() : own[0].readers) {
-      if (reader.id == result.holder->id) show_generation_of(reader);
+    if (!own.empty()) {
+      const auto reader = std::ranges::find(own[0].readers, result.holder->id, &Holder::id);
+      show_generation(reader != own[0].readers.end() ? reader->generation : 0);
     }
     result.reason += ", for this image or one that overlaps it";
     co_return;
@@ -609,9 +613,10 @@ Task<> BundleTaker::name_the_image(Shared call, Together::Refusal& refusal) {
   const std::vector<LeaseStatus> seen = co_await look_at(call, lease);
   if (seen.empty() || !seen[0].holder || seen[0].holder->generation != result.holder->generation)
     co_return;
-  if (const auto& holder = seen.back().holder;
-      holder && holder->id == result.holder->id && seen.back().value == seen[0].value)
-    show_generation_of(*holder);
+  const auto& holder = seen.back().holder;
+  const bool has_both =
+      holder && holder->id == result.holder->id && seen.back().value == seen[0].value;
+  if (is_alias) show_generation(has_both ? holder->generation : 0);
   if (const auto label = ImageLabel::in(lease[0], seen[0].value))
     result.reason += ", for " + label->describe();
 }
