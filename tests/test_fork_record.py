@@ -3,13 +3,14 @@
 import os
 import resource
 import signal
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, eventually
 from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
 from test_strangers import AS_A_STRANGER, stranger
-from test_uncovered_writers import expect_kept, open_bug
 from test_users import needs_root, paused
 
 # flake8: noqa: F811
@@ -118,14 +119,18 @@ def test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_fo
         pytest.fail("the stranger keeps the lease")
 
 
-@open_bug("R140: a daemon that may not use BPF keeps no record of forks")
-def test_a_daemon_without_bpf_follows_such_a_descendant_too(cluster, python, scope):
-    cluster.format()
-    alpha = Host(cluster, "alpha")
-    alpha.start_daemon(under=["setpriv", "--bounding-set=-sys_admin,-bpf"])
-    [beta] = cluster.join("beta")
-    holder = start_holder(python, alpha, sys.executable, "-c", escape_to(scope))
-    start_descendant(cluster, holder)
-    assert "forks are not recorded" in alpha.log()
-    holder.kill()
-    expect_kept(beta)
+def test_a_holder_that_cannot_be_tagged_is_refused(cluster, hosts):
+    """Each mark stands for a holder that the next descends from."""
+    code = """import resource, sys
+from small_cluster import RawClient
+low, high = resource.getrlimit(10)
+low, high = (1 << 33, 1 << 33 | 1 << 30) if high < 0 else (low, high)
+clients = []
+for depth in range(1, 17):
+    resource.setrlimit(10, (low + depth, high))
+    clients.append(client := RawClient(sys.argv[1]))
+    client.send("acquire", 1, [[str(depth), []]], 60 * 10**6)
+    print(client.receive())"""
+    answers = subprocess.check_output([sys.executable, "-c", code, hosts[0].socket], text=True,
+                                      cwd=Path(__file__).parent).splitlines()
+    assert "decisions" in answers[0] and "descends from 15 other holders" in answers[-1]

@@ -101,7 +101,7 @@ def test_a_host_with_a_real_watchdog_does_not_join_with_no_record_of_forks(clust
 
 @needs_root
 def test_nor_is_its_daemon_replaced_by_such_a_one(cluster):
-    """R140. The running daemon stands for one of 0.4.0, which needed no record."""
+    """The running daemon keeps its record, and its successor could get none."""
     cluster.format("--allow-no-wwid")
     host = Host(cluster, "alpha")
     Interpreter(host).answer = b"ok 1\n"
@@ -112,4 +112,31 @@ def test_nor_is_its_daemon_replaced_by_such_a_one(cluster):
     assert any("attached" in line for line in tracer.stderr)
     refused = host.tenure("restart")
     assert refused.returncode != 0 and "forks cannot be recorded" in refused.stderr
+    tracer.terminate()
+    tracer.wait()
     assert not host.gets("vm")
+
+
+@needs_root
+def test_one_that_resumes_so_after_a_crash_grants_nothing_and_frees_no_dead_holders_lease(cluster):
+    cluster.format("--allow-no-wwid")
+    host = Host(cluster, "alpha")
+    Interpreter(host).answer = b"ok 1\n"
+    host.start_daemon()
+    host.await_event()
+    holder = host.hold("vm", "--wait", str(PATIENCE), "--image-disk", "none")
+
+    def crash(**options):
+        host.daemon.kill()
+        host.daemon.wait()
+        host.start_daemon(**options)
+
+    crash(under=["setpriv", "--bounding-set=-sys_admin,-bpf"])
+    refused = host.tenure("run", "new", "--wait", str(PATIENCE), "--", "true")
+    assert refused.returncode == 2 and "forks cannot be recorded" in refused.stderr
+    holder.kill()
+    holder.stdin.close()
+    eventually(lambda: "until a daemon can read the record of forks" in host.log())
+    assert host.status("vm")["leases"][0]["state"] == "held"
+    crash()
+    assert host.gets("vm", wait=PATIENCE)

@@ -1,10 +1,9 @@
 # R140. With no record of forks, a descendant that sheds every link outlasts its lease
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 1
-- **Test:** `test_a_daemon_without_bpf_follows_such_a_descendant_too` in `tests/test_fork_record.py`
+- **Test:** `test_a_holder_that_cannot_be_tagged_is_refused` in `tests/test_fork_record.py`; `test_one_that_resumes_so_after_a_crash_grants_nothing_and_frees_no_dead_holders_lease` in `tests/test_set_up.py`
 - **Found by:** the work on [R101](R101.md)
-- **Known issue:** A daemon that has a stand-in watchdog, or took over from a 0.4.0 that had crashed or been stopped, may warn that forks are not recorded. So does any for a 16th nested holder. Then a descendant with neither its holder's socket, mark nor cgroup does not keep the lease. Run the daemon as root, on Linux 6.1 or later with BTF.
 
 ## How it showed
 
@@ -16,11 +15,15 @@ Only those may load the program of the [record](../record-of-forks.md).
 
 ## Fix
 
-With a real watchdog, such a daemon refuses to join, and a reload into one is refused, which leaves the old daemon running. A kernel that cannot tag a holder counts too. The tests are in `tests/test_set_up.py`.
+Each set-up is refused, with its remedy.
 
-It still runs on a stand-in watchdog, which is for users who are not root, and after a crash of 0.4.0, where a refusal would reset the host. Linux shows forks to no unprivileged process but a tracer or a subreaper, and `tenure run` already has the second.
+| Set-up | What happens |
+| --- | --- |
+| A daemon with a real watchdog and no record | It does not join, and a reload into one is refused. |
+| One that resumes so after a crash, where a refusal would reset the host | It grants nothing to a command or a program, and keeps dead holders' leases until it is reloaded with the record. |
+| A holder that cannot be tagged, such as a 16th nested one | Its acquire is refused. |
 
-No refusal of a 16th holder was built. Nested marks run out after six, and then share a tag, so it takes a reset of the limit in between, or clients with no mark. Each connection of those has a tag, so one busy program would have its children refused.
+A daemon on a stand-in watchdog may still lack the record, and warns. That is for tests by any user, and keeps no promise, as nothing resets its host.
 
 ## Cost
 

@@ -19,6 +19,18 @@ It is the rest of G6j. The daemon was paused while a holder connected and forked
 Without that search the test passes, and `test_so_does_another_users_orphan_from_before_the_daemon_saw_its_holder` fails: the lease moves under a descendant. The mutation `holder-includes-earlier-forks` is that daemon.
 Left to try is a `connect()` that waits for its tag before it takes a mark. It would block while the daemon is down, which the released one does not.
 
+## Two runs that no host can tell apart
+
+The daemon is paused. A holder connects and forks, and has not been tagged. When the daemon runs again, it finds a process of another user that has the holder's mark, is younger than the holder, and whose parent is init.
+
+| | That process | The host must, once the holder has died |
+| --- | --- | --- |
+| 1 | Is the holder's grandchild, which changed its user, as under `sudo`. It writes the image. | Keep the lease |
+| 2 | Is a stranger's orphan, which has copied the mark | Free the lease |
+
+They are the two tests above. Linux keeps no ancestry of an orphan, and no cgroup or tag had been given. So the host keeps the lease, since two writers are worse than a wait.
+This rests on `connect()` returning without the daemon, which programs rely on while it restarts. Root and the holder's user could as well stop the holder itself.
+
 ## Cost
 
 None.

@@ -31,6 +31,7 @@ class Daemon {
   void set_unapplied(std::vector<std::string> settings) {
     host_.set_unapplied(std::move(settings));
   }
+  void demand_a_record_of_forks() { server_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) {
     host_.set_image_map(map);
     server_.set_image_map(map);

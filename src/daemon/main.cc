@@ -252,6 +252,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
                  {options.socket, options.watchdog_socket, *routes, node.demands_identities},
                  **notes,
                  **watchdog});
+  if (!(*watchdog)->is_stand_in()) daemon.demand_a_record_of_forks();
   daemon.set_image_map(images);
   daemon.set_unapplied(std::move(*unapplied));
   if (options.state_dir) {

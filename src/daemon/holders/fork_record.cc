@@ -38,14 +38,14 @@ ForkRecord::Tag ForkRecord::take_tag(const HolderId& holder) {
   return *in_use_.insert(tag_in(XXH3_64bits(text.data(), text.size())) | 2 * kWhole);
 }
 
-bool ForkRecord::add(pid_t pid, Tag tag, bool is_whole) {
-  const Result<> added = shared_ ? try_to_add(pid, tag, is_whole) : failure("{}", shared_.error());
-  if (added) return true;
+Result<> ForkRecord::add(pid_t pid, Tag tag, bool is_whole) {
+  Result<> added = shared_ ? try_to_add(pid, tag, is_whole) : failure("{}", shared_.error());
+  if (added) return added;
   loop_.log(std::exchange(complained_, true) ? LogLevel::kDebug : LogLevel::kWarning,
             "a holder's forks are not recorded, so a descendant that leaves its cgroup and resets "
             "its limit on file locks would be lost: " +
                 added.error());
-  return false;
+  return added;
 }
 
 // A process that is being born has yet to get its parent's tags. Each tag has a place that it

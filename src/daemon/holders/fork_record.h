@@ -37,8 +37,9 @@ class ForkRecord {
   Tag take_tag(const HolderId& holder);
   void drop_tag(Tag tag) { in_use_.extract(tag); }
 
-  // Returns false, and logs why, if the process runs on without it.
-  bool add(pid_t pid, Tag tag, bool is_whole = false);
+  bool exists() const { return shared_.has_value(); }
+  // It fails, and logs why, if the process runs on without it.
+  Result<> add(pid_t pid, Tag tag, bool is_whole = false);
   // A process that has gone has none.
   Result<Tags> tags_of(pid_t pid) const;
   // Whether the kernel has lacked the memory for a fork's tags since that holder came.

@@ -125,10 +125,11 @@ void Peer::check_start_time() {
 void Peer::record_forks() {
   ForkRecord& forks = peers_.forks_;
   if (!process_ || process_->exited() || std::exchange(records_forks_, true)) return;
-  if (!forks.add(pid(), tag_) || marks_.empty()) return;
+  tagged_ = forks.add(pid(), tag_);
+  if (!tagged_ || marks_.empty()) return;
   const ForkRecord::Tags own = forks.tags_of(pid()).value_or(ForkRecord::Tags());
   if (own.may_have_forked() && !own.has_whole(tag_)) return tag_the_marked(kTaggingRounds);
-  tag_is_whole_ = forks.add(pid(), tag_, true);
+  tag_is_whole_ = forks.add(pid(), tag_, true).has_value();
 }
 
 // One may fork just before it is tagged, so this repeats until it finds none that is new.
@@ -137,11 +138,12 @@ void Peer::tag_the_marked(int rounds) {
   const auto found = [this, any](std::unique_ptr<Process> process, bool) {
     if (peers_.forks_.tags_of(process->pid()).value_or(ForkRecord::Tags()).has(tag_)) return;
     *any = true;
-    peers_.forks_.add(process->pid(), tag_);
+    std::ignore = peers_.forks_.add(process->pid(), tag_);
   };
   const auto done = [this, any, rounds] {
     if (!*any)
-      tag_is_whole_ = !process_ || process_->exited() || peers_.forks_.add(pid(), tag_, true);
+      tag_is_whole_ =
+          !process_ || process_->exited() || peers_.forks_.add(pid(), tag_, true).has_value();
     if (*any && rounds > 1) tag_the_marked(rounds - 1);
   };
   peers_.census_.search({marks_, 0, lifetime_.guard(found), lifetime_.guard(done)});
@@ -157,6 +159,18 @@ void Peer::enclose() {
   });
 }
 
+// Only a daemon on a stand-in watchdog may lack the record, as it is for tests by any user.
+Result<> Peer::check_forks_are_recorded() {
+  if (!tagged_) records_forks_ = false;  // A holder above it may have ended since.
+  record_forks();
+  if (tagged_ || (!peers_.forks_.exists() && !peers_.needs_forks_)) return {};
+  return failure(
+      "this process's forks cannot be recorded, so a descendant could outlast its leases: {}. {}",
+      tagged_.error(),
+      peers_.forks_.exists() ? "Start it from outside those, as a service"
+                             : "Run tenured as root, and reload it");
+}
+
 Result<> Peer::follow_descendants() {
   constexpr size_t kMostProcesses = 4096;
   constexpr size_t kMostMarks = 16;  // Each of its leases' notes has them all.
@@ -167,7 +181,7 @@ Result<> Peer::follow_descendants() {
     const Result<std::optional<wire::Mark>> mark = wire::read_mark(tree[next]);
     if (!mark) return failure("{}", mark.error());
     if (*mark && !marks.empty() && !is_inside_any(marks, **mark)) marks.push_back(**mark);
-    if (process_) peers_.forks_.add(tree[next], tag_);
+    if (process_) std::ignore = peers_.forks_.add(tree[next], tag_);
     const auto children = procfs::children(tree[next], SIZE_MAX);
     if (children) tree.insert(tree.end(), children->begin(), children->end());
     if (!children || tree.size() > kMostProcesses || marks.size() > kMostMarks) {
@@ -250,6 +264,12 @@ void Peer::on_all_gone(std::function<void()> gone) {
 
 // The cgroup comes first, because a process can leave it and keep the mark, but not come back.
 void Peer::await_empty_cgroup() {
+  if (peers_.needs_forks_ && !peers_.forks_.exists()) {
+    return peers_.loop_.scheduler().log(
+        LogLevel::kWarning,
+        "client {} is gone, and its leases stay until a daemon can read the record of forks",
+        pid());
+  }
   if (!enclosure_.empty()) return look_again_.set(host_now() + 200ms);
   can_be_searched_for() ? look_for_survivors() : std::exchange(gone_, {})();
 }

@@ -50,6 +50,8 @@ class Peer {
 
   // An adopted holder counts among its user's connections only from this call.
   void count_connection() { connection_.set(1); }
+  // It must be granted no lease if this fails.
+  Result<> check_forks_are_recorded();
   // Call it before the process is first granted a lease, unless it must stay in its cgroup.
   void enclose();
   // Runs `then`, perhaps at once, when that move is over. What the process starts earlier and then
@@ -139,6 +141,7 @@ class Peer {
   std::vector<wire::Mark> marks_;  // Its own comes first.
   ForkRecord::Tag tag_;
   bool records_forks_ = false;
+  Result<> tagged_;
   bool tag_is_whole_ = false;
   networks::Pin network_ = networks::pin_that_of(id_.pid);
   Cgroups::Enclosure enclosure_;
@@ -167,6 +170,8 @@ class Peers {
   Peers(EventLoop& loop, Turns& turns, Users& users,
         const std::vector<std::string>& lock_disks = {});
 
+  // For a host with a real watchdog.
+  void demand_a_record_of_forks() { needs_forks_ = true; }
   void set_image_map(const ImageMap& map) {
     late_writes_->set_image_map(map);
     mount_waits_.set_image_map(map);
@@ -190,6 +195,7 @@ class Peers {
   Turns& turns_;
   Users& users_;
   ForkRecord forks_{loop_};
+  bool needs_forks_ = false;
   Census census_{loop_, turns_, forks_};
   IoThreads threads_{loop_.io()};
   OldSockets old_sockets_{loop_.io(), turns_, threads_};

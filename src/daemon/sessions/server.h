@@ -17,6 +17,7 @@ class Server {
   // `disks` are the addresses of the lock disks.
   Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const std::vector<std::string>& disks);
 
+  void demand_a_record_of_forks() { peers_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) { peers_.set_image_map(map); }
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();

@@ -33,7 +33,8 @@ void Session::handle(wire::Acquire& request) {
   if (refuse_if_expired(id)) return;
   if (request.leases.empty()) return refuse_if_failed(id, failure("no lease was named"));
   const std::vector<bool> settled = answer_again(request);
-  if (const Result<> room = check_room(request, settled); !room) {
+  const auto check_forks = [this] { return peer_->check_forks_are_recorded(); };
+  if (const Result<> room = check_room(request, settled).and_then(check_forks); !room) {
     if (!acquires_.contains(id)) return refuse_if_failed(id, room);
     for (uint32_t index = 0; index < settled.size(); ++index) {
       if (!settled[index]) queue(id, {index, 0, Error{ErrorCode::kRefused, room.error()}});
