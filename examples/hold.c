@@ -24,7 +24,7 @@ static int hold(tenure_client* client, const char* name) {
   printf("generation %" PRIu64 "\n", generation);
   fflush(stdout);
   while (getchar() != EOF) {
-    /* Write the image here, and wait until each write is acknowledged. */
+    /* Work here. To write an image, give it as .image, and close it before the release. */
   }
 
   return tenure_release(client, &name, 1, 0, NULL, &error) == TENURE_OK ? 0 : complain(error);

@@ -733,3 +733,7 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` is now the expected failure of [S161](bugs/S161.md), unchanged. | [Q1](bugs/Q1.md)'s fix. Two new stories demand the wait, and a grant within 39 s of the last break. |
 | Four stories of `OneArrayDown`, `BlindGrants.ComeAFenceTime…` and the last step of `MissingArrays.MakeNoHostBlindThatHasThreeOfFive` ask for a lease that is mapped to a working array. It was unmapped. Their times are the same. | [K123](bugs/K123.md)'s fix. The old request is the expected failure of [S160](bugs/S160.md), and a new story demands that it waits until the array is back. |
 | Five mutations are deleted. | So are their defences. |
+
+`test_nor_is_its_daemon_replaced_by_such_a_one` now ends its tracer before it checks that the lease is still held: while BPF fails, a new holder is [refused](bugs/R140.md).
+`test_a_daemon_without_bpf_follows_such_a_descendant_too` was an expected failure on a stand-in watchdog, and is replaced by the two tests of that refusal.
+Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start` is now [refused](bugs/R956.md).

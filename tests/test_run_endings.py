@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import shlex
 import signal
 import socket
 import subprocess
@@ -129,13 +130,22 @@ def test_a_run_releases_though_the_sockets_file_is_gone(hosts):
     ("podman container start db", "podman start"), ("systemd-run db", "systemd-run"),
     ("env -C / --unset X ssh db", "ssh"), ("timeout -k 1 .5 ionice -c idle ssh db", "ssh"),
     ("sudo -iu qemu taskset ff systemctl try-restart db", "systemctl try-restart"),
-    ("sudo -u docker true run", None), ("timeout -s", None),
+    ("env -S 'ssh db'", "ssh"), ("env -iS'-u A B=c ssh' db", "ssh"), ("env --split='at now'", "at"),
+    ("runuser -u root -- ssh db", "ssh"), ("runuser -uroot ssh db", "ssh"),
+    ("runuser - root -c 'ssh db'", "ssh"), ("su -c 'sudo ssh db' root", "ssh"),
+    ("setpriv --nnp --reuid 7 --regid=7 ssh db", "ssh"), ("flock /run/a -c 'ssh db'", "ssh"),
+    ("nsenter -t 1 -m chroot / unshare -n prlimit --core=0 ssh db", "ssh"), ("run0 db", "run0"),
+    ("ip netns exec blue ssh db", "ssh"), ("systemd-run --scope -p A=b ssh db", "ssh"),
+    ("bash -ec 'exec systemctl start \"$0\"' db", "systemctl start"),
+    ("virsh -c qemu:///system start vm", "virsh start"), ("virsh resume vm", "virsh resume"),
+    ("virsh domblklist vm", None), ("sh -c 'ssh db cat a | dd of=b'", None), ("su ssh -c id", None),
+    ("env -S ''", None), ("sudo -u docker true run", None), ("timeout -s", None),
     ("systemctl status db", None), ("systemd-run --scope db", None), ("env true ssh", None)])
 def test_a_command_that_only_asks_a_service_is_refused(cluster, command, asker):
     """There is no daemon, so no command runs, and one that is let through ends with 69."""
     def attempt(verb, *options):
         return cluster.tenure(verb, "vm", "--socket", cluster.folder / "none", "--wait", "0",
-                              *options, "--", *command.split())
+                              *options, "--", *shlex.split(command))
 
     for verb in ["run", "elect"]:
         done = attempt(verb)

@@ -1,4 +1,4 @@
-"""`tenure run vm -- virsh start vm` keeps its lease for that guest, however it is interrupted."""
+"""`tenure run` keeps its lease for a guest that its script starts, however it is interrupted."""
 
 import os
 import resource
@@ -143,6 +143,42 @@ def test_a_run_that_gives_another_runs_guest_its_next_qemu_keeps_its_own_lease(l
     assert host.gets("vm", wait=PATIENCE) and host.gets("new/vm", wait=PATIENCE)
 
 
+@needs_root
+@pytest.mark.parametrize("deed", ["resumes", "starts"])
+def test_so_does_one_whose_guest_has_another_runs_mark(libvirtd, deed):
+    host = libvirtd.host
+    older = hold(host)
+    if deed == "starts":
+        newer = host.hold("new/vm", "--wait", str(PATIENCE))
+    qemu = libvirtd.start("vm")
+    older.stdin.close()
+    assert "waiting for guest" in older.stderr.readline()
+    if deed == "resumes":
+        qemu.save("paused")
+        newer = host.hold("new/vm", "--wait", str(PATIENCE))
+        qemu.save("running")
+    newer.stdin.close()
+    assert "waiting for guest" in newer.stderr.readline()
+    assert resource.prlimit(qemu.process.pid, 10) == resource.prlimit(older.pid, 10)
+    qemu.process.kill()
+    assert host.gets("vm", wait=PATIENCE) and host.gets("new/vm", wait=PATIENCE)
+
+
+@needs_root
+def test_and_one_whose_lease_is_the_uuid_of_a_transient_guest(libvirtd):
+    host, lease = libvirtd.host, str(uuid_of("transient")).upper()
+    (libvirtd.root / "starting").touch()
+    run = host.start_tenure("run", lease, "--wait", str(PATIENCE), "--", "false", "virsh")
+    assert any("waiting for libvirtd" in line for line in run.stderr)
+    qemu = libvirtd.start("transient")
+    assert 'waiting for guest "transient"' in run.stderr.readline()
+    (libvirtd.root / "starting").unlink()
+    run.kill()
+    assert not host.gets(lease, wait=WRONG_RELEASE_SHOWS)
+    qemu.process.kill()
+    assert host.gets(lease, wait=PATIENCE)
+
+
 def test_a_start_that_fails_frees_the_lease_even_after_a_second_signal(libvirtd):
     run = hold(libvirtd.host)
     (libvirtd.root / "starting").touch()
@@ -177,7 +213,7 @@ class FreedUnderItsGuest(AssertionError):
     pass
 
 
-@pytest.mark.xfail(reason="R956", strict=True, raises=FreedUnderItsGuest)
+@pytest.mark.xfail(reason="R100", strict=True, raises=FreedUnderItsGuest)
 def test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper(libvirtd):
     host = libvirtd.host
     run = hold(host)

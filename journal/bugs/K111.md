@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Test:** `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py`
 - **Found by:** a reader of the journal, who wrote none of the code
-- **Known issue:** A call of `release` frees the lease while a child still writes, unless the lease names an image which that child has open. So does `offer`, and the end of a scope whose writer was started from inside another thread's scope. Wait for the child first, or start it in the lease's own `with` block or `Guard`.
+- **Known issue:** Under a bare name or a network disk, a call of `release` frees the lease while a child still writes. So does `offer`, and the end of a scope whose writer was started from inside another thread's scope. Name the image, or wait for the child first, or start it in the lease's own `with` block or `Guard`.
 
 ## How it showed
 
@@ -24,10 +24,22 @@ the released manual gives those very steps as the way to start a helper that out
 A second library waited likewise, as the default beside which such helpers would get a flag. `test_a_child_may_wait_for_its_parents_lease` then failed too: the child waited for the lease, and the lease for the child. So would a program
 whose child was a stand-by or a daemon, with no error from any call. It was dropped. The brief does not force this one: the released manual does.
 
-Where there is evidence, a release now waits: a lease that names its image stays while a process that began under it has that open for writing. See `test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release`, which replaces a test of the opposite.
-An offer cannot, as a paused QEMU keeps its image open.
+A lease that names a file or a device [stays while anything has that open for writing](../image-writers.md), after a release and before an offer: `test_a_child_that_has_the_image_open_keeps_it_after_a_call_of_release`
+and `test_a_program_gets_no_offer_while_its_child_has_the_image_open` in `tests/test_image_writers.py`. A child that opens it only later is [R100](R100.md).
+
+## Two runs that no host can tell apart
+
+A program takes `vm`, starts a child that reads a pipe, and calls `release`. Both runs make the same system calls until the host has had to decide.
+
+| | The child | The host must |
+| --- | --- | --- |
+| 1 | Later writes what `vm` stands for | Keep the lease until the child has ended |
+| 2 | Is a stand-by that later asks for `vm` itself, or a helper that never ends | Free the lease, or that waits for good |
+
+They are `test_a_child_keeps_the_lease_after_a_plain_release` and `test_a_child_may_wait_for_its_parents_lease`. No refusal separates them either, as it would fall on both.
+
+So it is for a network disk: the kernel sees only a socket, and not which of a server's disks it writes. So it is, too, for a child that a thread starts inside its own scope: it may serve that scope or another's.
 
 ## Cost
 
 A pooled thread with an older child holds up other threads' scopes with its later ones too.
-A worker that keeps an image open from one grant to the next must be older than the grant. A program with children pays one walk of `/proc` for each release of an image.

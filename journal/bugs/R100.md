@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only if that names an image which it has open, it began or opened that after the grant, and no other client is in its session. Let it take the lease itself, or hand it the socket.
+- **Known issue:** A process that writes for a holder without descending from it, such as a service, keeps the lease only while it has the lease's image open. It does not under a bare name or a network disk, nor if it opens a file or an unprotected device after the lease has ended. Let it take the lease itself, or hand it the socket.
 
 ## How it showed
 
@@ -16,25 +16,25 @@ The service does not descend from the holder, and has nothing of it.
 
 ## Fix
 
-`tenure run` refuses the commands that it knows to hand work to a service. A lease that names its image now also stays while a process that is younger than the grant has that open for writing:
-`test_a_services_worker_keeps_the_image` in `tests/test_image_writers.py`.
+`tenure run` refuses the commands that it knows to hand work to a service. A lease that names a file or a device [stays while anything has that open for writing](../image-writers.md): `test_a_services_worker_keeps_the_image` in `tests/test_image_writers.py`.
 
-A daemon was built that counts older processes too. `test_no_older_process_reader_or_waiter_does` then failed: one that only keeps the image open kept the lease for good. So that was dropped.
+Two rules that spared older processes came first. A walk of `/proc` at each grant took 175 ms in the place of 15, and caused [T920](T920.md) and [T921](T921.md). A record of opens by fanotify left [R160](R160.md) and [K617](K617.md).
 
-Another walked `/proc` at each grant, to note who had the image open already, and counted the other older processes. That caught the service. But a grant took 175 ms in the place of 15, and any user could slow the walk, so it needed a limit.
-Under load it passed that limit of 2 s, and then counted none. It also caused [T920](T920.md) and [T921](T921.md). So it was undone.
+## Two runs that no host can tell apart
 
-The daemon now has fanotify report the image's opens from the grant on, and counts those processes too: `test_and_an_older_service_that_opens_it_when_asked`. A deputy follows the path, so a hung file server holds up no restart. One group serves all
-images, since root may have only 128. Its marks stay until no image is watched: removing one takes a path, or a descriptor that would keep its mount busy. [R160](R160.md) is what the record misses.
+A holder sends a service one message, and is killed. The service does nothing for longer than any wait that the host could choose, since a dead holder's lease must move.
 
-For a lease that is only a name, and for a service that opens the image after its holder's end, no rule can work. A holder that has asked a service to write looks just like one that has asked it the time.
+| The lease is | In run 1, the message | In run 2 | What the host sees in both |
+| --- | --- | --- | --- |
+| A bare name | Asks for a write to what the name stands for | Asks the time | Bytes on a socket. Nothing says what the name stands for. |
+| A network disk | Asks for a write to that disk | Asks for a write to another disk of its server | The same, and later a connection to that server, which may be encrypted |
+| A file, or a device that is not protected | Asks the service to open it and write | Asks the time | The same, and nobody has the image open |
 
-## Why the rest may be forced
+Run 2 must free the lease, so run 1 does too. The late open could be refused only by refusing every writer that has no lease on the image, on every host and from its boot. That is what a protected device does.
+Linux has no such flag for a file on NFS, and a program may rightly write either under a bare name.
 
-The brief's leases guard resources that Tenure need not know, such as a leader's work, and a dead holder's lease must move. Two holders can each send a service one message and die, and only one has asked for a write. A daemon that frees the other's lease frees this one too.
-That does not cover a lease that names its image. There the misses come from rules that spare waiters and idle processes.
+A script that calls `virsh start` is such a holder. Nothing shows who asked libvirtd for a guest, so its keeper can only guess, and SIGKILL of the keeper ends that.
 
 ## Cost
 
-One walk of `/proc` at the end of an image's lease, unless a program with no children has released it plainly or the device mapper shows the image closed.
-Three system calls by a deputy before the answer to a grant of an image, which waits 2 s at most for them.
+See [the journal](../image-writers.md).

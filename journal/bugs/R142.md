@@ -16,7 +16,8 @@ FUSE and most kernels' NFS show none, and a clone of a whole file system has the
 
 ## Fix
 
-None. NFS handles would tell two exports apart, but one file has several if it is exported twice, and a miss gives two writers.
+None. NFS handles would tell two exports apart, but one file has several if it is exported twice, and a miss gives two writers. Nor would holding the file by `O_PATH`: a second mount of one export can have inodes of its own.
+A file on a block device's file system is spared if [its count of writers](../image-writers.md) can be read.
 
 ## Cost
 

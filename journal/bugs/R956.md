@@ -1,10 +1,9 @@
 # R956. A guest with no mark outlasts its lease if the keeper is killed
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper` in `tests/test_started_guests.py`
+- **Test:** `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py`
 - **Found by:** a tester of the fixes, as a lead, and the fixer of [T1142](T1142.md)
-- **Known issue:** SIGKILL of `tenure-keeper` frees the lease of `tenure run vm -- virsh start vm` under its guest, if the guest has since been reverted or `tenure run` lacked `CAP_SYS_RESOURCE`. Use Tenure's lock manager for libvirt's guests.
 
 ## How it showed
 
@@ -16,8 +15,10 @@ Such a QEMU has no mark, so only the keeper follows it. Before [T1082](T1082.md)
 
 ## Fix
 
-None was tried. T1082's fix stays, as it closed ways that needed only a Ctrl-C.
+The set-up is refused: `tenure run` takes `virsh start` and its kind for [a service's command](../../docs/reference/commands.md#commands-that-ask-a-service), and names the lock manager as the remedy.
+
+A script that calls virsh is not seen, and nor is one that calls any other service. That is [R100](R100.md), with `test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper`. The keeper still waits for such a guest, and an image's lease stays while its QEMU has it open.
 
 ## Cost
 
-None.
+`--allow-service` is needed to go on as before.

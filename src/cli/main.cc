@@ -71,8 +71,8 @@ int main(int argc, char** argv) {
   app.footer(
       "Examples:\n"
       "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 100\n"
-      "  tenure run vm-1 --wait 60 -- qemu-system-x86_64 /dev/images/vm-1\n"
-      "  tenure status vm-1\n\n"
+      "  tenure run --image /dev/images/vm-1 --wait 60 -- qemu-system-x86_64 /dev/images/vm-1\n"
+      "  tenure who --image /dev/images/vm-1\n\n"
       "Exit status: 0 done, 1 failed, 2 refused or bad usage, 69 the daemon or the disks are\n"
       "unavailable, 75 busy or timed out, 76 not on offer. run and elect pass on their command's.");
   // To CLI11 it ends a subcommand.

@@ -118,7 +118,8 @@ def test_tenure_run_keeps_its_lease_for_a_guest_that_virsh_starts(unlocked_site,
     alpha, beta, _ = site.hosts
     for host in alpha, beta:
         host.virsh("define", xml=guest("vm", disk(site.boot)))
-    command = "run", name, "--", "sh", "-c", "virsh -c qemu:///system start vm"
+    command = ("run", name, "--allow-service", "--", "sh", "-c",
+               "virsh -c qemu:///system start vm")
     first = alpha.spawn_tenure(*command)
     site.boot.await_writes(alpha)
     time.sleep(WRONG_RELEASE_SHOWS)
@@ -138,7 +139,8 @@ def test_tenure_run_keeps_its_lease_on_a_host_that_has_turned_on_the_lock_manage
     alpha.turn_on_lock_manager()
     for host in alpha, beta:
         host.virsh("define", xml=site.vm)
-    command = "run", "job", "--", "sh", "-c", "virsh -c qemu:///system start vm"
+    command = ("run", "job", "--allow-service", "--", "sh", "-c",
+               "virsh -c qemu:///system start vm")
     first = alpha.spawn_tenure(*command)
     site.boot.await_writes(alpha)
     time.sleep(WRONG_RELEASE_SHOWS)

@@ -97,9 +97,12 @@ void refuse_service(const CLI::App& command, const Invocation& invocation) {
   if (!asker || is_on(command, "--allow-service")) return;
   throw CLI::ValidationError(fmt::format(
       "`{}` only asks another process to do the work, which could go on writing after the lease "
-      "has moved. Put `tenure {}` inside the unit, container or remote command, or give "
-      "--allow-service",
-      *asker, command.get_name()));
+      "has moved. {}, or give --allow-service",
+      *asker,
+      asker->starts_with("virsh ")
+          ? "Guard libvirt's guests with Tenure's lock manager"
+          : fmt::format("Put `tenure {}` inside the unit, container or remote command",
+                        command.get_name())));
 }
 
 // `leases` are those that it is to hold alone.
@@ -243,10 +246,10 @@ void add_run(CLI::App& app, Invocation& invocation) {
       "It must do the work itself, and not ask a service to, as systemctl or docker would.\n\n"
       "Examples:\n"
       "  tenure run --image /dev/images/vm-1 -- fsck -p /dev/images/vm-1\n"
-      "  tenure run vm-1 --shared base -- qemu-system-x86_64 /dev/images/vm-1\n"
+      "  tenure run --image /dev/vg/vm-1 --shared-image /dev/vg/base -- ./qemu /dev/vg/vm-1\n"
       "  tenure run backup db --wait 60 -- sh -c 'echo $TENURE_GENERATIONS'\n"
-      "  tenure run vol-1 --offer 30 -- fsck -p /dev/images/vol-1        # gets generation 7\n"
-      "  tenure run vol-1 --take 7 --wait 60 -- cp /dev/images/vol-1 .  # on any host\n\n"
+      "  tenure run --image /dev/vg/a --offer 30 -- fsck -p /dev/vg/a        # generation 7\n"
+      "  tenure run --image /dev/vg/a --take 7 --wait 60 -- cp /dev/vg/a .  # on any host\n\n"
       "Exit status: the command's; or 75 if a lease is held or the offer was not taken, 76 if the\n"
       "generation is not on offer, 69 if unavailable, 2 if refused.");
   with_socket(command, invocation,

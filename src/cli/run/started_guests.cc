@@ -61,6 +61,14 @@ bool is_a_uuid(const std::string& word) {
   return word.size() == 36 && word.find_first_not_of("0123456789abcdefABCDEF-") == word.npos;
 }
 
+// virsh takes a UUID in either case.
+bool is_uuid_of(const libvirt::Libvirtd& libvirtd, const std::string& guest,
+                const std::string& word) {
+  if (!is_a_uuid(word)) return false;
+  const std::optional<libvirt::GuestStatus> status = libvirtd.status(guest);
+  return status && strcasecmp(status->uuid.c_str(), word.c_str()) == 0;
+}
+
 }  // namespace
 
 StartedGuests::StartedGuests(const Job& job)
@@ -83,7 +91,9 @@ bool StartedGuests::is_new(const Qemu& qemu) const {
 
 bool StartedGuests::is_named(const Qemu& qemu) const {
   const auto names_it = [&](const std::string& word) {
-    return word == qemu.guest || word.ends_with("/" + qemu.guest) || script_names(word, qemu.guest);
+    return word == qemu.guest || word.ends_with("/" + qemu.guest) ||
+           script_names(word, qemu.guest) ||
+           is_uuid_of(libvirtd_, qemu.guest, std::filesystem::path(word).filename());
   };
   return std::ranges::any_of(job_.leases, names_it, &LeaseRequest::name) ||
          std::ranges::any_of(job_.command, names_it);
@@ -98,13 +108,16 @@ std::set<std::string> StartedGuests::yet_to_start() const {
   const auto has_virsh = [](const std::string& word) { return word.find("virsh") != word.npos; };
   if (std::ranges::any_of(job_.command, has_virsh)) {
     for (const LeaseRequest& lease : job_.leases) {
-      // virsh would take a UUID for a guest that runs under another name.
+      // Only root can tell whether a UUID is that of a guest which runs already.
       const std::string name = std::filesystem::path(lease.name).filename();
-      if (!is_a_uuid(name)) names.insert(name);
+      if (geteuid() == 0 || !is_a_uuid(name)) names.insert(name);
     }
   }
   for (const Qemu& qemu : libvirtd_.pid_files()) {
-    if (std::ranges::count(before_, qemu) != 0 || qemu.runs()) names.erase(qemu.guest);
+    if (std::ranges::count(before_, qemu) == 0 && !qemu.runs()) continue;
+    std::erase_if(names, [&](const std::string& name) {
+      return name == qemu.guest || is_uuid_of(libvirtd_, qemu.guest, name);
+    });
   }
   names.erase("");
   return names;
@@ -120,18 +133,19 @@ StartedGuests::Awaited StartedGuests::awaited() const {
   std::vector<Qemu> guests = libvirtd_.pid_files();
   std::erase_if(guests, [&](const Qemu& qemu) { return !is_new(qemu) || !qemu.runs(); });
   const bool named = std::ranges::any_of(guests, [&](const Qemu& qemu) { return is_named(qemu); });
-  // The lock manager's leases do not keep out a host that still asks only for ours.
-  const bool takes_over_marks = named && libvirtd_.settings().locking;
-  std::erase_if(guests, [&](const Qemu& qemu) {
-    return named != is_named(qemu) || (is_marked(qemu.pid) && !takes_over_marks);
-  });
+  // A named one counts whoever else guards it, since another host may ask only for our leases.
+  std::erase_if(guests,
+                [&](const Qemu& qemu) { return named ? !is_named(qemu) : is_marked(qemu.pid); });
   return {std::move(guests), named};
 }
 
 std::vector<StartedGuests::Qemu> StartedGuests::claim() const {
   const Awaited found = awaited();
   if (!found.named) return {};
-  for (const Qemu& qemu : found.guests) give_our_mark(qemu.pid);
+  // A process has one mark. Another run needs its own there, and the lock manager does not.
+  for (const Qemu& qemu : found.guests) {
+    if (!is_marked(qemu.pid) || libvirtd_.settings().locking) give_our_mark(qemu.pid);
+  }
   return found.guests;
 }
 
