@@ -3,6 +3,7 @@
 #include <semaphore.h>
 
 #include <asio/post.hpp>
+#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -14,6 +15,14 @@ namespace tenure {
 namespace {
 
 constexpr time_t kKeepIdleSeconds = 2;
+
+// With $TENURE_NO_RESERVE_THREADS, a host takes 7 process IDs in place of 17, so that 2,000 fit on
+// one machine. That is only for the lab: a real host that has run out of IDs must still reach its
+// disks. See journal/where-the-time-goes.md.
+size_t threads_in_reserve() {
+  static const size_t kThreads = std::getenv("TENURE_NO_RESERVE_THREADS") != nullptr ? 0 : 1;
+  return kThreads;
+}
 
 // Wakes one thread. Signalling a shared condition variable can make the loop wait for a thread that
 // it woke before.
@@ -61,7 +70,7 @@ struct IoThreads::Shared : std::enable_shared_from_this<Shared> {
 IoThreads::IoThreads(asio::io_context& io, Limits limits)
     : shared_(std::make_shared<Shared>(io, limits)) {
   const std::lock_guard lock(shared_->mutex);
-  shared_->add_thread();
+  if (threads_in_reserve() > 0) shared_->add_thread();
 }
 
 IoThreads::~IoThreads() {
@@ -103,12 +112,12 @@ void IoThreads::serve(const std::shared_ptr<Shared>& shared) {
   while (shared->io != nullptr) {
     if (!shared->has_work()) {
       shared->idle.push_back(bell);
-      const bool last = shared->threads == 1;
+      const bool last = shared->threads == threads_in_reserve();
       lock.unlock();
       last ? bell->wait() : bell->wait_a_while();
       lock.lock();
       const bool unwanted = std::erase(shared->idle, bell) > 0;
-      if (unwanted && shared->threads > 1 && !shared->has_work()) break;
+      if (unwanted && shared->threads > threads_in_reserve() && !shared->has_work()) break;
       continue;
     }
     const bool later = shared->queue.begin()->first.first == Turn::kLater;

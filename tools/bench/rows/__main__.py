@@ -5,6 +5,7 @@
     scripts/bench churn@2000         churn at 2,000 acquires a second
     scripts/bench lone/100           a row on 100 hosts
     scripts/bench --sim fleet-starts 2,000 hosts with 300,000 leases
+    scripts/bench --profile storm    also where the time goes
     scripts/bench sick               the rows on sick arrays, each against its targets
     scripts/bench --sim --queue all --jobs 8 sick
 
@@ -22,6 +23,7 @@ from pathlib import Path
 
 from . import fleet, outages, sick, usual
 from .daemons import measure_daemons
+from .profile import profile
 from .row import SETTLE, Json, Row, Run
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[3] / "build")) / "bin"
@@ -71,7 +73,7 @@ def resets(run: Run) -> str:
 
 
 def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
-            out: Path) -> bool:
+            out: Path, profiles: bool) -> bool:
     row, extra = row_named(name)
     label = name if queue == "fifo" else f"{name} ({queue})"
     folder = out / (name if queue == "fifo" else f"{name}-{queue}").replace("/", "-")
@@ -84,6 +86,7 @@ def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
             stdout=log, stderr=log)
         has_daemons = row.show is usual.idle and program.name != "tenure-sim"
         daemons = measure_daemons(folder) if has_daemons else "no real daemons"
+        profiled = profile(process, folder) if profiles else []
         status = process.wait()
     said = (folder / "lab.log").read_text()
     if status not in (0, 1):
@@ -100,7 +103,8 @@ def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
         parts.append(f"MISSED {', '.join(misses)}" if misses else "met")
     if status != 0:
         parts.append("A PROMISE BROKE")
-    print(f"{label}: {'; '.join(parts)}\n", end="", flush=True)
+    lines = [f"{label}: {'; '.join(parts)}", *(f"  {line}" for line in profiled)]
+    print("".join(line + "\n" for line in lines), end="", flush=True)
     return status == 0 and not misses
 
 
@@ -116,6 +120,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--queue", choices=[*QUEUES, "all"], default="fifo",
                         help="the order in which the arrays serve requests (default: fifo)")
     parser.add_argument("--luns", action="store_true", help="on block devices, with --sim")
+    parser.add_argument("--profile", action="store_true",
+                        help="say where the time goes, on real processes")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once, with --sim")
     arguments = parser.parse_args()
@@ -123,6 +129,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--jobs must be 1, or more with --sim: real runs would slow each other")
     if arguments.luns and not arguments.sim:
         parser.error("--luns needs --sim")
+    if arguments.profile and arguments.sim:
+        parser.error("--profile needs real processes")
     return arguments
 
 
@@ -141,7 +149,8 @@ def main() -> int:
         runs = [(name, queue) for name in names for queue in queues]
         options = ["--luns"] if arguments.luns else []
         passed = list(pool.map(
-            lambda run: measure(program, options, run[0], run[1], arguments.seed, out), runs))
+            lambda run: measure(program, options, run[0], run[1], arguments.seed, out,
+                                arguments.profile), runs))
     return 0 if all(passed) else 1
 
 

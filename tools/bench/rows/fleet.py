@@ -51,6 +51,9 @@ ROWS = {
     "fleet-stall": Row([f"starts {FLEET} --length 55"], usual.stall, trouble(30, stalls=True)),
     "fleet-overload": Row([f"starts {FLEET} --length 35"], usual.stall, trouble(10, stalls=False)),
     "fleet-storm": usual.failover_row(39.1, f"storm {FLEET} --length 44"),
+    "fleet-main": usual.failover_row(
+        39.1, f"storm {FLEET} --length 55",
+        f"starts --hosts 2000 --leases 0 --settle {START} --length 50"),
     "fleet-40": usual.failover_row(
         41.1, f"storm {FLEET} --victims 40 --victim-leases 6000 --racers 3 --length 46"),
     "fleet-half": usual.failover_row(

@@ -82,6 +82,9 @@ void Cluster::boot(Host::Options options) {
   auto& boots = boots_[options.number];
   Host* previous = boots.empty() ? nullptr : &boots.back();
   options.boot = boots.size() + 1;
+  // More hosts than this would use up the 32,768 process IDs that Linux has by default.
+  constexpr size_t kMostWithReserves = 1000;
+  options.keeps_reserve_threads = description_.hosts <= kMostWithReserves;
   options.log_renewals = options_.watch_all || options_.watched.contains(options.number);
   options.on_order = [this](Order order) { handovers_.relay(std::move(order)); };
   boots.emplace_back(bench_, arrays_, options).start(previous);

@@ -55,6 +55,7 @@ std::filesystem::path Host::file(std::string_view name) const {
 std::vector<std::string> Host::environment() const {
   std::vector<std::string> environment = clock_environment_;
   environment.push_back("TENURE_SOCKET=" + socket_path_for_others(file("tenured.sock")));
+  if (!options_.keeps_reserve_threads) environment.emplace_back("TENURE_NO_RESERVE_THREADS=1");
   return environment;
 }
 

@@ -22,6 +22,7 @@ class Host {
     judge::HostState state = judge::HostState::kEmpty;
     judge::HostNumber clone_of = 0;
     double clock_rate = 1;
+    bool keeps_reserve_threads = true;
     bool log_renewals = false;            // kill_after_renewal needs it.
     std::function<void(Order)> on_order;  // Gets what its client sends.
   };
