@@ -4,3 +4,48 @@
 
 Do 2,000 real hosts with 300,000 leases fit on one machine of 32 cores, and where does a failover's time go there, at 1,000 acquires a second?
 It needs those cores to itself, so it runs on one virtual machine that does nothing else.
+
+## Fitting them
+
+A host took 17 process IDs, ten of them idle threads that each `IoThreads` keeps in reserve. 2,000 would need 34,000, and Linux has 32,768 by default.
+With no reserve they need 14,000 when idle, and 16,700 at most under load. A real host keeps its reserve, so only the lab turns it off, and only above 1,000 hosts. No other change was needed.
+
+## The table
+
+    scripts/bench --profile fleet-main storm-churn
+
+One AMD EPYC virtual machine with 32 cores and 64 GiB ran every host and three stand-in arrays, with the protocol of 0.4.1. In `fleet-main`, 2,000 hosts hold 300,000 leases.
+One dies with 150, the other 1,999 all ask for those, and 1,000 new names a second are asked for meanwhile. It ran three times, and `storm-churn`, its like at 800 hosts, once. No host was reset, and every promise held.
+
+| Phase, in s from the victim's last renewal | Limit | Half done | 90% | Last | 800 hosts: half, 90%, last |
+| --- | --: | --: | --: | --: | --- |
+| The verdict | 36.0 | | | 36.04, 36.08, 36.11 | 36.22 |
+| The drain check, to the first grant | 38.0 | | | 37.9† | 38.22 |
+| The 150 takeovers | 38.002 | 38.0† | 38.1† | 38.2† | 38.27, 38.31, 38.33 |
+
+† From the first run, and good to 0.1 s. The lab gave 37.35, 38.07 and 37.66 s, which flatters: it counts from when the victim's processes are gone, and on full processors that was 0.85 s after their last renewal in the first run.
+
+The limit is the fence time, the drain check, and a ballot's two round trips of 0.6 ms. **The main job is within 1% of it,** and the tail from 90% to the last is 20 to 80 ms. Hosts spend 99.5% of it waiting for those two timers, so only a change of timers can shorten it.
+
+The requests beside it are far from their limit of 1.2 ms. Each cell gives the three runs, and *cores* are those of all 2,000 daemons.
+
+| Period | Typical wait, ms | Slowest 1%, ms | Cores computing | Threads waiting for a core | An array: IOPS; MiB/s |
+| --- | --- | --- | --- | --- | --- |
+| Idle | | | 5.8, 5.8, 5.1 | 0.1 | 5,900; 13 |
+| The first 5 s after the death | 794, 75, 5,084 | 5,286, 2,656, 10,623 | 11, 13, 16 | 79, 70, 281 | 30,000 to 41,000; 156 to 283 |
+| 15 to 20 s after it | 6.4, 5.4, 8.0 | 55, 14, 24 | 14, 13, 14 | 22, 9, 23 | 25,000; 103 |
+| The 5 s of the takeover | 11, 11, 11 | 229, 240, 191 | 16, 17, 15 | 103, 118, 77 | 31,000; 122 |
+| 45 to 50 s, as the racers' waits end | 38, 23, 28 | 1,104, 216, 244 | 24, 27, 22 | 204, 190, 144 | 37,000; 350 |
+| The whole run | 10.9, 7.5, 12.3 | 3,127, 1,186, 8,987 | | | |
+| Taking the 300,000 leases, 150 to a call | 2,371, 2,314, 2,303 | 4,292, 3,997, 3,873 | 14 to 17 | 20 to 46 | 22,000; 230 to 430 |
+
+The arrays, feeders, clients and the lab take about 5 cores more. A sweep of the threads takes a second or more, so the periods' edges are blurred.
+
+## Why the last were last
+
+- **The racers' first seconds are the worst.** 1,999 hosts each ask for 150 leases at once, and the arrays serve up to 41,000 of their 50,000 requests a second. Other requests then wait for seconds. Here the processors are short too, which a real fleet's would not be, but the simulator shows the same crowd with none.
+- **In a calm, an acquire costs about 8 ms of processor and 19 requests to each array,** over the idle hosts' and with the racers' polls. Four requests would do. So a typical wait is computing and queuing for a core, and only a fifth of it is the disks' two round trips.
+- **A batch of 150 takes 2.3 s with the cache, and 39 ms with the table at 800 hosts.** Neither the processors nor the arrays are full meanwhile, so those hosts wait for one another or for their own pacing. That was not traced.
+- **At 800 hosts, bytes are the limit:** 1,000 acquires a second read 565 of each array's 1,000 MiB/s.
+
+So the order for speed is: the racers' first reads, the cache's batches, and then the requests and system calls of each acquire. No change for speed has been made yet.

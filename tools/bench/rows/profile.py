@@ -88,7 +88,7 @@ def phases(folder: Path, report: Json, grants: dict[str, list[Json]]) -> list[st
     if "failover" in grants:
         death = min(report["failovers"]["each"], key=lambda each: float(each["began"]))
         if judged := verdicts(folder, death["host"]):
-            lines.append(f"{len(judged)} verdicts, in s from the death: {shares(judged)}")
+            lines.append(f"{len(judged)} verdicts, in s from the last renewal: {shares(judged)}")
         taken = [result["t"] - death["began"] for result in grants["failover"]]
         lines.append(f"{len(taken)} takeovers, in s from the death: {shares(taken)}")
     return lines
