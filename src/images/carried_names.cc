@@ -10,6 +10,7 @@
 
 #include "base/in_quotes.h"
 #include "config/image_map.h"
+#include "images/renames.h"
 #include "platform/file_descriptor.h"
 #include "platform/small_files.h"
 
@@ -20,7 +21,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLab = "lab";
 
-std::string file_of_rule(const std::string& socket) { return socket + ".uncarried-names"; }
+std::string file_of_rule(const std::string& socket) {
+  return beside_socket(socket, ".uncarried-names");
+}
 
 // The file of one folder on the way to an image.
 struct NameFile {

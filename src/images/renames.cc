@@ -53,6 +53,12 @@ std::string meaning_of(const ImageNames::value_type& line, const ImageNames& nam
 
 }  // namespace
 
+std::string beside_socket(const std::string& socket, std::string_view suffix) {
+  std::error_code missing;
+  const fs::path target = fs::canonical(socket, missing);
+  return (missing ? socket : target.native()) + std::string(suffix);
+}
+
 NameSet summary_of(const ImageNames& names, const fs::path& root) {
   const NamedDrives drives = named_drives(names, root);
   std::set<std::string> meanings;

@@ -18,6 +18,9 @@ Result<> check_no_renames(const ImageNames& in_use, const ImageNames& wanted,
 // What hosts compare: see NameAgreement. Paths are each host's own, so it has only how they nest.
 NameSet summary_of(const ImageNames& names, const std::filesystem::path& root);
 
+// Where the daemon keeps a note for other programs, which may know its socket by a link.
+std::string beside_socket(const std::string& socket, std::string_view suffix);
+
 // The daemon keeps its names in a file beside its socket, for its successors and for the programs
 // that read the settings themselves.
 Result<> note_names_in_use(const std::string& socket, const ImageNames& names);
