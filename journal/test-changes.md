@@ -737,3 +737,9 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 `test_nor_is_its_daemon_replaced_by_such_a_one` now ends its tracer before it checks that the lease is still held: while BPF fails, a new holder is [refused](bugs/R140.md).
 `test_a_daemon_without_bpf_follows_such_a_descendant_too` was an expected failure on a stand-in watchdog, and is replaced by the two tests of that refusal.
 Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start` is now [refused](bugs/R956.md).
+## The stories of K642, R472 and T1163
+
+| Change | Why |
+| --- | --- |
+| `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` is two cases. | It raced with the hook's watcher: see [K642](bugs/K642.md). The first case keeps the watcher away, and has all the old checks. The second is new. |
+| R472's and T1163's expected failures are tests of their fixes. | T1163's only timed a refusal. It now brings the daemon back, and demands that the step succeeds with the kept generation. |

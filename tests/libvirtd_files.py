@@ -46,14 +46,14 @@ for line in map(str.strip, sys.stdin):
 # It asks for a permit as the preloaded library does, and otherwise acts as the guard would.
 ASKER = """
 import os, socket, subprocess, sys
-guard, kind, subject = sys.argv[1:]
+guard, kind, subject, guest = [*sys.argv[1:], ""][:4]
 listener, asker = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
 listener.bind("")
 listener.listen()
 subprocess.Popen([guard, "permits", str(os.getpid())], stdin=listener, stdout=listener)
 asker.connect(listener.getsockname())
 text = b"".join(iter(lambda: os.read(0, 1), bytes(1)))
-asker.send(bytes(1).join([kind.encode(), subject.encode(), text, b"call", b"", b""]))
+asker.send(bytes(1).join([kind.encode(), subject.encode(), text, b"call", guest.encode(), b""]))
 refusal = asker.recv(8192)[:-1]
 os.write(1, refusal or bytes(1))
 if not refusal and os.read(0, 1):
@@ -71,8 +71,8 @@ def disk(path, extra=""):
 
 
 def as_domain(parts):
-    """All but an <os> or <metadata> are devices."""
-    firmware = "".join(part for part in parts if part.startswith(("<os>", "<metadata>")))
+    """All but an <os>, <cpu> or <metadata> are devices."""
+    firmware = "".join(part for part in parts if part.startswith(("<os>", "<cpu", "<metadata>")))
     return f"{firmware}<devices>{''.join(parts).replace(firmware, '')}</devices>"
 
 
@@ -224,9 +224,9 @@ class Libvirtd:
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
             f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>")
 
-    def set_autostart(self, name):
+    def set_autostart(self, name, once=False):
         (self.root / "etc/libvirt/qemu/autostart").mkdir(parents=True)
-        (self.root / f"etc/libvirt/qemu/autostart/{name}.xml").touch()
+        (self.root / f"etc/libvirt/qemu/autostart/{name}.xml{'.once' * once}").touch()
 
     def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.

@@ -44,7 +44,11 @@ def spawn(*words, leaves=False):
         os.dup2(stderr, 1)
         if leaves:
             os.setsid()
-        os.execv(words[0], words)
+        try:
+            os.execv(words[0], words)
+        except OSError as failure:
+            os.write(2, c.g_strerror(failure.errno))
+            os._exit(1)
     os.close(stderr)
     return child, open(complaints)
 
@@ -65,13 +69,29 @@ for line in sys.stdin:
 """
 
 
+def build_library(path, source, *options):
+    subprocess.run(["gcc", "-shared", "-fPIC", *options, "-xc", "-", "-o", path], input=source,
+                   text=True, check=True)
+    return path
+
+
+def preload_of(host):
+    return host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-preload.so"
+
+
+def preloaded_into(libvirtd, serves_a_client):
+    """A launcher, for a QEMU that one of libvirtd's threads has forked."""
+    request = "__attribute__((constructor)) void serve() { virThreadJobSet(); }"
+    libvirt = build_library(libvirtd.root / f"libvirt-{serves_a_client}.so",
+                            STAND_IN + request * serves_a_client)
+    return ["env", f"LD_PRELOAD={preload_of(libvirtd.host)}:{libvirt}"]
+
+
 class PreloadedLibvirtd:
     def __init__(self, libvirtd, release="9000.0"):
         host = libvirtd.host
-        self.libvirt = libvirtd.root / f"libvirt.so.0.{release}"
-        subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", self.libvirt], input=STAND_IN,
-                       text=True, check=True)
-        preload = host.cluster.bin_dir.parent / "libexec/tenure/tenure-libvirt-preload.so"
+        self.libvirt = build_library(libvirtd.root / f"libvirt.so.0.{release}", STAND_IN)
+        preload = preload_of(host)
         self.process = host.cluster.start(
             sys.executable, "-c", PROGRAM, process_group=0, stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import time
@@ -17,6 +18,13 @@ from test_restart import crash_and_resume
 # flake8: noqa: F811
 
 DRIVE = "<disk device='cdrom'><target dev='sda'/><readonly/></disk>"
+
+
+def published_on(host):
+    """The definition of vm, or nothing."""
+    with contextlib.closing(LostClient(host.socket)) as client:
+        reply = client.ask_about(client.READ, guest_lease("vm"))
+    return "".join(re.findall("<domain.*</domain>", str(reply))).replace("\\'", "'")
 
 
 class Guest:
@@ -46,10 +54,7 @@ class Guest:
         return definitions_at(self.host.socket).get("vm")
 
     def await_published(self, title):
-        def published():
-            with contextlib.closing(LostClient(self.host.socket)) as client:
-                return f"<title>{title}<" in str(client.ask_about(client.READ, guest_lease("vm")))
-        eventually(published)
+        eventually(lambda: f"<title>{title}<" in published_on(self.host))
 
     def expect_to_stay_changing(self):
         time.sleep(WRONG_RELEASE_SHOWS)
@@ -326,3 +331,38 @@ def test_a_libvirtd_that_lacks_the_preloaded_library_waits_for_the_mark(vm):
     assert not early and vm.state() == "changing"
     # Only the process that watches for power-offs stays. The others would wait for a dead daemon.
     eventually(lambda: len(vm.host.cluster.detached_hooks()) <= 1)
+
+
+EXACT = ("<cpu mode='custom' match='exact' check='full'><model>EPYC</model><vendor>AMD</vendor>"
+         "<topology cores='2'/><feature policy='require' name='avx2'/></cpu>")
+HOST_MODEL = "<cpu mode='host-model' check='partial'><feature policy='disable' name='svm'/></cpu>"
+TAG = ("<metadata><t:cpu xmlns:t='urn:tenure:cpu:1' mode='host-model' check='partial'>"
+       "<t:feature policy='disable' name='svm'/></t:cpu></metadata>")
+AS_ASKED = ('<cpu mode="host-model" check="partial"><topology cores="2"/>'
+            '<feature policy="disable" name="svm"/></cpu>')
+
+
+@pytest.mark.parametrize("booted, tag, defined, published, new_tag", [
+    (HOST_MODEL, "", EXACT, AS_ASKED, "host-model"), (EXACT, "", HOST_MODEL, EXACT, None),
+    (EXACT, TAG, "", EXACT, "custom"), (None, TAG, EXACT, AS_ASKED, None),
+    (None, "", HOST_MODEL, AS_ASKED, "host-model"), (None, "", "", EXACT, None)],
+    ids=["booted", "booted exact", "copied tag", "arrived", "arrived defined", "arrived exact"])
+def test_a_guest_has_the_processor_that_was_asked_for(libvirtd, booted, tag, defined, published,
+                                                      new_tag):
+    """libvirt 9.0 gives the exact model that it chose for a host-model guest."""
+    virsh, calls = libvirtd.root / "usr/bin/virsh", libvirtd.root / "calls"
+    virsh.parent.mkdir(parents=True)
+    virsh.write_text(f'#!/bin/sh\necho "$*" >>{calls}\n'
+                     f'echo "<domain><name>vm</name>{tag}{EXACT}</domain>"\n')
+    virsh.chmod(0o755)
+    libvirtd.define("vm", defined)
+    libvirtd.hook("vm", "prepare", booted or EXACT)
+    with open(os.devnull) as memory:
+        libvirtd.launch("vm", incoming=None if booted else memory.fileno()).save()
+    libvirtd.hook("vm", "adopted")
+    assert published in eventually(lambda: published_on(libvirtd.host))
+    if new_tag:
+        eventually(lambda: f'--set <cpu mode="{new_tag}"' in calls.read_text())
+    else:
+        time.sleep(WRONG_RELEASE_SHOWS)
+        assert "--set" not in calls.read_text()

@@ -1,11 +1,12 @@
 """The leases that a host keeps for a revert or a pause, when something else goes wrong."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from libvirtd_files import Guard, Libvirtd, disk, guest_lease, lease
+from libvirtd_files import Guard, Libvirtd, disk, guest_lease, lease, uuid_of
 from sanlock_driver import Guest, resource
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import driver, image, libvirtd  # noqa: F401
 from test_libvirt_images import filer, key, path  # noqa: F401
@@ -81,16 +82,19 @@ def test_nor_one_that_adds_a_partition_to_it(hosts, filer, path):
     filer.start("vm", disk(path), key("vm"))
 
 
-class Overwritten(Exception):
-    """The bug itself, and no failure of the set-up."""
-
-
-@pytest.mark.xfail(strict=True, raises=Overwritten, reason="R472")
-def test_nor_one_that_writes_a_file_over_it(hosts, filer, path):
+@pytest.mark.parametrize("guest", ["", str(uuid_of("other"))], ids=["no guest", "another guest"])
+def test_nor_one_that_writes_a_file_over_it(hosts, filer, path, guest):
     path.write_text("data")
     end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
-    if Guard(hosts[0], "open", str(path)).refusal is None:
-        raise Overwritten
+    assert Guard(hosts[0], "open", str(path), guest).refusal
+    assert Guard(hosts[0], "open", str(path), str(uuid_of("vm"))).refusal is None
+
+
+def test_nor_a_start_whose_console_would_log_to_it(filer, path):
+    path.write_text("data")
+    end_for_a_revert(filer, filer.start("vm", disk(path), key("vm")))
+    console = f"<serial type='file'><source path='{path}'/></serial>"
+    assert "Failed to acquire lock" in filer.hook("other", "prepare", console).stderr
 
 
 def test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon(hosts, filer, path):
@@ -128,18 +132,33 @@ def test_the_revert_of_a_suspended_guest_outwaits_a_long_drain(cluster, library,
     libvirtd.start("vm", lease("vm"))
 
 
-class GaveUp(Exception):
-    """The bug itself, and no failure of the set-up."""
+@pytest.mark.parametrize("step", ["launch", "acquire", "qemu-img"])
+def test_the_second_qemu_waits_for_the_daemon(hosts, filer, driver, path, step):
+    path.write_text("data")
+    devices, own = (disk(path), key("vm")), resource("vm", "/tenure/image-disk-1")
+    _, kept = end_for_a_revert(filer, filer.start("vm", *devices))
+    qemu = filer.launch("vm", *devices) if step == "acquire" else None
+    kill_daemon(hosts[0])
+    succeeds = {
+        "launch": lambda: filer.launch("vm", *devices).outcome == "started",
+        "acquire": lambda: driver(qemu, own).resume() is None,
+        "qemu-img": lambda: not Guard(hosts[0], "open", str(path), str(uuid_of("vm"))).refusal}
+    with ThreadPoolExecutor() as threads:
+        outcome = threads.submit(succeeds[step])
+        assert not wait([outcome], WRONG_RELEASE_SHOWS).done
+        resume(hosts[0])
+        assert outcome.result()
+    assert generation_on(hosts[0]) == kept
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="T1163")
-def test_the_second_qemu_waits_for_the_daemon(hosts, filer):
-    end_for_a_revert(filer, filer.start("vm", key("vm")))
+def test_any_other_start_is_refused_at_once(hosts, filer):
+    call, _ = end_for_a_revert(filer, filer.start("vm", key("vm")))
     kill_daemon(hosts[0])
     began = time.monotonic()
+    assert "cannot reach tenured" in filer.launch("other", key("other")).outcome
+    call.end()
     assert "cannot reach tenured" in filer.launch("vm", key("vm")).outcome
-    if time.monotonic() - began < 30:  # As long as any other call waits for it.
-        raise GaveUp
+    assert time.monotonic() - began < 30  # As long as one in a revert waits.
 
 
 def test_it_needs_no_wills(cluster, library_path):

@@ -1,10 +1,9 @@
 # T1163. A revert kills its guest if the daemon is away just as the new QEMU starts
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_the_second_qemu_waits_for_the_daemon` in `tests/test_libvirt_reservations.py`
+- **Test:** `test_the_second_qemu_waits_for_the_daemon`, `test_any_other_start_is_refused_at_once` in `tests/test_libvirt_reservations.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If `tenured` dies in the first half second of a revert, the revert fails with the guest shut off. Revert again when the daemon is back.
 
 ## How it showed
 
@@ -14,6 +13,12 @@ Under real libvirt, in 4 of 4 runs. The daemon was back after 2 s.
 
 No start waits for a daemon that is away, and the second QEMU of a revert cannot tell that it is one.
 
-## Left to try
+## Fix
 
-No fix has been tried. The guard could hold a note for as long as the revert runs, and a start that finds it could wait for the daemon.
+The revert's guard holds a lock, named by the guest's UUID, until the call has returned. A step of that guest's start that fails meanwhile waits up to 30 s for the daemon, and runs once more. That goes for the hook's checks, the launch, the acquire and the permits of `qemu-img`, and also for the deletion of a snapshot.
+
+It tries again after the failure, and does not just wait beforehand, since the daemon can die between a look and the call.
+
+## Cost
+
+A step that is rightly refused in a revert is refused twice, which can take 30 s more.

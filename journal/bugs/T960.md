@@ -19,4 +19,4 @@ A grant that is kept for a revert passes only to an invited request. The daemon 
 
 ## Cost
 
-One more field in a request for a process. It leaves [R472](R472.md).
+One more field in a request for a process. It left [R472](R472.md).

@@ -5,8 +5,8 @@ find_package(pugixml REQUIRED)
 add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc own_lease.cc
   patience.cc plugs.cc qcow2.cc releases.cc rewrites.cc save_file.cc saved_guests.cc shared_mounts.cc
-  comeback/changes.cc comeback/definitions.cc comeback/power_offs.cc comeback/xml.cc programs.cc
-  superblocks.cc uses.cc)
+  comeback/changes.cc comeback/definitions.cc comeback/power_offs.cc comeback/processors.cc
+  comeback/xml.cc programs.cc superblocks.cc uses.cc)
 target_link_libraries(guests PUBLIC config images libtenure sanlock_text
   PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
 
@@ -23,6 +23,8 @@ target_link_libraries(tenure-libvirt-guard PRIVATE guests platform)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/permit.cc
   preload/changes.cc preload/pools.cc preload/volumes.cc preload/work.cc preload/writes.cc)
+target_link_options(tenure-libvirt-preload PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/preload/versions.map)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure

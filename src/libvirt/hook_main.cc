@@ -23,6 +23,7 @@
 #include "libvirt/adoption.h"
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/comeback/power_offs.h"
+#include "libvirt/comeback/processors.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
@@ -286,12 +287,17 @@ void on_stopped(const std::string& name, const std::string& definition) {
 }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
-int on_prepare(const std::string& definition) {
-  if (const Result<> unused = check_outputs(definition); !unused) {
+int on_prepare(const std::string& name, const std::string& definition) {
+  const Libvirtd libvirtd;
+  Changes(libvirtd, name).forget_all();
+  note_processor(libvirtd, name, definition);
+  const std::string guest = read_definition(definition, libvirtd.pools()).uuid;
+  const Result<> unused = with_reverts_patience(guest, [&] { return check_outputs(definition); });
+  if (!unused) {
     std::cerr << kDriversRefusal << "Tenure: " << unused.error() << '\n';
     return 1;
   }
-  remove_lost_overlays(Libvirtd(), definition);
+  remove_lost_overlays(libvirtd, definition);
   const std::optional<std::string> disk = io_uring_disk(definition);
   if (!disk || io_rings::visible()) return 0;
   std::cerr << "Tenure: disk " << in_quotes(*disk)
@@ -312,8 +318,7 @@ int main(int argc, char** argv) {
   }
   const std::string_view operation = argv[2];
   const std::string definition(std::istreambuf_iterator<char>(std::cin), {});
-  if (operation == "prepare") Changes(Libvirtd(), argv[1]).forget_all();
-  if (operation == "prepare") return on_prepare(definition);
+  if (operation == "prepare") return on_prepare(argv[1], definition);
   if (operation == "started") return on_started(argv[1]);
   if (operation == "stopped") on_stopped(argv[1], definition);
   if (operation == "reconnect") on_reconnect(argv[1]);

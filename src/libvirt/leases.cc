@@ -150,7 +150,11 @@ int libvirt::acquire_resources(int sock, int pid, uint32_t flags, int res_count,
   if (!leases) return refuse(leases.error());
   const bool has_path = res_count > 0 && res_args[0]->num_disks == 1;
   const std::string_view path = has_path ? text_of(res_args[0]->disks[0].path) : "";
-  return finish(acquire(subject(sock, pid), std::move(*leases), parsed, path, named));
+  pid = subject(sock, pid);
+  const Expected<> taken = acquire(pid, *leases, parsed, path, named);
+  const std::optional<GuestStatus> guest = taken ? std::nullopt : Libvirtd().status_of(pid);
+  const bool retries = guest && guest->is_starting() && may_retry_in_revert(guest->uuid);
+  return finish(retries ? acquire(pid, *leases, parsed, path, named) : taken);
 }
 
 int libvirt::release_resources(int sock, int pid, uint32_t flags, int res_count,

@@ -80,10 +80,13 @@ Result<> Settings::check_name_of(const std::string& image) const {
 bool Libvirtd::Qemu::runs() const {
   std::string wanted = "guest=";
   for (const char letter : guest) wanted.append(letter == ',' ? 2 : 1, letter);
-  wanted += ',';
+  return has_argument(wanted + ',');
+}
+
+bool Libvirtd::Qemu::has_argument(std::string_view start) const {
   std::ifstream words(fs::path("/proc") / std::to_string(pid) / "cmdline");
   for (std::string word; std::getline(words, word, '\0');) {
-    if (word.starts_with(wanted)) return true;
+    if (word.starts_with(start)) return true;
   }
   return false;
 }
@@ -196,16 +199,19 @@ std::vector<Pool> Libvirtd::known_pools() const {
 }
 
 GuestStatus Libvirtd::definition(const std::string& guest) const {
-  return read_definition(text_of(etc_ / "qemu" / (guest + ".xml")), pools());
+  return read_definition(text_of(definition_file(guest)), pools());
 }
 
-bool Libvirtd::has_autostart(const std::string& guest) const {
+// libvirt-guests lists the UUIDs of those that ran at the last shutdown, until it has started them.
+bool Libvirtd::starts_at_boot(const GuestStatus& guest) const {
   std::error_code missing;
-  return exists(etc_ / "qemu/autostart" / (guest + ".xml"), missing);
+  return exists(etc_ / "qemu/autostart" / (guest.name + ".xml"), missing) ||
+         exists(etc_ / "qemu/autostart" / (guest.name + ".xml.once"), missing) ||
+         text_of(root_ / "var/lib/libvirt/libvirt-guests").find(guest.uuid) != std::string::npos;
 }
 
 Result<> Libvirtd::remember_definition(const std::string& guest) const {
-  const fs::path definition = etc_ / "qemu" / (guest + ".xml");
+  const fs::path definition = definition_file(guest);
   const fs::path copy = run_ / kUndefined / definition.filename();
   std::error_code error;
   if (!exists(definition, error)) return {};
@@ -215,8 +221,17 @@ Result<> Libvirtd::remember_definition(const std::string& guest) const {
                : Result<>();
 }
 
+fs::path Libvirtd::lock_of(const std::string& guest) const {
+  return run_ / "tenure" / (guest + ".lock");
+}
+
+bool Libvirtd::is_turn_taken(const std::string& guest) const {
+  const FileDescriptor lock(open(lock_of(guest).c_str(), O_RDONLY | O_CLOEXEC));
+  return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
 FileDescriptor Libvirtd::take_turn(const std::string& guest) const {
-  const fs::path file = run_ / "tenure" / (guest + ".lock");
+  const fs::path file = lock_of(guest);
   std::error_code there;
   create_directories(file.parent_path(), there);
   FileDescriptor lock(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -233,6 +248,10 @@ fs::path Libvirtd::notes(std::string_view kind) const {
 
 fs::path Libvirtd::status_file(const std::string& guest) const {
   return run_ / "qemu" / (guest + ".xml");
+}
+
+fs::path Libvirtd::definition_file(const std::string& guest) const {
+  return etc_ / "qemu" / (guest + ".xml");
 }
 
 fs::path Libvirtd::managed_save(const std::string& guest) const {

@@ -51,6 +51,7 @@ class Libvirtd {
     pid_t pid = 0;
 
     bool runs() const;
+    bool has_argument(std::string_view start) const;
     auto operator<=>(const Qemu&) const = default;
   };
 
@@ -80,7 +81,8 @@ class Libvirtd {
   // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
   GuestStatus definition(const std::string& guest) const;
-  bool has_autostart(const std::string& guest) const;
+  // Whether it is marked for autostart, if only once, or libvirt-guests is to start it.
+  bool starts_at_boot(const GuestStatus& guest) const;
   // A pool's status, and its definition, which may differ.
   std::vector<Pool> known_pools() const;
   // virsh removes a guest's definition before its volumes.
@@ -89,6 +91,7 @@ class Libvirtd {
   // Until the guest's status lists a new image, its leases look unused. So whoever takes or
   // releases leases by that status first waits for this lock.
   FileDescriptor take_turn(const std::string& guest) const;
+  bool is_turn_taken(const std::string& guest) const;
   // Held from before a save until it is noted.
   FileDescriptor take_turn_to_save(const std::string& guest) const {
     return take_turn("saves/" + guest);
@@ -97,6 +100,7 @@ class Libvirtd {
   std::filesystem::path pools() const { return run_ / "storage"; }
   std::filesystem::path hook() const { return etc_ / "hooks/qemu.d/tenure"; }
   std::filesystem::path status_file(const std::string& guest) const;
+  std::filesystem::path definition_file(const std::string& guest) const;
   std::filesystem::path managed_save(const std::string& guest) const;
 
   // It makes the folder: see notes.h.
@@ -113,6 +117,8 @@ class Libvirtd {
   std::filesystem::path leave_to_restore(const std::string& guest) const;
 
  private:
+  std::filesystem::path lock_of(const std::string& guest) const;
+
   std::filesystem::path root_;
   std::filesystem::path etc_;
   std::filesystem::path run_;

@@ -181,7 +181,7 @@ Result<> hold_for_mount(const Pool& pool) {
     });
   }
   if (Result<> alone = check_one_device(pool); !alone) return alone;
-  return hold_the_rest(pool, settings, Proxy(getpid())).and_then([&] {
+  return hold_the_rest(pool, settings, working_on()).and_then([&] {
     return check_other_paths(device, libvirtd);
   });
 }

@@ -1,6 +1,7 @@
 #include "libvirt/patience.h"
 
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -158,6 +159,17 @@ void await_daemon(const Proxy& proxy) {
     if (listed || listed.error().code != ErrorCode::kDisconnected) return;
     std::this_thread::sleep_for(100ms);
   }
+}
+
+FileDescriptor note_revert_is_on(const std::string& guest) {
+  return Libvirtd().take_turn("reverting/" + guest);
+}
+
+// The daemon may be back already, so it makes no difference how the step failed.
+bool may_retry_in_revert(const std::string& guest) {
+  if (guest.empty() || !Libvirtd().is_turn_taken("reverting/" + guest)) return false;
+  await_daemon(Proxy(getpid()));
+  return true;
 }
 
 // No grant has that generation.

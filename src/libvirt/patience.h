@@ -5,6 +5,7 @@
 #include <string>
 
 #include "libvirt/guest_xml.h"
+#include "platform/file_descriptor.h"
 #include "tenure/proxy.h"
 
 namespace tenure::libvirt {
@@ -30,6 +31,17 @@ Expected<> patiently(const std::function<Expected<>()>& hold);
 void await_daemon(const GuestStatus& guest);
 // The same for any. Call it before the release of an image, which libvirt never tries again.
 void await_daemon(const Proxy& proxy);
+
+// libvirt ends a guest before it reverts it, so a step that fails later leaves it shut off. The
+// revert's guard keeps this open meanwhile. Each `guest` is a UUID.
+FileDescriptor note_revert_is_on(const std::string& guest);
+// For a step that has failed. In a revert, this waits for a daemon that is away, and returns true.
+bool may_retry_in_revert(const std::string& guest);
+// Runs a step of a start, and once more if that says so.
+auto with_reverts_patience(const std::string& guest, const auto& step) {
+  auto outcome = step();
+  return !outcome && may_retry_in_revert(guest) ? step() : outcome;
+}
 
 // Returns once any release of those leases that has begun is over. It ends none itself, not even
 // one that another call is just taking.

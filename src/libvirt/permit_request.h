@@ -28,5 +28,7 @@ inline constexpr std::string_view kMade = "made";
 inline constexpr std::string_view kOpen = "open";
 // Any other write, truncation, renaming or removal.
 inline constexpr std::string_view kChange = "change";
+// libvirtd runs mount. Only under a tested release has the pool's start taken its device's lease.
+inline constexpr std::string_view kMount = "mount";
 
 }  // namespace tenure::libvirt

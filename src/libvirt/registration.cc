@@ -53,6 +53,14 @@ bool lacks_preload() {
          !std::string_view(found.dli_fname).ends_with(kPreload);
 }
 
+// Each release has more ways to start a guest by itself, so a start counts as an operator's only if
+// a client has asked for it. libvirt-guests is a client, but no operator.
+bool is_unattended(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  const auto serves_a_client =
+      reinterpret_cast<bool (*)()>(dlsym(RTLD_DEFAULT, "tenure_serves_a_client"));
+  return (serves_a_client != nullptr && !serves_a_client()) || libvirtd.starts_at_boot(guest);
+}
+
 Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
   // The driver makes this check too, but not for network disks.
   Result<> sound = settings.requires_leases ? check_guarded(guest, settings) : Result<>();
@@ -81,6 +89,13 @@ Result<std::vector<LeaseRequest>> leases_for_copy(GuestStatus guest, const Setti
   return leases;
 }
 
+// A migration to a host with no daemon fails here, before the guest is stopped for it.
+int meet_daemon(const std::string& guest) {
+  if (const Result<> marked = wire::mark_this_process(); !marked) return refuse(marked.error());
+  const auto reached = with_reverts_patience(guest, [] { return Proxy(getpid()).list(); });
+  return reached ? 0 : fail(reached.error());
+}
+
 // The driver asks for the leases only when the CPUs are to run. QEMU writes before that: it repairs
 // a qcow2 image that looks dirty, as one in use elsewhere does, and it reverts to snapshots. So
 // they are taken now, except in a migration, where QEMU leaves the images alone until the source
@@ -88,6 +103,7 @@ Result<std::vector<LeaseRequest>> leases_for_copy(GuestStatus guest, const Setti
 int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const std::optional<GuestStatus> guest = await_own_status(libvirtd, name);
   if (!guest) return refuse("libvirtd has not saved the guest's status");
+  if (const int met = meet_daemon(guest->uuid); met != 0) return met;
 
   const Settings settings = libvirtd.settings();
   const auto cannot_start = [&](const std::string& why) {
@@ -111,25 +127,21 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
   const Proxy self = Proxy(getpid()).for_guest(guest_lease(*guest));
   const Result<int> taken = vet_launch(libvirtd, *guest, [&] {
-    const Expected<> held =
-        patiently([&] { return hold_through_gates(*leases, self, kWaitForStart); });
+    const Expected<> held = with_reverts_patience(guest->uuid, [&] {
+      return patiently([&] { return hold_through_gates(*leases, self, kWaitForStart); });
+    });
     return held ? 0 : fail(held.error(), kDriversRefusal);
   });
   if (!taken) return cannot_start(taken.error());
   if (*taken != 0) return *taken;
   // It may have ended while the leases were awaited.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
-  if (const Result<> fresh = check_not_older_than_lost(libvirtd, *guest); !fresh)
-    return cannot_start(fresh.error());
+  const Result<> fresh = with_reverts_patience(guest->uuid, [&] {
+    return check_not_older_than_lost(libvirtd, *guest, is_unattended(libvirtd, *guest));
+  });
+  if (!fresh) return cannot_start(fresh.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
   return unless_mounted();
-}
-
-// A migration to a host with no daemon fails here, before the guest is stopped for it.
-int meet_daemon() {
-  if (const Result<> marked = wire::mark_this_process(); !marked) return refuse(marked.error());
-  const auto reached = Proxy(getpid()).list();
-  return reached ? 0 : fail(reached.error());
 }
 
 // The driver would begin any refusal with "Failed to open socket to sanlock daemon", and then end
@@ -151,8 +163,7 @@ using namespace tenure::libvirt;
 int sanlock_register() {
   const Libvirtd libvirtd;
   const std::optional<std::string> guest = libvirtd.guest_of(getpid());
-  int result = meet_daemon();
-  if (result == 0 && guest) result = take_leases_before_qemu(libvirtd, *guest);
+  const int result = guest ? take_leases_before_qemu(libvirtd, *guest) : meet_daemon("");
   if (result < 0) return guest ? end_launch(result) : result;
   const int token = eventfd(0, 0);
   return token >= 0 ? token : -errno;

@@ -12,7 +12,8 @@
 namespace tenure::libvirt {
 namespace {
 
-// Those of Debian 12 and 13. Add one only once scripts/test-libvirt has passed on it.
+// Those of Debian 12 and 13. Add one here and in preload/calls.h, and only once
+// scripts/test-libvirt has passed on it.
 constexpr std::array<std::string_view, 2> kTested{"9.0.0", "11.3.0"};
 
 // The file on disk may be newer than the one that runs. Release 11.3.0 is libvirt.so.0.11003.0.

@@ -81,7 +81,7 @@ Result<> check_unused(std::vector<LeaseRequest> leases) {
     lease.image_disks = ImageDisks::none();
     names.push_back(lease.name);
   }
-  return hold_here(leases).map([&] {
+  return hold_here(working_on(), leases).map([&] {
     if (!names.empty()) (void)Proxy(getpid()).release(names);
   });
 }
@@ -107,22 +107,26 @@ Result<> check_not_lost_or_rescued(const GuestStatus& guest) {
   if (guest.uuid.empty()) return {};
   LeaseRequest share{.name = guest_lease(guest), .image_disks = ImageDisks::none()};
   share.shared = true;
-  return hold_here({share}).and_then([&] {
+  return hold_here(working_on(), {share}).and_then([&] {
     Result<> unlisted = check_not_lost(guest);
     (void)Proxy(getpid()).release({share.name});
     return unlisted;
   });
 }
 
-Proxy self_for_a_command() { return Proxy(getpid()).for_guest("no guest"); }
+}  // namespace
 
-Result<> hold_as(const Proxy& self, const std::vector<LeaseRequest>& leases) {
+Proxy working_on(const std::string& guest) {
+  return Proxy(getpid()).for_guest(guest.empty() ? "no guest" : guest_lease({.uuid = guest}));
+}
+
+Result<> hold_here(const Proxy& self, const std::vector<LeaseRequest>& leases) {
   const auto take = [&] { return hold_through_gates(leases, self, kWaitForStart); };
   return leases.empty() ? Result<>() : patiently(take).map_error(sentence_for);
 }
 
-Result<> hold_images(const Proxy& self, const std::vector<std::string>& images,
-                     const std::function<void(std::vector<LeaseRequest>&)>& amend) {
+Result<> hold_for_rewrite(const Proxy& self, const std::vector<std::string>& images,
+                          const std::function<void(std::vector<LeaseRequest>&)>& amend) {
   const Libvirtd libvirtd;
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return {};
@@ -130,7 +134,7 @@ Result<> hold_images(const Proxy& self, const std::vector<std::string>& images,
       .and_then([&](const GuestStatus& writer) { return leases_of(writer, settings); })
       .and_then([&](std::vector<LeaseRequest> leases) {
         if (amend) amend(leases);
-        return hold_as(self, leases);
+        return hold_here(self, leases);
       })
       .and_then([&] {
         Result<> unused;
@@ -142,8 +146,6 @@ Result<> hold_images(const Proxy& self, const std::vector<std::string>& images,
       })
       .map([&] { std::ranges::for_each(images, drop_page_cache); });
 }
-
-}  // namespace
 
 // An image's other sharers have one of its marks.
 Result<> check_unwritten(std::vector<LeaseRequest> leases) {
@@ -162,23 +164,10 @@ Result<> check_unwritten(std::vector<LeaseRequest> leases) {
   return unwritten;
 }
 
-Result<> hold_here(const std::vector<LeaseRequest>& leases) {
-  return hold_as(Proxy(getpid()), leases);
-}
-
 Result<> check_has_identity(const std::string& image, const Settings& settings) {
   if (!settings.requires_leases || !lacks_identity(image, settings))
     return settings.check_name_of(image);
   return failure("{}: {}", in_quotes(image), kHasNoIdentity);
-}
-
-Result<> hold_for_rewrite(const std::vector<std::string>& images,
-                          const std::function<void(std::vector<LeaseRequest>&)>& amend) {
-  return hold_images(Proxy(getpid()), images, amend);
-}
-
-Result<> hold_for_command(const std::vector<std::string>& images) {
-  return hold_images(self_for_a_command(), images, {});
 }
 
 Result<> check_not_in_use(const std::vector<std::string>& paths) {
@@ -215,7 +204,7 @@ Result<> hold_for_new_part(const std::vector<std::string>& devices) {
       whole.name = mark_of_parts(whole.name);
       if (is_mark(whole.name)) leases.push_back(std::move(whole));
     }
-    return hold_as(self_for_a_command(), leases);
+    return hold_here(working_on(), leases);
   });
 }
 

@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "libvirt/libvirtd.h"
-#include "tenure/types.h"
+#include "tenure/proxy.h"
 
 namespace tenure::libvirt {
 
@@ -16,15 +16,17 @@ namespace tenure::libvirt {
 // lets disks go with no lease.
 Result<> check_has_identity(const std::string& image, const Settings& settings);
 
-// This process takes them, with the patience of a start.
-Result<> hold_here(const std::vector<LeaseRequest>& leases);
+// This process, at work on the guest with that UUID, or on none. Between the two QEMUs of a revert
+// its guest's leases look unused, and only the revert's own work gets them.
+Proxy working_on(const std::string& guest = "");
+
+// It takes them, with the patience of a start.
+Result<> hold_here(const Proxy& self, const std::vector<LeaseRequest>& leases);
 
 // It takes the images' leases, and the <lease>s of each guest that this host knows to write one. It
 // makes that check first. `amend` may change the list.
-Result<> hold_for_rewrite(const std::vector<std::string>& images,
+Result<> hold_for_rewrite(const Proxy& self, const std::vector<std::string>& images,
                           const std::function<void(std::vector<LeaseRequest>&)>& amend = {});
-// The same for a command on a volume or a pool. It gets nothing that is kept for a guest's revert.
-Result<> hold_for_command(const std::vector<std::string>& images);
 
 // Fails if one of those leases is held, but for the shares of an image's readers.
 Result<> check_unwritten(std::vector<LeaseRequest> leases);

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -363,3 +364,75 @@ def test_a_dump_keeps_no_guest_from_coming_back(defined_site):
         turns(site.boot)  # An offer would open meanwhile.
         kill(site, alpha)
     site.boot.await_writes(await_comeback(site))
+
+
+def libvirt_release():
+    return tuple(map(int, subprocess.check_output(["virsh", "--version"]).split(b".")))
+
+
+@with_automatic_leases
+@pytest.mark.parametrize("way", ["autostart", "once", "restore", "managed save", "service"])
+def test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left(defined_site, way):
+    if way in ("once", "restore") and libvirt_release() < (11, 2):
+        pytest.skip("this libvirt has no such start")
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    if way == "restore":
+        with open(alpha.file("/etc/libvirt/qemu.conf"), "a") as settings:
+            settings.write('auto_shutdown_poweroff = "all"\nauto_shutdown_restore = 1\n')
+        alpha.crash_libvirtd()
+        alpha.file("/run/no-libvirtd").touch()
+        alpha.shell("virt-admin daemon-shutdown --preserve || true")  # It ends with no answer.
+        wait_until(lambda: not alpha.has_qemu("vm"), "libvirtd to stop the guest")
+    else:
+        alpha.virsh("managedsave" if way == "managed save" else "destroy", "vm")
+    if way in ("autostart", "once", "managed save"):
+        alpha.virsh("autostart", "vm", *["--once"] * (way == "once"))
+    start(site, beta)
+    beta.virsh("blockcopy", "vm", "vda", site.data.path, "--raw", "--reuse-external",
+               "--transient-job", "--pivot")
+    await_definition(beta, "ready")
+    site.lab.do("kill_host", hosts=[0, 1, 2])
+    alpha.file("/run/libvirt/qemu/autostarted").unlink()
+    site.lab.do("start_host", hosts=[0])
+    alpha.boot()
+    wait_until(lambda: alpha.file("/run/libvirt/qemu/vm.pid").exists() or way == "service"
+               and alpha.attempt("list").returncode == 0, "libvirtd")
+    if way == "service":
+        uuid = own_lease("vm").split("/")[1]
+        alpha.file("/var/lib/libvirt/libvirt-guests").write_text(f"default {uuid}\n")
+        assert "was not its disk then" in alpha.attempt("start", "vm").stderr
+    else:
+        wait_until(lambda: "Failed to autostart VM 'vm'" in alpha.log(), "the refusal", 150)
+    assert lost(alpha)[own_lease("vm")]["definition"] == "ready"
+    assert turns(site.boot) == ["alpha", "beta"]
+
+
+# A QEMU on a processor that lacks AVX2.
+OLDER_QEMU = """for word; do
+  [[ $last == -cpu ]] && word=${word/,avx2=on/},avx2=off
+  words+=("$word") last=$word
+done
+set -- "${words[@]}" -global max-x86_64-cpu.avx2=off
+"""
+
+
+@pytest.mark.parametrize("migrates", [False, True], ids=["booted", "migrated"])
+def test_a_host_model_guest_comes_back_on_an_older_processor(site, migrates):
+    alpha, beta, gamma = site.hosts
+    for host in site.hosts:
+        emulator = host.file("/run/qemu-system-x86_64")
+        emulator.write_text(f'#!/bin/bash\n{OLDER_QEMU * (host is gamma)}'
+                            'exec qemu-system-x86_64 "$@"\n')
+        emulator.chmod(0o755)
+    first = beta if migrates else alpha
+    start(site, first, guest("vm", "<emulator>/run/qemu-system-x86_64</emulator>", disk(site.boot),
+                             lease("vm"), extra="<cpu mode='host-model'/>"))
+    wait_until(lambda: "host-model" in first.virsh("dumpxml", "--migratable", "vm"), "its tag")
+    if migrates:
+        beta.virsh(*migration(alpha))
+    await_definition(alpha, "ready")
+    gamma.start_ha()
+    site.lab.do("kill_host", hosts=[alpha.number])
+    site.boot.await_writes(gamma)

@@ -1,6 +1,8 @@
 """Pauses and migrations."""
 
+import fcntl
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -55,15 +57,25 @@ def test_a_paused_guest_keeps_its_lease_and_resumes(site):
     assert site.boot.writers() == ["alpha"]
 
 
-def test_a_guest_that_qemu_resumes_by_itself_is_still_guarded(site):
-    """QEMU does so when a migration breaks after the guest has stopped. libvirt takes no lease."""
+@pytest.mark.parametrize("is_watched", [False, True], ids=["on its offer", "taken back"])
+def test_a_guest_that_qemu_resumes_by_itself_is_still_guarded(site, is_watched):
+    """QEMU does so when a migration breaks after the guest has stopped. libvirt takes no lease.
+    The hook's watcher soon takes the offer back, unless its lock is taken."""
     alpha, beta, gamma = site.hosts
+    lock = alpha.file("/run/libvirt/tenure/power-offs")
+    lock.mkdir(parents=True, exist_ok=True)
+    if not is_watched:
+        fcntl.flock(os.open(lock, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     start(site, alpha)
     alpha.virsh("suspend", "vm")
+    wait_until(lambda: alpha.lease("guests/vm")["offered"], "the offer")
     alpha.virsh("qemu-monitor-command", "vm", "cont")
     with always_starting(site, gamma):
         site.boot.await_writes(alpha)
-        wait_until(lambda: alpha.lease("guests/vm")["offered"], "the offer")
+        if is_watched:
+            wait_until(lambda: not alpha.lease("guests/vm")["offered"], "the take-back")
+        else:
+            assert alpha.lease("guests/vm")["offered"]
         alpha.virsh(*migration(beta))
         site.boot.await_writes(beta)
     assert site.boot.writers() == ["alpha", "beta"]

@@ -11,6 +11,7 @@
 #include "client/shared_connection.h"
 #include "libvirt/arrays.h"
 #include "libvirt/comeback/metadata.h"
+#include "libvirt/comeback/processors.h"
 #include "libvirt/comeback/xml.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
@@ -130,6 +131,7 @@ class Publisher {
       // The definition must not wait for this.
       while (outcome && is_still_tagged_ && !remove_tag_of_rescue())
         std::this_thread::sleep_for(kRetryLibvirtdAfter);
+      if (outcome) tag_processor();
       if (outcome) return *outcome;
       std::this_thread::sleep_for(rest);
     }
@@ -176,7 +178,11 @@ class Publisher {
     Result<std::string> xml =
         output_of({virsh_, "--connect", "qemu:///system", "dumpxml", "--migratable",
                    "--security-info", "--domain", guest->uuid});
-    if (xml) return publish(*guest, std::move(*xml));
+    if (xml) {
+      Rebootable rebootable = with_processor_as_asked(libvirtd_, *guest, std::move(*xml));
+      processor_tag_ = std::move(rebootable.tag);
+      return publish(*guest, std::move(rebootable.definition));
+    }
     if (access(virsh_.c_str(), X_OK) != 0) return failure("{}", xml.error());
     // Nothing else would publish it once a libvirtd that hangs has recovered.
     if (++failures_ == 3) report(name_, kCannotComeBack, xml.error());
@@ -213,6 +219,15 @@ class Publisher {
                       "--uri", std::string(kRescueNamespace), "--domain", guest->uuid});
   }
 
+  // If this fails, the next publication tries again.
+  void tag_processor() const {
+    const std::optional<GuestStatus> guest = libvirtd_.status(name_);
+    if (processor_tag_.empty() || !guest || is_superseded(*guest)) return;
+    std::ignore = output_of({virsh_, "--connect", "qemu:///system", "metadata", "--live", "--uri",
+                             std::string(kProcessorNamespace), "--key", "tenure-cpu", "--set",
+                             processor_tag_, "--domain", guest->uuid});
+  }
+
   bool unmark(const GuestStatus& guest) {
     changes_.hold_back();
     return is_superseded(guest) || undefine(guest_lease(guest), changes_.rescue()).has_value();
@@ -239,6 +254,7 @@ class Publisher {
   uint64_t last_change_ = 0;
   std::set<std::string>
       targets_;  // From before libvirtd is asked, so they lack none of its answer.
+  std::string processor_tag_;
   int failures_ = 0;
   bool is_unmarked_ = false;
   bool is_still_tagged_ = false;
@@ -340,8 +356,8 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
   return failure("the <rescue> in its metadata has ended, so this definition may be stale");
 }
 
-Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest) {
-  const bool is_unattended = libvirtd.has_autostart(guest.name);
+Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest,
+                                   bool is_unattended) {
   if (guest.rescue != 0 || guest.is_arriving() || (guest.disks.empty() && !is_unattended))
     return {};
   await_daemon(Proxy(guest.pid));

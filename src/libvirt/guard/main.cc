@@ -20,6 +20,7 @@
 #include "libvirt/guard/writes.h"
 #include "libvirt/libvirtd.h"
 #include "libvirt/outputs.h"
+#include "libvirt/patience.h"
 #include "libvirt/programs.h"
 #include "libvirt/releases.h"
 #include "libvirt/rewrites.h"
@@ -45,9 +46,11 @@ std::string image_of_volume(const std::string& path) {
 
 Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
   const auto& [kind, subject, text, call, guest] = request;
-  if (kind == kOpen || kind == kChange) return hold_for_write(request, libvirtd);
+  if (kind == kOpen || kind == kChange)
+    return with_reverts_patience(guest, [&] { return hold_for_write(request, libvirtd); });
   if (Result<> tested = check_release(libvirtd); !tested) return tested;
-  if (kind == "volume") return hold_for_command({image_of_volume(subject)});
+  if (kind == kMount) return {};
+  if (kind == "volume") return hold_for_rewrite(working_on(), {image_of_volume(subject)});
   if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text);
   if (kind == "pool") return hold_for_pool(subject, text);
   return failure("there is no permit of kind {}", in_quotes(kind));

@@ -36,7 +36,8 @@ Result<> hold_for_pool(std::string_view change, const std::string& xml) {
   }
   // libvirt refuses any other number.
   if (mounts) return pool.devices.size() == 1 ? hold_for_mount(pool) : Result<>();
-  return change == "add" ? hold_for_new_part(pool.devices) : hold_for_command(pool.devices);
+  return change == "add" ? hold_for_new_part(pool.devices)
+                         : hold_for_rewrite(working_on(), pool.devices);
 }
 
 // libvirtd is starting, and must not wait for a lease.
@@ -59,7 +60,7 @@ Result<> hold_for_deletion(const std::string& image, const std::string& xml) {
   std::vector<std::string> images{image};
   if (pool.kind == "disk" && pool.format != "gpt" && !is_primary)
     images.insert(images.end(), pool.devices.begin(), pool.devices.end());
-  return hold_for_command(images);
+  return hold_for_rewrite(working_on(), images);
 }
 
 }  // namespace tenure::libvirt

@@ -95,13 +95,18 @@ Result<> reserve(const GuestStatus& guest, const std::vector<Holding>& holdings,
   std::erase_if(written,
                 [&](const LeaseRequest& lease) { return find(holdings, lease) != nullptr; });
   for (LeaseRequest& lease : written) lease.image_disks = ImageDisks::none();
-  const Proxy self = Proxy(getpid()).for_guest(guest.uuid.empty() ? "" : guest_lease(guest));
+  const Proxy self = guest.uuid.empty() ? Proxy(getpid()) : working_on(guest.uuid);
   return self.reserve(names)
       .and_then([&] {
         return patiently([&] { return name_image(self.hold(written, kWaitForStart), written); });
       })
       .and_then([&] { return self.release(names); })
       .map_error(sentence_for);
+}
+
+void see_through(const GuestStatus& guest) {
+  const FileDescriptor note = note_revert_is_on(guest.uuid);
+  let_it_run();
 }
 
 // libvirt ends the guest first, and cannot undo that.
@@ -120,7 +125,7 @@ Result<> revert_running(const Libvirtd& libvirtd, const GuestStatus& now, const 
           })
           .and_then(list)
           .and_then([&](const auto& holdings) { return reserve(now, holdings, written); });
-  return ready.map([] { let_it_run(); });
+  return ready.map([&] { see_through(now); });
 }
 
 // A snapshot's definition, with the guest's present name.
@@ -133,9 +138,9 @@ GuestStatus guest_in(const std::string& snapshot, const std::string& name,
 
 // qemu-img changes the images one by one, and libvirt goes on past one that is refused.
 Result<> change_shut_off(const GuestStatus& then, const Leases& written) {
-  return check_runs_nowhere(then.name).and_then([&] { return reserve(then, {}, written); }).map([] {
-    let_it_run();
-  });
+  return check_runs_nowhere(then.name)
+      .and_then([&] { return reserve(then, {}, written); })
+      .map([&] { see_through(then); });
 }
 
 }  // namespace

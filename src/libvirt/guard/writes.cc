@@ -83,7 +83,8 @@ Result<> hold_beside(const GuestStatus& guest, const std::string& path, std::str
   const Use use = use_of(guest, path);
   // A device's share may be that of a whole, in which the guest still has a part.
   if (use == Use::kNone && kind == kChange && !can_have_parts(path)) release_shares(guest, path);
-  if (use == Use::kNone) return hold_for_rewrite({path}, std::bind_front(drop_those_of, guest));
+  if (use == Use::kNone)
+    return hold_for_rewrite(working_on(guest.uuid), {path}, std::bind_front(drop_those_of, guest));
   // libvirt removes a backup's scratch file before QEMU has closed it.
   if (use == Use::kWrites && !is_a_disk_of(guest, path)) return {};
   return failure("the guest is using {}", in_quotes(path));
@@ -103,17 +104,19 @@ Result<> hold_for_file(const std::string& path, const PermitRequest& request, pi
   if (is_local && !is_local_image(path, libvirtd)) return {};
   if (Result<> tested = check_release(libvirtd_pid); !tested) return tested;
 
+  const Proxy self = working_on(request.guest);
   // The emulator replaces these files as it goes, so they keep no identity.
   if (const std::string uuid = guest_of_tpm_state(path); !uuid.empty())
-    return hold_here({lease_of_guest(uuid)});
+    return hold_here(self, {lease_of_guest(uuid)});
   if (!unseen && !has_data(path) && lacks_identity(path, settings)) return {};
 
   const std::optional<GuestStatus> own = running_guest(request.guest, libvirtd);
   if (own) return hold_beside(*own, path, request.kind);
   // A guest that runs elsewhere may use files that have no lease, such as a TPM's in any folder.
   const bool needs_guest = !is_local && !request.guest.empty() && request.kind == kChange;
-  return hold_for_rewrite({path}).and_then(
-      [&] { return needs_guest ? hold_here({lease_of_guest(request.guest)}) : Result<>(); });
+  return hold_for_rewrite(self, {path}).and_then([&] {
+    return needs_guest ? hold_here(self, {lease_of_guest(request.guest)}) : Result<>();
+  });
 }
 
 }  // namespace

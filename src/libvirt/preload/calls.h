@@ -5,9 +5,14 @@
 // libvirt tells no lock driver and no hook when it overwrites an image, and says too little of one
 // that a guest gains. So the functions of this library stand in front of the C library's, in
 // writes.cc, and of some of libvirt's, and have the leases taken first.
+//
+// libvirt's public functions never change, but its private ones do, and a wrong guess at their
+// arguments would crash libvirtd. So each of ours that stands for a private one either is
+// ONLY_WHERE_TESTED, or passes on ANY_ARGUMENTS unread.
 
 #include <dlfcn.h>
 
+#include <cstdint>
 #include <cstdlib>
 #include <memory>
 #include <type_traits>
@@ -15,8 +20,21 @@
 #include "libvirt/preload/guard.h"
 #include "libvirt/preload/permit.h"
 
+// libvirt gives its private functions the version of its release. So under any other than these,
+// the dynamic linker passes this one by. The releases are those of libvirt/releases.cc.
+#define ONLY_WHERE_TESTED(function)       \
+  asm(".symver " #function ", " #function \
+      "@LIBVIRT_PRIVATE_9.0.0\n"          \
+      ".symver " #function ", " #function "@@@LIBVIRT_PRIVATE_11.3.0\n")
+
+// More than any such function has ever taken, and each as wide as a pointer. It does no harm to
+// read and pass on those that the caller did not give.
+#define ANY_ARGUMENTS Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j
+#define THE_SAME_ARGUMENTS a, b, c, d, e, f, g, h, i, j
+
 namespace tenure::libvirt {
 
+using Word = uintptr_t;
 using Text = std::unique_ptr<char, decltype(&std::free)>;
 
 inline constexpr const char* kRefusal = "Failed to acquire lock: Tenure: ";

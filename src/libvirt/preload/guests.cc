@@ -179,12 +179,14 @@ int virDomainUndefineFlags(void* domain, unsigned flags) {
 }
 
 // These are private to libvirt: the first calls at a migration's source without and with --p2p.
+ONLY_WHERE_TESTED(virDomainMigrateBegin3Params);
 char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, char** reply,
                                    int* reply_size, unsigned flags) {
   if (!may_leave(domain, flags)) return nullptr;
   return call<char*>(__func__, domain, parameters, count, reply, reply_size, flags);
 }
 
+ONLY_WHERE_TESTED(virDomainMigratePerform3Params);
 int virDomainMigratePerform3Params(void* domain, const char* peer, void* parameters, int count,
                                    const char* cookie, int size, char** reply, int* reply_size,
                                    unsigned flags) {
@@ -193,12 +195,14 @@ int virDomainMigratePerform3Params(void* domain, const char* peer, void* paramet
 }
 
 // Clients that pass no parameters call these in their place.
+ONLY_WHERE_TESTED(virDomainMigrateBegin3);
 char* virDomainMigrateBegin3(void* domain, const char* xml, char** reply, int* reply_size,
                              unsigned long flags, const char* name, unsigned long speed) {
   if (!may_leave(domain, flags)) return nullptr;
   return call<char*>(__func__, domain, xml, reply, reply_size, flags, name, speed);
 }
 
+ONLY_WHERE_TESTED(virDomainMigratePerform3);
 int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, int size,
                              char** reply, int* reply_size, const char* peer, const char* uri,
                              unsigned long flags, const char* name, unsigned long speed) {
@@ -207,6 +211,7 @@ int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, 
 }
 
 // This is private too: the first call at a migration's destination that names the disks to copy.
+ONLY_WHERE_TESTED(virDomainMigratePrepare3Params);
 int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters, int count,
                                    const char* cookie, int size, char** reply, int* reply_size,
                                    char** uri, unsigned flags) {
@@ -226,6 +231,7 @@ int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters,
 }
 
 // Older clients call these in its place.
+ONLY_WHERE_TESTED(virDomainMigratePrepare3);
 int virDomainMigratePrepare3(void* connection, const char* cookie, int size, char** reply,
                              int* reply_size, const char* wanted, char** uri, unsigned long flags,
                              const char* name, unsigned long speed, const char* xml) {
@@ -234,6 +240,7 @@ int virDomainMigratePrepare3(void* connection, const char* cookie, int size, cha
               speed, xml);
 }
 
+ONLY_WHERE_TESTED(virDomainMigratePrepare2);
 int virDomainMigratePrepare2(void* connection, char** reply, int* reply_size, const char* wanted,
                              char** uri, unsigned long flags, const char* name, unsigned long speed,
                              const char* xml) {

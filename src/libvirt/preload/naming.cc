@@ -41,14 +41,17 @@ using namespace tenure::libvirt;
 // NOLINTBEGIN(readability-identifier-naming): they are libvirt's.
 extern "C" {
 
+ONLY_WHERE_TESTED(virDomainLockImageAttach);
 int virDomainLockImageAttach(void* plugin, const char* uri, void* domain, void* image) {
   return naming_images(__func__, plugin, uri, domain, image);
 }
 
+ONLY_WHERE_TESTED(virDomainLockImageDetach);
 int virDomainLockImageDetach(void* plugin, void* domain, void* image) {
   return naming_images(__func__, plugin, domain, image);
 }
 
+ONLY_WHERE_TESTED(virLockManagerAddResource);
 int virLockManagerAddResource(void* lock, unsigned type, const char* name, size_t count,
                               Parameter* parameters, unsigned flags) {
   const int result = call(__func__, lock, type, name, count, parameters, flags);

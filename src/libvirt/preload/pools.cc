@@ -67,6 +67,7 @@ using namespace tenure::libvirt;
 extern "C" {
 
 // This is private to libvirt.
+ONLY_WHERE_TESTED(virStorageBackendRegister);
 int virStorageBackendRegister(Backend* backend) {
   if (backend->type == kFileSystemPool && backend->start_pool != mount_pool) {
     libvirts_mount = std::exchange(backend->start_pool, mount_pool);

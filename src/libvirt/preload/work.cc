@@ -30,6 +30,8 @@ constexpr int kMigrationIn = 2;
 constexpr std::array kManagersOfParts{"dmsetup"sv, "lvm"sv, "mount"sv,
                                       "parted"sv,  "zfs"sv, "zpool"sv};
 
+thread_local bool serves_clients = false;
+
 std::string uuid_of(void* guest) {
   std::array<char, 37> text{};
   const auto* const definition = call<Definition*>("virDomainObjGetOneDef", guest, 0U);
@@ -61,18 +63,19 @@ std::string tpm_state_in(char* const* words) {
 // AppArmor and SELinux drop LD_PRELOAD as a program leaves libvirtd's confinement. So env leaves
 // it, and then sets the variable.
 int run(const char* program, char* const* words, char* const* environment) {
-  if (!is_libvirtd() || !needs_permits() || !gets_this_library(program))
-    return call("execve", program, words, environment);
+  if (!is_libvirtd() || !needs_permits()) return call("execve", program, words, environment);
   // swtpm_setup waits for ever if the swtpm that it starts is refused the state. So it gets the
   // lease first, and keeps it.
   std::optional<Permit> permit;
   if (const std::string state = tpm_state_in(words); !state.empty())
     permit.emplace(kChange, state).pass_on();
+  if (std::filesystem::path(program).filename() == "mount") permit.emplace(kMount, program);
   if (permit && !permit->refusal().empty()) {
     work().refusal = kRefusal + permit->refusal();
     errno = EBUSY;
     return -1;
   }
+  if (!gets_this_library(program)) return call("execve", program, words, environment);
   const std::string preload = "LD_PRELOAD=" + this_library();
   const std::string permits = permits_variable();
   std::vector<const char*> all{"/usr/bin/env", preload.c_str(), permits.c_str(), program};
@@ -95,23 +98,29 @@ int execve(const char* program, char* const* words, char* const* environment) no
 
 int execv(const char* program, char* const* words) noexcept { return run(program, words, environ); }
 
-int virStateInitialize(bool privileged, bool mandatory, const char* root, bool monolithic,
-                       void* inhibit, void* data) {
+Word virStateInitialize(ANY_ARGUMENTS) {
   start_permits();
-  return call(__func__, privileged, mandatory, root, monolithic, inhibit, data);
+  return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
 
 // Each request of a client begins so.
-void virThreadJobSet(const char* request) {
+Word virThreadJobSet(ANY_ARGUMENTS) {
   begin_work();
-  call<void>(__func__, request);
+  serves_clients = true;
+  return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
 
+// For the lock driver, in the child that is to become QEMU. That is a copy of the thread that
+// starts the guest.
+bool tenure_serves_a_client() { return serves_clients; }
+
+ONLY_WHERE_TESTED(virDomainObjBeginJob);
 int virDomainObjBeginJob(void* guest, int job) {
   begin_work(uuid_of(guest));
   return call(__func__, guest, job);
 }
 
+ONLY_WHERE_TESTED(virDomainObjBeginAsyncJob);
 int virDomainObjBeginAsyncJob(void* guest, int job, int operation, unsigned long flags) {
   begin_work(uuid_of(guest), job == kMigrationIn);
   return call(__func__, guest, job, operation, flags);

@@ -122,9 +122,9 @@ int rename_at(int from_folder, const char* from, int to_folder, const char* to, 
   });
 }
 
-int harmlessly(const char* function, auto... arguments) {
+Word harmlessly(const char* function, auto... arguments) {
   const bool before = std::exchange(harms_nothing, true);
-  const int result = call(function, arguments...);
+  const Word result = call<Word>(function, arguments...);
   harms_nothing = before;
   return result;
 }
@@ -233,6 +233,7 @@ const char* g_strerror(int error) {
 
 // Where a server squashes root, a child opens the file and sends the descriptor back. Nothing shows
 // who has one that is on its way, so this permit covers that time.
+ONLY_WHERE_TESTED(virFileOpenAs);
 int virFileOpenAs(const char* path, int flags, mode_t mode, uid_t user, gid_t group, unsigned how) {
   const bool may_harm = writes(flags) && ((flags & O_CREAT) == 0 || access(path, F_OK) == 0);
   int result = -EBUSY;
@@ -243,6 +244,7 @@ int virFileOpenAs(const char* path, int flags, mode_t mode, uid_t user, gid_t gr
 
 // After a refused start, libvirtd tries to remove the TPM's state. That refusal must not take the
 // place of the start's.
+ONLY_WHERE_TESTED(virFileDeleteTree);
 int virFileDeleteTree(const char* folder) {
   void* earlier = nullptr;
   call<void>("virErrorPreserveLast", &earlier);
@@ -252,20 +254,18 @@ int virFileDeleteTree(const char* folder) {
 }
 
 // It opens each of a guest's images for writing, but only to lock it while it changes its owner.
-int virSecurityManagerTransactionCommit(void* manager, pid_t qemu, bool locks, bool locks_shared) {
-  return harmlessly(__func__, manager, qemu, locks, locks_shared);
+Word virSecurityManagerTransactionCommit(ANY_ARGUMENTS) {
+  return harmlessly(__func__, THE_SAME_ARGUMENTS);
 }
 
 // So does this, as it moves or drops its note of an image's first owner, as at each guest's end.
-// libvirt 9 passes one argument less.
-int virSecurityManagerMoveImageMetadata(void* manager, void* second, void* third, void* fourth,
-                                        void* fifth) {
-  return harmlessly(__func__, manager, second, third, fourth, fifth);
+Word virSecurityManagerMoveImageMetadata(ANY_ARGUMENTS) {
+  return harmlessly(__func__, THE_SAME_ARGUMENTS);
 }
 
 // It adds and removes the nodes in a guest's own /dev.
-int virProcessRunInMountNamespace(pid_t qemu, void* function, void* data) {
-  return harmlessly(__func__, qemu, function, data);
+Word virProcessRunInMountNamespace(ANY_ARGUMENTS) {
+  return harmlessly(__func__, THE_SAME_ARGUMENTS);
 }
 }
 // NOLINTEND(cert-dcl50-cpp,readability-identifier-naming)
