@@ -52,6 +52,8 @@ struct LostLease {
   // Those among them that went with the whole cluster. A rescuer may raise it for the last.
   uint32_t power_cuts = 0;
   uint32_t pid = 0;  // Of its holder. Only guests_here() gives it.
+  // For an image's lease or a libvirt guest's, what `tenure lost` shows of its path and its guest.
+  std::string label;
 
   bool operator==(const LostLease&) const = default;
 };

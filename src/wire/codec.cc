@@ -114,7 +114,7 @@ auto fields(OneOf<GuestFacts> auto& v) {
 auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
 auto fields(OneOf<LostLease> auto& v) {
   return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
-                  v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid);
+                  v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid, v.label);
 }
 auto fields(OneOf<LostQuery> auto& v) {
   return std::tie(v.estates, v.names, v.only_defined, v.unchecked);

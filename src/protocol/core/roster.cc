@@ -504,6 +504,9 @@ HostStatus Roster::status_of(HostId id, Time now) const {
   using State = HostStatus::State;
   const Record& host = record(id);
   const State state = host.left ? State::kLeft : in_use(id) ? State::kLive : State::kDead;
+  const bool has_renewed = pulse(id).stamp.epoch == host.stamp.epoch;
+  const Generation renewed_at = has_renewed ? pulse(id).clock : host.renewed;
+  const Generation age = has_renewed ? pulse(id).age.count() : 0;
   return {id,
           host.stamp.epoch,
           host.host_name,
@@ -514,7 +517,9 @@ HostStatus Roster::status_of(HostId id, Time now) const {
           span(id),
           pulse(id).release,
           pulse(id).leases,
-          pulse(id).slow};
+          pulse(id).slow,
+          renewed_at - std::min(renewed_at, age),
+          renewed_at};
 }
 
 std::vector<HostStatus> Roster::hosts() const {

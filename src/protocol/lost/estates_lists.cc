@@ -28,7 +28,8 @@ std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Readi
                   .defined = item.defined,
                   .guest = item.defined == Defined::kNone ? GuestFacts() : item.guest,
                   .hosts_lost = item.hosts_lost + 1U,
-                  .power_cuts = item.power_cuts};
+                  .power_cuts = item.power_cuts,
+                  .label = item.label};
   const std::optional<Trial> trial =
       slots != nullptr ? last_trial(*slots, disks_.layout().will(id), item) : std::nullopt;
   if (!trial || trial->id == 0 || trial->id > roster_.size()) return lease;

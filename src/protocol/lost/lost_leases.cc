@@ -1,5 +1,7 @@
 #include "protocol/lost/lost_leases.h"
 
+#include "protocol/lost/lifetimes.h"
+
 namespace tenure::wills {
 namespace {
 
@@ -25,10 +27,23 @@ tl::unexpected<AcquireResult> refusal(AcquireResult::Outcome outcome, std::strin
   return tl::make_unexpected(AcquireResult{.outcome = outcome, .reason = std::move(reason)});
 }
 
+// From the pulses that this host has seen anyway. After a power cut, a read of them all by every
+// host would cost the disks more than the guests do.
+Lifetimes lifetimes_in(const Roster& roster, HostId self) {
+  Lifetimes lifetimes;
+  for (const HostStatus& host : roster.hosts()) {
+    const bool renews = host.id == self || (host.state == HostStatus::State::kLive &&
+                                            host.silence < host.span.fence / 2);
+    lifetimes.add(host.id, renews, host.joined_at, host.renewed_at);
+  }
+  return lifetimes;
+}
+
 }  // namespace
 
 LostLeases::LostLeases(Disks& disks, Roster& roster, Membership& member, FindTaken find_taken)
     : disks_(disks),
+      roster_(roster),
       member_(member),
       find_taken_(std::move(find_taken)),
       reader_(disks, roster),
@@ -197,6 +212,8 @@ Task<Answered<>> LostLeases::before_grant(const AcquireRequest& asked, Generatio
       !(co_await estates_.find(lease)).empty()) {
     std::optional<Estates::Lost> lost = co_await estates_.look_up(lease);
     if (lost && lost->item.defined != Defined::kNone) {
+      if (scheduler_.defends("a-start-judges-the-last-death"))
+        lost->lease.power_cuts = lifetimes_in(roster_, member_.id()).power_cuts_of(lost->lease);
       co_await begin_rescue(std::move(*lost), generation, Rescue::Stage::kOpen);
       co_return {};
     }
@@ -490,6 +507,8 @@ Task<> LostLeases::settle_unasked(std::string lease) {
 void LostLeases::note_grant(const AcquireRequest& asked, const Holding& holding, HostId giver) {
   if (asked.lease.starts_with(kOwnLeasePrefix)) return;
   Holding& noted = holdings_[asked.lease] = holding;
+  // Any other value may change, and would take room that definitions need.
+  if (asked.value.starts_with('\0') && asked.user == 0) noted.label = asked.value;
   migrations_.keep_listed(asked.lease, false);
   migrations_.note_giver(asked.lease, asked.starts_guest ? giver : 0);
   const bool signs = is_at(asked.lease, Rescue::Stage::kUngranted);

@@ -141,6 +141,7 @@ class LostLeases {
 
   Disks& disks_;
   Scheduler& scheduler_ = disks_.scheduler();
+  const Roster& roster_;
   Membership& member_;
   const FindTaken find_taken_;
   Pen pen_{disks_, member_};

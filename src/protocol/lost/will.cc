@@ -445,7 +445,8 @@ bool Will::take_room(const Estates::Found& lost, Room room) {
             .receipt = take_slot(kReceipt, room),
             .trial = take_slot(kTrial, room),
             .was_defined = true,
-            .guest = old.guest}};
+            .guest = old.guest,
+            .label = old.label}};
   copy.copied_tag = old.body.tag;
   const auto here = lost.estate == self_.id ? items_.find(old.receipt) : items_.end();
   if (here != items_.end() && here->second.part && here->second.body.tag == old.body.tag) {
@@ -482,7 +483,7 @@ std::shared_ptr<Will::Part> Will::make_part(const Blob& blob, std::string_view p
 // Null if there is no room.
 Will::Own* Will::admit(const std::string& lease, Room room) {
   const Waiting& holding = waiting_.at(lease);
-  Own item{{.lease = lease, .holder = self_.host_name}};
+  Own item{{.lease = lease, .holder = self_.host_name, .label = holding.label}};
   if (auto copy = holding.is_deferred ? aside_.extract(lease) : decltype(aside_)::node_type()) {
     item = std::move(copy.mapped());
   } else {

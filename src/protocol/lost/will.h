@@ -22,6 +22,7 @@ struct Holding {
   uint32_t user = 0;         // These two are as in AcquireRequest.
   bool is_alias = false;
   Generation reserved_as = 0;  // Its first, if it has another: see AcquireRequest::comes_last.
+  std::string label;           // As in Item.
 };
 using Holdings = std::map<std::string, Holding>;
 

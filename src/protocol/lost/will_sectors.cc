@@ -25,7 +25,10 @@ using PackedDefinition =
 using PackedItem =
     std::tuple<std::string, Generation, std::string, uint8_t, uint8_t, bool, bool, uint8_t, uint8_t,
                Slot, std::optional<PackedDefinition>, std::optional<Slot>>;
-using PackedIndex = std::tuple<Slot, std::vector<PackedItem>>;
+// Each is of the item at that place. Release 0.4.1 passes over them, and writes none.
+using PackedLabels = std::vector<std::pair<uint16_t, std::string>>;
+using PackedIndex = std::tuple<Slot, std::vector<PackedItem>, PackedLabels>;
+constexpr size_t kLabelOverhead = 7;
 constexpr size_t kItemOverhead = 28;
 constexpr size_t kDefinitionOverhead = 47;
 
@@ -106,6 +109,7 @@ std::optional<FieldReader> fields_about(const Item& item, Kind kind, SectorView 
 
 size_t Item::bytes() const {
   return kItemOverhead + lease.size() + holder.size() +
+         (label.empty() ? 0 : kLabelOverhead + label.size()) +
          (was_defined ? kDefinitionOverhead + guest.name.size() + guest.kind.size() : 0);
 }
 
@@ -164,9 +168,13 @@ std::string decode_blob(const Blob& blob, const Bytes& sectors) {
 std::string encode_index(const Index& index) {
   std::vector<PackedItem> items;
   items.reserve(index.items.size());
-  for (const Item& item : index.items) items.push_back(pack(item));
+  PackedLabels labels;
+  for (const Item& item : index.items) {
+    if (!item.label.empty()) labels.emplace_back(items.size(), item.label);
+    items.push_back(pack(item));
+  }
   msgpack::sbuffer bytes;
-  msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items)));
+  msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels)));
   return compress({bytes.data(), bytes.size()});
 }
 
@@ -175,9 +183,10 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   if (!bytes) return std::nullopt;
   Index index;
   std::vector<PackedItem> items;
+  PackedLabels labels;
   try {
     const msgpack::unpack_limit limit(Layout::kMostWillSectors, 0, kMaxLeaseNameBytes, 0, 0, 6);
-    std::tie(index.inherited_slots, items) =
+    std::tie(index.inherited_slots, items, labels) =
         msgpack::unpack(bytes->data(), bytes->size(), nullptr, nullptr, limit)->as<PackedIndex>();
   } catch (const std::exception&) {
     return std::nullopt;
@@ -189,6 +198,10 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
     item.sure = item.sure || head.confirmed;
     const bool has_left = head.listed.leases == 0 || std::ranges::count(head.dropped, place) > 0;
     if (has_left && item.state == Item::State::kListed) item.state = Item::State::kResting;
+  }
+  for (auto& [place, label] : labels) {
+    if (place >= index.items.size()) return std::nullopt;
+    index.items[place].label = std::move(label);
   }
   return index;
 }

@@ -50,6 +50,7 @@ struct Item {
   GuestFacts guest;
   Blob body;
   uint8_t power_cuts = 0;  // Among `hosts_lost`.
+  std::string label;       // Its grant's value, if that says what a name that is a hash stands for.
 
   // At least what it adds to an index.
   size_t bytes() const;

@@ -71,14 +71,7 @@ std::vector<HostStatus> hosts_as_of(const Roster& roster, Time time) {
   std::erase_if(hosts, [&](const HostStatus& host) {
     return !roster.in_use(host.id) && roster.strays().may_run(host.id);
   });
-  for (HostStatus& host : hosts) {
-    host.silence = roster.silence(host.id, time);
-    const Pulse& last = roster.pulse(host.id);
-    const bool has_renewed = last.stamp.epoch == host.epoch;
-    host.renewed_at = has_renewed ? last.clock : roster.record(host.id).renewed;
-    host.joined_at =
-        host.renewed_at - std::min<Generation>(host.renewed_at, has_renewed ? last.age.count() : 0);
-  }
+  for (HostStatus& host : hosts) host.silence = roster.silence(host.id, time);
   return hosts;
 }
 

@@ -242,6 +242,29 @@ TEST(TakeBacks, OneThatIsRelistedOutlastsItsHostThoughTheDaemonDiedAtAnyStep) {
   }
 }
 
+// K611.
+TEST(Starts, OneWithNoRescuerTellsAPowerCutFromTheDeathOfItsHost) {
+  for (const bool is_a_power_cut : {false, true}) {
+    Start cluster;
+    std::vector<HostNumber> hosts{kHolder};
+    if (is_a_power_cut) hosts = {kHolder, kRival, kWitness};
+    for (int death = 0; death < 2; ++death) {
+      for (const HostNumber host : hosts) cluster.kill_host(host);
+      cluster.wait(10s);
+      for (const HostNumber host : hosts) cluster.reboot(host);
+      const Ask start{.lease = cluster.lease, .wait = 2min, .starts_guest = true};
+      ASSERT_TRUE(cluster.joins(kHolder));
+      ASSERT_THAT(cluster.await(cluster.ask(kHolder, start)), granted());
+      ASSERT_TRUE(cluster.define(kHolder, cluster.lease, "xml"));
+      cluster.wait(30s);
+    }
+    cluster.bury(kHolder);
+    const LostLease lost = cluster.list(kWitness).at(0);
+    EXPECT_EQ(lost.hosts_lost, 3);
+    EXPECT_EQ(lost.power_cuts, is_a_power_cut ? 2 : 0);
+  }
+}
+
 // K362.
 TEST(Starts, DeathsAreForgivenAfterTenMinutesThoughTheDaemonRestarts) {
   for (const auto& [runs_on, deaths] : {std::pair(2min, 2), std::pair(7min, 1)}) {
