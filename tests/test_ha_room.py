@@ -3,7 +3,6 @@
 import contextlib
 import os
 import sys
-import time
 
 import pytest
 from libvirtd_files import LostClient
@@ -75,16 +74,10 @@ def test_but_not_for_a_guest_that_used_none(cluster):
     assert not is_started(cluster, DEFAULT_POOL, start_guest)
 
 
-class Started(Exception):
-    """The bug itself, and no failure of the set-up."""
-
-
-@pytest.mark.xfail(strict=True, raises=Started, reason="R447")
 def test_even_if_its_own_host_runs_no_service(cluster):
     def start_guest(host, words, config):
         map_ordinary_memory(host, words)
-        time.sleep(12)  # The service would have looked by then.
+        eventually(lambda: is_known(host))
         await_next_will(host, config)
 
-    if is_started(cluster, DEFAULT_POOL, start_guest):
-        raise Started
+    assert not is_started(cluster, DEFAULT_POOL, start_guest)

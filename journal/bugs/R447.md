@@ -1,10 +1,9 @@
 # R447. Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_even_if_its_own_host_runs_no_service` in `tests/test_ha_room.py`
 - **Found by:** a second reader of the changed tests
-- **Known issue:** Such a guest can be started on a host whose free memory is all in huge pages. Run `tenure-ha` on every host.
 
 ## How it showed
 
@@ -18,8 +17,8 @@ Only `tenure-ha` on the guest's own host notes that it uses no huge page.
 
 ## Fix
 
-None was built. `tenure run` could note it.
+`tenure run --definition --memory` notes it too, with the same look at `/proc`: after 1 s, and then ever more rarely, down to each 10 s. The service still looks, for guests that a program has defined.
 
 ## Cost
 
-None.
+One more thread in such a `tenure run`, and one more version of the will for each guest. A guest whose host dies before it has been seen with its memory mapped may still use either kind.

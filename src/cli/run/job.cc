@@ -15,6 +15,7 @@
 #include "cli/connect.h"
 #include "cli/messages.h"
 #include "cli/run/named_devices.h"
+#include "cli/run/page_notes.h"
 #include "cli/run/started_guests.h"
 #include "cli/run/supervise.h"
 #include "client/batches.h"
@@ -183,18 +184,23 @@ void settle_once_started(const std::stop_token& ended, Client& client, const Job
     say("the rescue is not settled: " + settled.error().message);
 }
 
-Ending run_command(Client& client, const Job& job, const StartedGuests* guests) {
+Ending run_command(Client& client, const Job& job, uint64_t generation,
+                   const StartedGuests* guests) {
   const Expected<int> socket = SharedConnection::of(client).use(
       nullptr, [](Turn& turn) { return Expected<int>(turn.core().conversation.socket()); });
   const Command command{job.command,     *socket,        writes_to_images(job),
                         job.is_election, mounts_of(job), job.rescued.has_value(),
                         guests};
-  if (!job.notice && !job.rescued) return supervise(command);
+  const bool has_memory = job.definition && job.definition->guest.memory_bytes > 0;
+  if (!job.notice && !job.rescued && !has_memory) return supervise(command);
   Canceller canceller;
   std::jthread lookout;
   std::jthread settler;
+  std::jthread noter;
   const Ending ending = supervise(command, [&] {
     if (job.rescued) settler = std::jthread(settle_once_started, std::ref(client), job, &canceller);
+    if (has_memory)
+      noter = std::jthread(keep_noting_pages, std::ref(client), job, generation, &canceller);
     if (!job.notice) return;
     lookout = std::jthread([&] {
       const Expected<Loss> loss = client.await_loss(*job.notice, kWaitForever, &canceller);
@@ -330,7 +336,7 @@ int carry_out(const std::string& socket, const Job& job) {
   const StartedGuests guests(job);
   // A leader may well start guests, and its term must not wait for them.
   const bool awaits_guests = !job.is_election && writes_to_images(job);
-  Ending ending = run_command(client, job, awaits_guests ? &guests : nullptr);
+  Ending ending = run_command(client, job, generations->front(), awaits_guests ? &guests : nullptr);
   if (awaits_guests) guests.await_unnamed(ending);
   if (ending.left_running) {
     // A mount that keeps the leases must not pass for a guest that runs.
