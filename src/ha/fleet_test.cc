@@ -109,6 +109,133 @@ TEST(Fleet, ImportantGuestsGetTheLastRoom) {
     EXPECT_EQ(guest.state == Guest::kRunning, guest.lease.guest.priority >= 3) << guest.lease.name;
 }
 
+// K612.
+TEST(Fleet, AfterAPowerLossImportantGuestsOfAHostThatStaysDownGetRoomFirst) {
+  for (const size_t size : {3, 12, 60, 200}) {
+    TestFleet fleet(size);
+    for (TestFleet::Host& host : fleet.hosts) {
+      host.memory = 2 * kGiB;
+      for (int guest = 0; guest < 2; ++guest) fleet.add_guest(host.id, host.id == 1 ? 100 : 0);
+    }
+    for (const TestFleet::Host& host : fleet.hosts) fleet.kill(host.id);
+    for (HostId id = 2; id <= size; ++id) fleet.boot(id);
+    fleet.env.run_for(2min);
+    EXPECT_EQ(fleet.guests[0].state, Guest::kRunning) << size;
+    EXPECT_EQ(fleet.guests[1].state, Guest::kRunning) << size;
+    EXPECT_EQ(fleet.count(Guest::kLost), 2) << size;
+  }
+}
+
+// K612.
+TEST(Fleet, RoomIsKeptForAHostWhoseVerdictComesAMomentLater) {
+  TestFleet fleet(6);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = host.id <= 3 ? kGiB : 0;
+  fleet.add_guest(1, 0);
+  const Guest& vital = fleet.add_guest(2, 100);
+  fleet.stop_service(2);
+  fleet.host(2).is_silent = true;
+  fleet.kill(1);
+  fleet.env.run_for(1500ms);
+  fleet.kill(2);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(vital.state, Guest::kRunning);
+}
+
+// K633.
+TEST(Fleet, SmallGuestsLeaveRoomForLargeOnes) {
+  for (int names = 0; names < 20; ++names) {
+    TestFleet fleet(5);
+    fleet.prefix = fmt::format("vm{}-", names);
+    fleet.add_guests(1, 8);
+    for (int large = 0; large < 2; ++large) fleet.add_guest(1, 0, 8 * kGiB);
+    // Both large guests fit only on host 2, or one on each of two hosts.
+    fleet.host(2).memory = (names % 2 == 0 ? 16 : 8) * kGiB;
+    fleet.host(3).memory = (names % 2 == 0 ? 4 : 8) * kGiB;
+    fleet.host(4).memory = fleet.host(5).memory = 4 * kGiB;
+    fleet.kill(1);
+    EXPECT_LT(seconds_after_the_drain(fleet), 5) << names;
+  }
+}
+
+TEST(Fleet, GuestsOfManySizesStillStartPromptly) {
+  TestFleet fleet(800);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = 100 * kGiB;
+  for (int guest = 0; guest < 150; ++guest) fleet.add_guest(1, 0, kGiB << guest % 6);
+  fleet.kill(1);
+  EXPECT_LT(seconds_after_the_drain(fleet), 3);
+  EXPECT_LT(fleet.ballots, 165);
+}
+
+// K634.
+TEST(Fleet, WhatIsLeftOfAnEarlierDeathDelaysNoRestart) {
+  TestFleet fleet(3);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = 4 * kGiB;
+  fleet.add_guest(1, 0, 8 * kGiB);
+  const Guest& web = fleet.add_guest(2);
+  fleet.kill(1);
+  fleet.env.run_for(5s);
+  fleet.boot(1);
+  fleet.env.run_for(20s);
+  fleet.kill(2);
+  fleet.env.run_for(TestFleet::kDrainTime + 3s);
+  EXPECT_EQ(web.state, Guest::kRunning);
+}
+
+// K634.
+TEST(Placer, AnEstateThatIsBackAfterAFailedStartIsNoNewDeath) {
+  const Time now = TestEnv().now();
+  Placer placer({});
+  placer.set_view({.self = {1, "a"}, .others = {{2, "b"}}, .renewing = 2}, now);
+  placer.set_estates({{3, 1, 1, 7, "c"}}, now);
+  placer.set_estates({}, now + 60s);
+  placer.set_estates({{3, 1, 1, 9, "c"}}, now + 63s);
+  placer.learn({.estates = {3}, .unchecked = true}, {}, now + 63s);
+  placer.set_estates({{3, 1, 1, 9, "c"}, {4, 1, 1, 7, "d"}}, now + 65s);
+  EXPECT_TRUE(placer.must_place(now + 65s));
+}
+
+// K613.
+TEST(Fleet, TheOnlyHostThatCanStartAGuestTriesAsSoonAsItBoots) {
+  for (const HostId able : {1, 2}) {
+    for (const Duration down_for : {2min, 9min, 31min}) {
+      TestFleet fleet(5);
+      fleet.add_guest(1);
+      for (TestFleet::Host& host : fleet.hosts) host.fails_starts = host.id != able;
+      fleet.kill(1);
+      fleet.kill(2);
+      fleet.env.run_for(down_for);
+      fleet.boot(able);
+      EXPECT_LT(seconds_after_the_drain(fleet), 5) << able;
+    }
+  }
+}
+
+// K613.
+TEST(Fleet, AHostThatHasNeverFailedAtAGuestGetsItsTurnWithinOnePause) {
+  for (Duration late = 100s; late < 30min; late += 170s) {
+    TestFleet fleet(4);
+    fleet.add_guest(1);
+    for (TestFleet::Host& host : fleet.hosts) host.fails_starts = host.id != 4;
+    fleet.host(4).memory = 0;
+    fleet.kill(1);
+    fleet.env.run_for(late);
+    fleet.host(4).memory = kGiB;
+    EXPECT_LT(to_seconds(fleet.run_until_none_is_lost(1h)), 310) << late.count();
+  }
+}
+
+// K624.
+TEST(Fleet, AHostThatFailsToStartAGuestIsNotSaidToHaveLostIt) {
+  TestFleet fleet(2);
+  fleet.add_guest(1);
+  fleet.host(2).fails_starts = true;
+  fleet.kill(1);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(fleet.lines_with("was lost on host \"host-1\""), 1);
+  EXPECT_EQ(fleet.lines_with("was lost on host \"host-2\""), 0);
+  EXPECT_GT(fleet.lines_with("failed to start on host \"host-2\""), 0);
+}
+
 // K418.
 TEST(Fleet, AHostThatFillsUpAfterItsClaimsStartsNoMoreThanFit) {
   TestFleet fleet(2);

@@ -22,6 +22,11 @@ constexpr Duration kPauseAfterClaim = 1s;
 constexpr Duration kLongestPausePerPlace = 2s;
 constexpr size_t kMostSetbacks = 4;
 constexpr Duration kTimeToJoin = 10s;
+// Hosts that fail together were last heard this close, and their estates come as close.
+constexpr Duration kTogether = 10s;
+// An estate goes while its last guest is being started. If it is back this soon, that has failed,
+// and no host has died.
+constexpr Duration kHiddenFor = 30s;
 // After a power cut, a host has seen the estates by then.
 constexpr Duration kOutageSeenWithin = 2min;
 
@@ -52,23 +57,46 @@ size_t Placer::place_for(const Guest& guest) const {
          (failed == failed_starts_.end() ? 0 : std::min(failed->second, kMostSetbacks) * crew);
 }
 
+// What is left of earlier deaths says nothing about this one.
 bool Placer::is_an_outage() const {
-  return 2 * std::max(estates_.size(), view_.silent) > view_.renewing + 1;
+  const size_t wave = std::ranges::count_if(
+      estates_, [this](const auto& each) { return each.second.first_found >= wave_began_; });
+  return 2 * std::max(wave, view_.silent) > view_.renewing + 1;
 }
 
 // After an outage, turns do not count while the guests' own host may still be joining. Nor do
 // they before the hosts of a deal can win.
 Time Placer::opens_at(const Watched& watched) const {
   if (watched.line.is_dealt_to_others()) return watched.found + view_.drain;
-  return watched.found + (watched.is_of_an_outage ? kTimeToJoin : 0s);
+  return watched.first_found + (watched.is_of_an_outage ? kTimeToJoin : 0s);
+}
+
+// Every host counts from when it heard of the failure, and not from when it next looks. Otherwise
+// the host that failed would always be the first to try again. A host that is the guest's own, or
+// has only just come, may be the one that can start it, so its first try does not wait.
+Time Placer::pause_ends(const LostLease& guest) const {
+  const Watched& watched = estates_.at(guest.estate);
+  const bool is_promising =
+      watched.estate.host_name == view_.self.name || view_.joined_at > guest.generation;
+  if (is_promising && !failed_starts_.contains({guest.estate, guest.name})) return kLongAgo;
+  return watched.found + pause_after(guest.tries);
 }
 
 void Placer::draw_lines() {
   const size_t hosts = std::max(view_.renewing, view_.silent);
+  const bool is_outage = is_an_outage();
+  std::optional<Generation> unheard;  // The last death that has brought no estate so far.
+  for (const HostId id : view_.failed) {
+    if (!estates_.contains(id)) unheard = std::max(unheard, {view_.lifetimes.death_of(id)});
+  }
   for (auto& [id, watched] : estates_) {
-    watched.is_of_an_outage |= is_an_outage();
-    const bool is_back = is_guessing_ || view_.find(watched.estate.host_name) != 0;
-    watched.line = watched.is_of_an_outage && is_back && hosts > Line::kCrew
+    watched.is_of_an_outage |= is_outage && watched.first_found >= wave_began_;
+    watched.is_back = is_guessing_ || view_.find(watched.estate.host_name) != 0;
+    // A claim takes its room for good, and the next verdict may bring a guest that matters more.
+    const bool expects_more =
+        unheard && *unheard + kTogether.count() > view_.lifetimes.death_of(id);
+    watched.claims_open = expects_more ? watched.first_found + view_.drain : kLongAgo;
+    watched.line = watched.is_of_an_outage && watched.is_back && hosts > Line::kCrew
                        ? Line::behind_home(view_, watched.estate, hosts)
                        : Line(view_, watched.estate, watched.is_of_an_outage);
   }
@@ -93,6 +121,8 @@ bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
   lost_guests_ = 0;
   std::set<HostId> news;
   std::map<HostId, Watched> before = std::exchange(estates_, {});
+  std::erase_if(hidden_, [&](const auto& each) { return now > each.second.found + kHiddenFor; });
+  before.merge(hidden_);
   for (const Estate& estate : estates) {
     if (estate.defined == 0) continue;
     lost_guests_ += estate.defined;
@@ -102,11 +132,22 @@ bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
       continue;
     }
     news.insert(estate.host_id);
+    if (!known && now > std::exchange(last_death_, now) + kTogether) wave_began_ = now;
     estates_.emplace(estate.host_id, Watched{estate, known && known.mapped().is_of_an_outage,
-                                             Line({}, estate, false), now});
+                                             Line({}, estate, false),
+                                             known ? known.mapped().first_found : now, now});
   }
+  for (auto& [id, watched] : before) {
+    if (std::exchange(watched.estate.token, 0) != 0) watched.found = now;
+  }
+  hidden_ = std::move(before);
   std::erase_if(guests_, [&](const Guest& guest) { return !estates_.contains(guest.lost.estate); });
   if (news.empty()) return false;
+  // A check can show a failed start just before the token does.
+  for (Guest& guest : guests_) {
+    if (guest.lost.tries > 0 && now < guest.found + kTogether && news.contains(guest.lost.estate))
+      guest.paused_until = std::max(guest.paused_until, pause_ends(guest.lost));
+  }
 
   // An old view still has the dead. With them, this host could miss that it is in a crew.
   std::erase_if(view_.others, [&](const View::Peer& peer) {
@@ -121,20 +162,28 @@ bool Placer::set_estates(const std::vector<Estate>& estates, Time now) {
          });
 }
 
+bool Placer::is_due(const Watched& watched, Time now) const {
+  const size_t place = watched.line.least_place();
+  const bool is_old = place < Line::kCrew ? now >= watched.listed + kTurnsBetweenLists * turn()
+                                          : watched.listed == kLongAgo;
+  return is_old && watched.patience.turns >= static_cast<double>(place);
+}
+
+// A host that is back starts its own guests at once, long before its turn at those of a host that
+// stays down. So it must know by then whether those matter more.
 std::vector<HostId> Placer::to_list(Time now) const {
   std::vector<HostId> due;
   for (const auto& [id, watched] : estates_) {
-    const size_t place = watched.line.least_place();
-    const bool is_old = place < Line::kCrew ? now >= watched.listed + kTurnsBetweenLists * turn()
-                                            : watched.listed == kLongAgo;
-    if (is_old && watched.patience.turns >= static_cast<double>(place)) due.push_back(id);
+    const bool keeps_room = watched.is_of_an_outage && watched.line.least_place() < kKeepers;
+    if (is_due(watched, now) || (keeps_room && !watched.is_previewed)) due.push_back(id);
   }
   return due;
 }
 
 bool Placer::must_place(Time now) const {
-  return std::ranges::any_of(to_list(now), [this](HostId id) {
-    return !is_guessing_ || estates_.at(id).estate.host_name != view_.self.name;
+  return std::ranges::any_of(estates_, [&](const auto& each) {
+    const Watched& watched = each.second;
+    return is_due(watched, now) && (!is_guessing_ || watched.estate.host_name != view_.self.name);
   });
 }
 
@@ -176,21 +225,26 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
                                     : std::nullopt,
                        .patience = {is_first_list ? watched.patience.turns : 0},
                        .found = now,
-                       .paused_until = now + pause_after(lease.tries),
+                       .paused_until = pause_ends(lease),
                        .checked = query.unchecked ? kLongAgo : now});
     guests_.back().place = place_for(guests_.back());
   }
   if (!news.empty()) sort_guests();
+  if (!query.unchecked) return;
   for (const HostId id : query.estates) {
-    if (query.unchecked) estates_.at(id).listed = now;
+    Watched& watched = estates_.at(id);
+    watched.is_previewed = true;
+    if (is_due(watched, now)) watched.listed = now;
   }
 }
 
 // Guests that were started together are neighbours on the disks.
 void Placer::sort_guests() {
   std::ranges::sort(guests_, [](const Guest& a, const Guest& b) {
-    return std::tie(b.lost.guest.priority, a.place, a.lost.generation, a.lost.name) <
-           std::tie(a.lost.guest.priority, b.place, b.lost.generation, b.lost.name);
+    const GuestFacts& one = a.lost.guest;
+    const GuestFacts& other = b.lost.guest;
+    return std::tie(other.priority, other.memory_bytes, a.place, a.lost.generation, a.lost.name) <
+           std::tie(one.priority, one.memory_bytes, b.place, b.lost.generation, b.lost.name);
   });
 }
 
@@ -209,6 +263,7 @@ void Placer::note_end(const LostLease& claim, End end, Time now) {
   }
   guest->place = place_for(*guest);
   guest->patience = {};
+  guest->is_near = false;
   guest->checked = kLongAgo;
   // A lease that nobody can win, as for want of a drain, is left more and more to the first in
   // line.

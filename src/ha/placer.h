@@ -35,6 +35,10 @@ struct Plan {
 // A host tries for a guest once it has waited one turn for each host ahead of it in that guest's
 // Line. Only time in which it could have started the guest counts. So a busy or a full fleet does
 // not end up with every host racing for every guest.
+//
+// No host knows what room the others have. So before it gives room to a guest, it keeps enough for
+// those that come before that one, by priority and then by size, and whose turn here is near. That
+// room is free again as soon as they are seen to have gone elsewhere.
 class Placer {
  public:
   // A host leaves this long between two guests that are on their last chance.
@@ -59,7 +63,8 @@ class Placer {
   void guess_view(View own, size_t hosts);
   bool has_estates() const { return !estates_.empty(); }
 
-  // The estates in which this host's turn may have come, and whose guests it has yet to list.
+  // The estates in which this host's turn may have come, or for whose guests it may have to keep
+  // room, and whose guests it has yet to list.
   std::vector<HostId> to_list(Time now) const;
   // Whether any of those calls for a fresh view.
   bool must_place(Time now) const;
@@ -78,9 +83,15 @@ class Placer {
 
   bool is_on_its_last_chance(const LostLease& guest) const;
   // How many of its hosts' deaths are not held against it, the last one included.
-  uint32_t power_cuts_of(const LostLease& guest) const;
+  uint32_t power_cuts_of(const LostLease& guest) const {
+    return view_.lifetimes.power_cuts_of(guest);
+  }
 
  private:
+  // So many hosts at the head of a line keep room, however long a turn is. After an outage, two of
+  // those places are for the guests' own host.
+  static constexpr size_t kKeepers = 8;
+
   // Counts turns, while it runs.
   struct Patience {
     double turns = 0;
@@ -95,9 +106,13 @@ class Placer {
     Estate estate;
     bool is_of_an_outage;  // Most of the fleet went at once, so it has likely lost its power.
     Line line;
-    Time found;
+    Time first_found;
+    Time found;  // With its present token. Each failed start changes that.
     Patience patience;
     Time listed = kLongAgo;
+    bool is_previewed = false;  // It was listed before this host's turn.
+    bool is_back = false;       // Its host has booted again, or is taken to.
+    Time claims_open = kLongAgo;
   };
   struct Guest {
     LostLease lost;
@@ -109,7 +124,9 @@ class Placer {
     Time paused_until;
     Time checked = kLongAgo;
     Time reported = kLongAgo;
+    bool is_near = false;  // Its turn here has been near, since this host last tried for it.
   };
+  class KeptRoom;
   enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kArray, kRoom };
 
   size_t place_for(const Guest& guest) const;
@@ -117,6 +134,8 @@ class Placer {
   bool is_an_outage() const;
   void draw_lines();
   Time opens_at(const Watched& watched) const;
+  bool is_due(const Watched& watched, Time now) const;
+  Time pause_ends(const LostLease& guest) const;
   uint32_t deaths_of(const LostLease& guest) const {
     return guest.hosts_lost - power_cuts_of(guest);
   }
@@ -131,12 +150,16 @@ class Placer {
   bool is_guessing_ = false;
   Duration delay_{};
   std::map<HostId, Watched> estates_;
-  size_t lost_guests_ = 0;     // At most so many, in all the estates.
-  std::vector<Guest> guests_;  // The most important first, and then by this host's place.
+  std::map<HostId, Watched> hidden_;  // Those that went lately, at `found`. They have no token.
+  size_t lost_guests_ = 0;            // At most so many, in all the estates.
+  std::vector<Guest> guests_;         // The most important first, and then by this host's place.
   std::set<std::string> claimed_;
   std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
   Time last_failed_ = kLongAgo;
   Time booted_ = kLongAgo;
+  // A wave is the estates that came with no long gap between them.
+  Time wave_began_ = kLongAgo;
+  Time last_death_ = kLongAgo;
 };
 
 }  // namespace tenure::ha

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <deque>
 #include <span>
 
 #include "base/words.h"
@@ -12,7 +13,7 @@
 namespace tenure::ha {
 namespace {
 
-// Room is kept for a more important guest whose turn here is at most this far off.
+// Room is kept for a guest whose turn here is at most this far off.
 constexpr Duration kKeepRoomFor = 10s;
 // So many hosts at the head of a guest's line say why it waits, after this long, and this often.
 constexpr int kReporters = 3;
@@ -24,8 +25,6 @@ constexpr Duration kViewLastsPerPlace = 2s;
 constexpr Duration kClearlyLater = Placer::kProbation / 2;
 // Once a guest is given up, those that died with it are no longer suspects.
 constexpr Duration kCulpritClearsFor = 10min;
-// A guest that kills a lone host as it boots looks like power cuts, and must be given up some time.
-constexpr uint32_t kMostPowerCuts = 10;
 // So few hosts can leave most of a cluster's estates one after another.
 constexpr size_t kSmallCluster = 12;
 
@@ -44,6 +43,42 @@ bool has_a_start_for(const Means& means, DiskSet arrays, size_t backlog = 0) {
 
 }  // namespace
 
+// The room that a host keeps for guests that may soon need it. Give it the guests in their order.
+class Placer::KeptRoom {
+ public:
+  // A guest whose own host is back had room there, so its size alone holds up no other.
+  void await(const Guest& guest, bool is_back) {
+    (is_back ? at_home_ : homeless_).push_back(&guest);
+  }
+
+  // Whether that guest fits beside all that come before it.
+  bool admits(const GuestFacts& guest, uint64_t memory) {
+    keep_while(at_home_, [&](const GuestFacts& other) { return other.priority > guest.priority; });
+    keep_while(homeless_, [&](const GuestFacts& other) {
+      return other.priority > guest.priority || other.memory_bytes > guest.memory_bytes;
+    });
+    if (guest.memory_bytes == 0 || bytes_ + guest.memory_bytes <= memory) return true;
+    in_the_way_ = kept_for_.size();
+    return false;
+  }
+  // Those for whose sake some guest was not admitted.
+  std::span<const Guest* const> in_the_way() const { return {kept_for_.data(), in_the_way_}; }
+
+ private:
+  void keep_while(std::deque<const Guest*>& awaited, auto comes_before) {
+    for (; !awaited.empty() && comes_before(awaited.front()->lost.guest); awaited.pop_front()) {
+      kept_for_.push_back(awaited.front());
+      bytes_ += awaited.front()->lost.guest.memory_bytes;
+    }
+  }
+
+  std::deque<const Guest*> at_home_;
+  std::deque<const Guest*> homeless_;
+  std::vector<const Guest*> kept_for_;
+  uint64_t bytes_ = 0;
+  size_t in_the_way_ = 0;
+};
+
 void Placer::Patience::stop(Time now) {
   if (now > since) turns += to_seconds(now - since) / to_seconds(each);
   since = kNever;
@@ -53,11 +88,6 @@ Time Placer::Patience::run(Time from, size_t place, Duration turn) {
   since = from;
   each = turn;
   return from + from_seconds((static_cast<double>(place) - turns) * to_seconds(turn)) + 1ms;
-}
-
-uint32_t Placer::power_cuts_of(const LostLease& guest) const {
-  return std::min({guest.power_cuts + (view_.shows_a_power_cut(guest) ? 1 : 0), guest.hosts_lost,
-                   kMostPowerCuts});
 }
 
 bool Placer::is_on_its_last_chance(const LostLease& guest) const {
@@ -71,10 +101,7 @@ Plan Placer::plan(Means means, Time now) {
     return deaths_of(guest.lost) >= rules_.give_up_after && now < guest.found + kCulpritClearsFor;
   });
 
-  std::vector<const Guest*> awaited;  // Those that may soon need room here.
-  size_t more_important = 0;          // How many of them matter more than the guest at hand.
-  uint64_t kept = 0;                  // The memory that those need.
-  size_t in_the_way = 0;
+  KeptRoom kept;
   for (Guest& guest : guests_) {
     const GuestFacts& facts = guest.lost.guest;
     guest.patience.stop(now);
@@ -83,34 +110,33 @@ Plan Placer::plan(Means means, Time now) {
       report(obstacle, guest, means, now, plan);
       continue;
     }
-    const auto is_of_an_outage = [&] { return estates_.at(guest.lost.estate).is_of_an_outage; };
+    const Watched& estate = estates_.at(guest.lost.estate);
     // A host starts one suspect at a time, so that no guest is given up for its neighbour's fault.
     const bool is_suspect = !knows_the_culprit && is_on_its_last_chance(guest.lost) &&
-                            !(is_of_an_outage() && estates_.size() > kSmallCluster);
+                            !(estate.is_of_an_outage && estates_.size() > kSmallCluster);
     if (now < guest.paused_until || (is_suspect && means.has_a_suspect)) {
       wake_by(now < guest.paused_until ? guest.paused_until : now + kLookForRoomEvery);
       continue;
     }
-    for (; more_important < awaited.size(); ++more_important) {
-      const GuestFacts& other = awaited[more_important]->lost.guest;
-      if (other.priority == facts.priority) break;
-      kept += other.memory_bytes;
-    }
 
     // Claims that are made together share a ballot. After an outage no other host is idle anyway.
-    const size_t backlog = guest.place > 0 ? 0 : is_of_an_outage() ? guests_.size() : means.starts;
+    const size_t backlog = guest.place > 0          ? 0
+                           : estate.is_of_an_outage ? guests_.size()
+                                                    : means.starts;
     const bool can_begin = has_a_start_for(means, guest.arrays, backlog);
     if (guest.patience.turns < static_cast<double>(guest.place)) {
       // Nobody can win the lease before its arrays have drained.
-      const Time from = std::max(now, estates_.at(guest.lost.estate).found + view_.drain);
+      const Time from = std::max({now, estate.found + view_.drain, opens_at(estate)});
       if (can_begin) wake_by(guest.patience.run(from, guest.place, turn()));
-      if (turn() * guest.place <= kKeepRoomFor) awaited.push_back(&guest);
+      // A new view can put this host far down the line, behind hosts that have kept no room.
+      guest.is_near |= guest.place < kKeepers || turn() * guest.place <= kKeepRoomFor;
+      if (guest.is_near) kept.await(guest, estate.is_back);
     } else if (guest.checked == kLongAgo) {
       ask_about(guest.lost, plan.check);
-    } else if (kept + facts.memory_bytes > means.memory) {
-      in_the_way = more_important;
-    } else if (!can_begin || !plan.check.names.empty()) {
-      awaited.push_back(&guest);
+    } else if (!kept.admits(facts, means.memory) || !can_begin || !plan.check.names.empty() ||
+               now < estate.claims_open) {
+      if (now < estate.claims_open) wake_by(estate.claims_open);
+      kept.await(guest, false);
     } else {
       plan.claims.push_back(guest.lost);
       claimed_.insert(guest.lost.name);
@@ -121,7 +147,7 @@ Plan Placer::plan(Means means, Time now) {
   }
 
   // Their room is free for the others as soon as they are seen to have gone elsewhere.
-  for (const Guest* guest : std::span(awaited).first(in_the_way)) {
+  for (const Guest* guest : kept.in_the_way()) {
     const Time due = std::max(guest->checked + turn() / 2, guest->found + view_.drain);
     due <= now ? ask_about(guest->lost, plan.check) : wake_by(due);
   }
@@ -185,8 +211,9 @@ std::string Placer::describe(Obstacle obstacle, const Guest& guest, const Means&
   constexpr std::string_view kRemedy = "Start it by hand, or run `tenure lost --forget`";
   switch (obstacle) {
     case Obstacle::kStale:
-      return fmt::format("not starting {}: its definition was being changed when host {} died. {}",
-                         name, in_quotes(guest.lost.host_name), kRemedy);
+      return fmt::format(
+          "not starting {}: its definition was being changed when {} died. {}", name,
+          guest.lost.tries > 0 ? "its host" : "host " + in_quotes(guest.lost.host_name), kRemedy);
     case Obstacle::kKiller:
       return fmt::format("giving up on {}: {} died with it, and it has not run for long since. {}",
                          name, counted(guest.lost.hosts_lost, "host"), kRemedy);

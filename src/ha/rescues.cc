@@ -148,7 +148,8 @@ Task<Result<Success>> Rescues::start(Rescue& rescue, uint64_t generation) {
   Expected<Definition> definition = co_await daemon_.definition(lease, generation);
   if (!definition) co_return failure("{}", printable(definition.error().message));
   if (!co_await has_room_for(rescue.guest)) co_return failure("this host has filled up meanwhile");
-  scheduler_.log(LogLevel::kInfo, "starting {}, which was lost on host {}", title_of(rescue.guest),
+  scheduler_.log(LogLevel::kInfo, "starting {}, which {} host {}", title_of(rescue.guest),
+                 rescue.guest.tries > 0 ? "failed to start on" : "was lost on",
                  in_quotes(rescue.guest.host_name));
   const std::optional<Result<>> started = co_await with_deadline(
       scheduler_, scheduler_.now() + std::chrono::seconds(config_.start_timeout),

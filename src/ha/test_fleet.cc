@@ -177,6 +177,7 @@ Task<Expected<Status>> TestFleet::Host::status() {
         {.id = host.id,
          .name = host.name,
          .state = host.is_up ? "live" : "dead",
+         .renewed_ago_s = host.is_silent ? 35.0 : 0.0,
          .lacks = places_in(host.lacks),
          .cordoned = host.cordoned,
          .leases = 1,

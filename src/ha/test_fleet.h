@@ -53,6 +53,7 @@ class TestFleet {
     const std::string name = fmt::format("host-{}", id);
     uint64_t memory = 1000 * kGiB;
     bool is_up = true;
+    bool is_silent = false;  // It has stopped renewing, but has no verdict yet.
     Generation joined_at = 0;
     Generation died_at = 0;
     bool cordoned = false;

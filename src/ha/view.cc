@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace tenure::ha {
-namespace {
-
-// Deaths that lie further apart are not added up.
-constexpr Duration kLongUp = 10min;
-// A host's clock may still be catching up just after it joins.
-constexpr Duration kClockError = 5s;
-
-}  // namespace
 
 View View::of(const Status& status) {
   View view{.self = {*status.host_id, status.host_name},
@@ -27,19 +19,17 @@ View View::of(const Status& status) {
     const bool renews = host.state == "live" && host.renewed_ago_s < status.timers->fence_s / 2;
     if (host.id == view.self.id) {
       view.cordoned = host.cordoned;
+      view.joined_at = host.joined_at;
     } else if (renews && !host.cordoned) {
       view.others.push_back({host.id, host.name, set_of(host.lacks) & ~gone});
     }
-    if (!renews) view.deaths[host.id] = host.renewed_at;
-    if (renews)
-      view.joins.push_back(host.renewed_at > host.joined_at + kLongUp.count() ? 0 : host.joined_at);
+    view.lifetimes.add(host.id, renews, host.joined_at, host.renewed_at);
     if (host.state == "live") ++(renews ? view.renewing : view.silent);
     if (!renews && host.leases > 0 && host.renewed_ago_s < 2 * status.timers->fence_s)
       view.failed.push_back(host.id);
   }
   std::ranges::sort(view.others, {}, &Peer::name);
   std::ranges::sort(view.failed);
-  std::ranges::sort(view.joins);
   return view;
 }
 
@@ -47,17 +37,6 @@ HostId View::find(const std::string& name) const {
   if (name == self.name) return self.id;
   const auto found = std::ranges::lower_bound(others, name, {}, &Peer::name);
   return found != others.end() && found->name == name ? found->id : 0;
-}
-
-// If its ID has a new holder, all that is known of the death is that it followed the grant.
-bool View::shows_a_power_cut(const LostLease& guest) const {
-  const auto death = deaths.find(guest.host_id);
-  const auto was_there = [&](Generation joined) {
-    return joined <= guest.generation ||
-           (death != deaths.end() && joined + kClockError.count() <= death->second);
-  };
-  const size_t survivors = std::ranges::partition_point(joins, was_there) - joins.begin();
-  return 3 * survivors < renewing;
 }
 
 DiskSet set_of(const std::vector<uint32_t>& disks) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/lost/lifetimes.h"
 #include "protocol/types.h"
-#include "tenure/lost.h"
 #include "tenure/types.h"
 
 namespace tenure::ha {
@@ -27,16 +26,13 @@ struct View {
   size_t silent = 0;           // Those that have no verdict yet.
   std::vector<HostId> failed;  // Those that have just gone silent or died, in order.
   Duration drain{};
-  // Both by the clock of generations.
-  std::vector<Generation> joins;        // Of the hosts that renew, in order. 0 is long ago.
-  std::map<HostId, Generation> deaths;  // Of those that do not.
+  wills::Lifetimes lifetimes;
+  Generation joined_at = 0;  // This host's.
 
   // The host must have joined.
   static View of(const Status& status);
   // The ID of this host or another with that name, or 0.
   HostId find(const std::string& name) const;
-  // Whether hardly any host has outlived the one that lost it.
-  bool shows_a_power_cut(const LostLease& guest) const;
 };
 
 DiskSet set_of(const std::vector<uint32_t>& disks);
