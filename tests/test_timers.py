@@ -65,6 +65,22 @@ def test_a_fenced_host_stops_its_holders_and_its_leases_move(cluster):
     assert alpha.gets("vm", wait=PATIENCE)
 
 
+def test_fence_tells_a_dead_host_from_one_that_left_and_from_a_wrong_name(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, dead, gone = cluster.join("alpha", "dead", "gone")
+    dead.hold("vm")
+    its_id = str(dead.status()["host_id"])
+    dead.daemon.kill()
+    assert gone.tenure("leave").returncode == 0
+    assert alpha.gets("vm", wait=PATIENCE)
+
+    for word, code, said in [("dead", 5, "is dead already"), (its_id, 5, '"dead"'),
+                             ("gone", 4, "has left the cluster, and was not reset"),
+                             ("daed", 2, "no live host has the name")]:
+        done = alpha.tenure("fence", word)
+        assert done.returncode == code and said in done.stderr, (word, done.stderr)
+
+
 def test_a_host_that_does_not_obey_keeps_its_leases(cluster):
     cluster.format("--ride-out", "600")
     alpha, beta = cluster.join("alpha", "beta")

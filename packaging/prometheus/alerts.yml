@@ -153,6 +153,15 @@ groups:
           summary: "{{ $labels.name }} was found dead, and its leases may move."
           action: "`tenure lost` lists those that no other host has taken."
 
+      # A guest is not counted for the moment in which some host is trying to start it.
+      - alert: TenureGuestsDown
+        expr: max by (job) (max_over_time(tenure_guests_down[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} of the guests that were lost with their hosts have not come back."
+          action: "`tenure lost` lists them. Start each by hand, make room, or forget it."
+
       - alert: TenureLeaseKept
         expr: tenure_lease_kept_seconds > 60
         labels: {severity: warning}

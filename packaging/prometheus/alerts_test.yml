@@ -307,3 +307,18 @@ tests:
           - exp_labels: {severity: warning, disk: "0"}
             exp_annotations:
               summary: "Requests to disk 0 keep failing."
+
+  # A failover that ends raises nothing. A guest that is tried again and again still does.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_guests_down{instance="a"}', values: '0 75 0x9 1 1 0 1 1 0 1 1'}
+      - {series: 'tenure_guests_down{instance="b"}', values: '0 75 0x9'}
+    alert_rule_test:
+      - {alertname: TenureGuestsDown, eval_time: 7m}
+      - alertname: TenureGuestsDown
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "1 of the guests that were lost with their hosts have not come back."
+              action: "`tenure lost` lists them. Start each by hand, make room, or forget it."

@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "base/in_quotes.h"
 #include "base/printable.h"
 #include "cli/ask_daemon.h"
 #include "cli/can_stop.h"
@@ -135,6 +136,34 @@ void add_timers(CLI::App& app, Invocation& invocation) {
   add_set_timers(timers, invocation);
 }
 
+// The last host to have had that name, or else that ID, unless a live one has it.
+std::optional<Status::Host> ended_host(const Status& status, const std::string& word) {
+  std::vector<Status::Host> hosts = status.hosts;
+  const bool is_a_name = std::ranges::count(hosts, word, &Status::Host::name) > 0;
+  std::erase_if(hosts, [&](const Status::Host& host) {
+    return word != (is_a_name ? host.name : std::to_string(host.id));
+  });
+  if (hosts.empty() || std::ranges::any_of(hosts, has_id)) return std::nullopt;
+  return std::ranges::max(hosts, {}, &Status::Host::renewed_at);
+}
+
+// Only a live host can be given an order. What an operator does next depends on why this is none.
+int report_refused_fence(const std::string& socket, const std::string& word, const Error& refusal) {
+  constexpr int kHasLeft = 4;
+  constexpr int kIsDead = 5;
+  const std::optional<Status::Host> host =
+      ended_host(ask_for_hosts(socket).value_or(Status()), word);
+  if (!host) return report(refusal);
+  const bool has_left = host->state == "left";
+  report({ErrorCode::kRefused,
+          fmt::format("host {} (ID {}) {}", in_quotes(host->name), host->id,
+                      has_left ? "has left the cluster, and was not reset. It holds no lease and "
+                                 "has no watchdog, so it may still be running"
+                               : "is dead already: its fence time has passed, and it has lost its "
+                                 "leases. It was given no order, and may have booted since")});
+  return has_left ? kHasLeft : kIsDead;
+}
+
 void add_fence(CLI::App& app, Invocation& invocation) {
   CLI::App& command =
       *app.add_subcommand("fence", "Order another host to reset itself, so that its leases move");
@@ -144,12 +173,16 @@ void add_fence(CLI::App& app, Invocation& invocation) {
       "The host is reset uncleanly, with all its guests. It returns once that is certain.\n"
       "A host that does not obey keeps its leases.\n\n"
       "Example:\n  tenure fence hv-17\n\n"
-      "Exit status: 0 it has been reset, 2 no such host or not permitted, 69 the outcome is\n"
-      "unknown or the disks are in trouble, 75 it did not obey.");
-  with_chore(command, invocation, [host](const std::string& socket) {
-    return Client::connect(socket)
-        .and_then([&](Client&& client) { return client.fence(*host); })
-        .map([&] { return fmt::format("Host {} has been reset.", printable(*host)); });
+      "Exit status: 0 it has been reset, 2 no such host or not permitted, 4 it has left, 5 it is\n"
+      "dead already, 69 the outcome is unknown or the disks are in trouble, 75 it did not obey.");
+  add_json_flag(command);
+  with_socket(command, invocation, [&invocation, host](const std::string& socket) {
+    refuse_dashes(invocation);
+    const Expected<> done =
+        Client::connect(socket).and_then([&](Client&& client) { return client.fence(*host); });
+    if (done) return conclude(fmt::format("Host {} has been reset.", printable(*host)));
+    if (done.error().code != ErrorCode::kRefused) return report(done.error());
+    return report_refused_fence(socket, *host, done.error());
   });
 }
 

@@ -9,6 +9,7 @@
 #include "client/distinct_names.h"
 #include "client/locations.h"
 #include "platform/processes.h"
+#include "protocol/api.h"
 
 namespace tenure::cli {
 namespace {
@@ -18,6 +19,11 @@ constexpr int kStatusSeconds = 15;
 // Within Prometheus's default timeout.
 constexpr int kMetricsSeconds = 5;
 constexpr int kRestartSeconds = 60;
+// Nobody should wait long to hear more of a cluster that is known to be in trouble.
+constexpr int kSecondsInTrouble = 2;
+// A list reads two sectors for each lease from each disk, and every host may be asked at once.
+constexpr size_t kMostLostToList = 2000;
+constexpr size_t kFewHosts = 16;
 
 // Counts polls, not the clock, so that time for which this process was frozen too is left out.
 Result<wire::Reply> converse(const std::string& socket, const wire::Request& request, int seconds) {
@@ -76,6 +82,38 @@ Expected<Status> ask_for_hosts(const std::string& socket) {
   Expected<Status> status = ask_status(socket, {"tenure: no lease"});
   if (status) status->leases.clear();
   return status;
+}
+
+Expected<GuestsDown> ask_for_guests_down(const std::string& socket, int seconds) {
+  const wire::AboutLost question{.id = 1, .action = wire::AboutLost::Action::kList};
+  const Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
+  // Disks that have no room for wills keep no guests.
+  if (!reply && reply.error().message == kNoRoomForWills) return GuestsDown();
+  return reply.map([](const auto& lost) { return GuestsDown::among(lost.list.leases); });
+}
+
+Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds) {
+  const wire::AboutLost question{.id = 1, .action = wire::AboutLost::Action::kWatch};
+  const Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
+  if (!reply && reply.error().code != ErrorCode::kRefused) return tl::unexpected(reply.error());
+  if (!reply) return ask_for_guests_down(socket, seconds);
+  size_t leases = 0;
+  GuestsDown most;
+  for (const Estate& estate : reply->estates.estates) {
+    leases += estate.leases;
+    most.count += estate.defined;
+  }
+  if (leases == 0 || leases > kMostLostToList) return most;
+  return ask_for_guests_down(socket, seconds);
+}
+
+Health ask_health(const std::string& socket, const Status& status) {
+  Health health = health_of(status);
+  if (status.state != "joined" || health.word == "unavailable") return health;
+  const int seconds = health.word == "healthy" ? kStatusSeconds : kSecondsInTrouble;
+  return with_guests(std::move(health), status.hosts.size() > kFewHosts
+                                            ? ask_cheaply_for_guests_down(socket, seconds)
+                                            : ask_for_guests_down(socket, seconds));
 }
 
 Expected<wire::EventBatch> ask_for_events(const std::string& socket,

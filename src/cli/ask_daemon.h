@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/status/status_facts.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
 
@@ -17,6 +18,12 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
                             uint32_t most_listed = 0);
 // A status with no leases, which is far cheaper than one with all.
 Expected<Status> ask_for_hosts(const std::string& socket);
+// These two wait that many seconds for each answer. The first may be a second behind the verdicts,
+// but costs little however many are lost: past a few thousand, it gives the most that there can be.
+Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds);
+Expected<GuestsDown> ask_for_guests_down(const std::string& socket, int seconds);
+// With the guests, if the daemon that gave that status can tell.
+Health ask_health(const std::string& socket, const Status& status);
 Expected<std::string> ask_metrics(const std::string& socket);
 Expected<wire::EventBatch> ask_for_events(const std::string& socket,
                                           const wire::AskEvents& question);

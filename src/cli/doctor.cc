@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>
 
+#include "base/words.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/doctor/health_checks.h"
@@ -26,6 +27,9 @@ void check_cluster(const Config& config, HostId all_ids, doctor::Findings& findi
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
     doctor::check_peers(*status, findings);
+    if (const size_t down = ask_health(config.socket, *status).guests_down.value_or(0); down > 0)
+      doctor::Check(findings, "guests-down")
+          .warn("no host has started " + counted(down, "lost guest"), "See: tenure lost");
     for (const std::string& setting : status->unapplied)
       doctor::Check(findings, "settings")
           .warn("not applied: " + setting, "Do that, or undo the edit");

@@ -10,15 +10,21 @@
 #include "cli/status/status_json.h"
 #include "config/option.h"
 #include "images/leases.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::cli {
 namespace {
 
 std::string describe(const LostLease& lease) {
   if (speaks_json()) return as_line(lost_as_json(lease));
-  std::string text = fmt::format("{}: lost by {} (ID {}), generation {}", printable(lease.name),
+  std::string text = fmt::format("{}: {} {} (ID {}), generation {}", printable(lease.name),
+                                 lease.tries > 0 ? "lost, and last tried by" : "lost by",
                                  printable(lease.host_name), lease.host_id, lease.generation);
+  if (const auto label = ImageLabel::in(lease.name, lease.label); label && lease.guest.name.empty())
+    text += ", " + label->describe_lease(lease.name);
   if (!lease.guest.name.empty()) text += ", guest " + in_quotes(lease.guest.name);
+  if (lease.defined == Defined::kNone && wire::is_guest_lease(lease.name))
+    text += "; it has no definition, so start it by hand";
   if (lease.defined == Defined::kReady) text += fmt::format(", priority {}", lease.guest.priority);
   if (lease.defined == Defined::kChanging) text += "; its definition was being changed";
   if (lease.tries > 0) text += fmt::format("; failed rescues: {}", lease.tries);

@@ -13,15 +13,21 @@ namespace {
 
 using Response = monitor::HttpServer::Response;
 
-std::string page_of(const Expected<std::string>& answer) {
-  monitor::Exposition up;
-  up.gauge("up", "1 if tenured answered.").add(answer.has_value());
-  return up.text() + answer.value_or("");
+std::string page_of(const std::string& socket, const Expected<std::string>& answer) {
+  monitor::Exposition own;
+  own.gauge("up", "1 if tenured answered.").add(answer.has_value());
+  if (!answer) return own.text();
+  // It alone needs the disks, and the rest matter most when those do not answer.
+  constexpr int kSecondsForTheDisks = 1;
+  own.gauge("guests_down", "Guests that were lost with their hosts, and that no host has started.");
+  if (const auto down = ask_cheaply_for_guests_down(socket, kSecondsForTheDisks))
+    own.add(down->count);
+  return own.text() + *answer;
 }
 
 int print_once(const std::string& socket) {
   const Expected<std::string> answer = ask_metrics(socket);
-  if (!print(page_of(answer))) return kFailed;
+  if (!print(page_of(socket, answer))) return kFailed;
   return answer ? kOk : report(answer.error());
 }
 
@@ -42,7 +48,7 @@ monitor::SharedPage metrics_page(const std::string& socket) {
     const Expected<std::string> answer = ask_metrics(socket);
     const std::string now = answer ? "" : answer.error().message;
     if (std::exchange(trouble, now) != now) say(answer ? "tenured answers again" : now);
-    return Response(kFound, "text/plain; version=0.0.4; charset=utf-8", page_of(answer));
+    return Response(kFound, "text/plain; version=0.0.4; charset=utf-8", page_of(socket, answer));
   });
 }
 

@@ -26,8 +26,9 @@ events::Event reset_event(const std::string& sentence, const std::string& host) 
 }
 
 events::Event restart_event(const LostLease& guest, const std::string& host) {
+  const std::string_view past = guest.tries > 0 ? "failed to start on" : "was lost on";
   const std::string lost =
-      guest.host_name.empty() ? "" : "was lost on " + guest.host_name + ", and ";
+      guest.host_name.empty() ? "" : fmt::format("{} {}, and ", past, guest.host_name);
   return about(guest, "restart", host, lost + "runs here");
 }
 

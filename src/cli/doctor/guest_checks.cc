@@ -4,9 +4,12 @@
 #include "libvirt/adoption.h"
 #include "libvirt/arrays.h"
 #include "libvirt/caches.h"
+#include "libvirt/comeback/definitions.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/mounts.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/releases.h"
+#include "tenure/client.h"
 
 namespace tenure::doctor {
 namespace {
@@ -57,6 +60,34 @@ void check_images(Check check, const libvirt::GuestStatus& guest,
   }
 }
 
+// `defined` has this host's guests as the disks have them. Unset if the daemon does not say.
+void check_comeback(Check check, const libvirt::Libvirtd& libvirtd,
+                    const libvirt::GuestStatus& guest,
+                    const Expected<std::vector<LostLease>>& defined) {
+  const std::string name = "guest " + in_quotes(guest.name);
+  const Result<bool> wanted = libvirt::is_to_come_back(libvirtd, guest);
+  if (!wanted) {
+    return check.warn(fmt::format("{} {}: {}", name, libvirt::kCannotComeBack, wanted.error()),
+                      "Mend that, as by moving local files to shared storage, or give it "
+                      "restart='no' in its metadata");
+  }
+  if (!*wanted) return;
+  for (const std::string& image : guest.read_only) {
+    if (!libvirtd.settings().storage_of(image).local) continue;
+    check.warn(fmt::format("{} can be restarted only on a host that has its own copy of {}", name,
+                           in_quotes(image)),
+               "Eject it, move it to shared storage, or see that every host has it");
+  }
+  const auto is_ready = [&](const LostLease& held) {
+    return held.name == libvirt::guest_lease(guest) && held.defined == Defined::kReady;
+  };
+  if (defined && guest.state == "running" && std::ranges::none_of(*defined, is_ready)) {
+    check.warn(
+        fmt::format("{} {}: the disks do not have its definition", name, libvirt::kCannotComeBack),
+        "If it is starting or its disks are changing, wait. Otherwise syslog says why");
+  }
+}
+
 }  // namespace
 
 void check_guests(const Config& config, Findings& findings) {
@@ -65,12 +96,15 @@ void check_guests(const Config& config, Findings& findings) {
   const std::vector<libvirt::Libvirtd::Qemu> qemus = libvirtd.qemus();
   if (qemus.empty() && !libvirtd.is_installed()) return;
 
+  const auto defined =
+      Client::connect(config.socket).and_then([](Client client) { return client.guests_here(); });
   bool sound = true;
   for (const auto& qemu : qemus) {
     if (const auto guest = libvirtd.status(qemu.guest)) {
       check_caches({findings, "guest-cache"}, *guest, libvirtd.settings());
       check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
       check_images({findings, "guest-images"}, *guest, libvirtd.settings());
+      check_comeback({findings, "guest-restart"}, libvirtd, *guest, defined);
     }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);
     if (!now) {

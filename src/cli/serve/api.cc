@@ -68,8 +68,8 @@ Expected<Json> ask_client(const std::string& socket, Call call) {
 }
 
 Expected<Json> hosts(const std::string& socket) {
-  return ask_for_hosts(socket).map([](const Status& status) {
-    Json json = status_as_json(status, health_of(status));
+  return ask_for_hosts(socket).map([&](const Status& status) {
+    Json json = status_as_json(status, ask_health(socket, status));
     json.erase("leases");
     return json;
   });

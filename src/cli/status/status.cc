@@ -102,7 +102,7 @@ class Source {
 };
 
 std::string render(Status status, const Arguments& arguments, size_t most_rows) {
-  const Health health = health_of(status);
+  const Health health = ask_health(arguments.config.socket, status);
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
   if (!arguments.guests.empty()) narrow_to_guests(status, arguments.guests);
   if (speaks_json()) {

@@ -6,10 +6,15 @@
 #include <set>
 
 #include "base/lateness.h"
+#include "base/words.h"
+#include "images/leases.h"
 #include "protocol/timers.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::cli {
 namespace {
+
+constexpr size_t kMostNamed = 4;
 
 std::vector<uint32_t> holders_of(const Status::Lease& lease) {
   std::vector<uint32_t> ids;
@@ -21,7 +26,6 @@ std::vector<uint32_t> holders_of(const Status::Lease& lease) {
 
 // "host-1 lacks" or "host-1, host-2 and 7 more lack". Empty if no other host passes the test.
 std::string peers_that(const Status& status, auto test, const char* one, const char* several) {
-  constexpr size_t kMostNamed = 4;
   std::vector<std::string> names;
   for (const Status::Host& host : status.hosts) {
     if (host.id != status.host_id && test(host)) names.push_back(host.name);
@@ -65,6 +69,34 @@ Health health_of(const Status& status) {
   return {ok < all ? "degraded" : "healthy", disks};
 }
 
+// A libvirt guest counts even with no definition, as then only an operator can bring it back.
+GuestsDown GuestsDown::among(const std::vector<LostLease>& lost) {
+  GuestsDown down;
+  for (const LostLease& lease : lost) {
+    if (lease.defined == Defined::kNone && !wire::is_guest_lease(lease.name)) continue;
+    if (++down.count > kMostNamed) continue;
+    const ImageLabel label = ImageLabel::in(lease.name, lease.label).value_or(ImageLabel());
+    const std::string& name = lease.guest.name.empty() ? label.guest : lease.guest.name;
+    down.names.push_back(name.empty() ? lease.name : name);
+  }
+  return down;
+}
+
+Health with_guests(Health health, const Expected<GuestsDown>& down) {
+  if (down) health.guests_down = down->count;
+  if (down && down->count == 0) return health;
+  if (health.word == "healthy") health.word = "degraded";
+  if (!down) {
+    health.why += "; cannot tell whether guests are down: " + down.error().message;
+    return health;
+  }
+  health.why += fmt::format(
+      "; {} down{}: see `tenure lost`",
+      counted(down->count, "guest") + (down->count == 1 ? " is" : " are"),
+      down->names.empty() ? "" : fmt::format(" ({})", some_of(down->names, down->count)));
+  return health;
+}
+
 std::vector<std::string> troubles_of_peers(const Status& status) {
   std::vector<std::string> troubles;
   for (uint32_t disk = 0; disk < status.disks.size(); ++disk) {
@@ -101,6 +133,11 @@ std::string some_of(const std::vector<std::string>& names, size_t all) {
 double expires_in(const Status& status, double renewed_ago_s, double expiry_s) {
   if (expiry_s == 0 && status.timers) expiry_s = status.timers->expiry_s;
   return std::max(expiry_s - renewed_ago_s, 0.0);
+}
+
+// Peers allow a host the longer span of its last two renewals. It knows its own better.
+double expires_in(const Status& status, const Status::Host& host) {
+  return expires_in(status, host.renewed_ago_s, host.id == status.host_id ? 0 : host.expiry_s);
 }
 
 std::map<uint32_t, size_t> leases_by_host(const Status& status) {

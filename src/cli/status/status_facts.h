@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "tenure/lost.h"
 #include "tenure/types.h"
 
 namespace tenure::cli {
@@ -13,9 +14,19 @@ namespace tenure::cli {
 struct Health {
   std::string word;  // healthy, degraded or unavailable
   std::string why;
+  std::optional<size_t> guests_down;  // Unset if that is not known.
 };
-// Of the whole cluster, so ask before narrowing the status to some hosts.
+// Of the whole cluster, so ask before narrowing the status to some hosts. It leaves out the guests.
 Health health_of(const Status& status);
+
+// The guests that were lost with their hosts, and that no host runs or is starting.
+struct GuestsDown {
+  size_t count = 0;
+  std::vector<std::string> names;  // Of a few.
+
+  static GuestsDown among(const std::vector<LostLease>& lost);
+};
+Health with_guests(Health health, const Expected<GuestsDown>& down);
 
 // What is wrong with the other hosts: a phrase for those that lack each disk, and one for those
 // that are silent.
@@ -33,6 +44,7 @@ std::string some_of(const std::vector<std::string>& names, size_t all);
 // The time left after a renewal that long ago. It is 0 once there is none.
 // Without `expiry_s`, it goes by this host's.
 double expires_in(const Status& status, double renewed_ago_s, double expiry_s = 0);
+double expires_in(const Status& status, const Status::Host& host);
 
 // How many leases each host ID holds, offers, shares or claims, of those in the status.
 std::map<uint32_t, size_t> leases_by_host(const Status& status);

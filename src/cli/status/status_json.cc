@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "images/leases.h"
+
 namespace tenure::cli {
 namespace {
 
@@ -39,8 +41,7 @@ Json host_as_json(const Status& status, const Status::Host& host) {
           {"release", or_null(host.release)},
           {"late", is_late(status, host)},
           {"renewed_ago", status.ages_are_known ? seconds(host.renewed_ago_s) : Json()},
-          {"expires_in",
-           live ? seconds(expires_in(status, host.renewed_ago_s, host.expiry_s)) : Json()},
+          {"expires_in", live ? seconds(expires_in(status, host)) : Json()},
           {"silent_for", is_late(status, host) ? seconds(host.renewed_ago_s) : Json()},
           {"fence", has_id(host) && host.fence_s > 0 ? Json(host.fence_s) : Json()},
           {"estimated", host.id != status.host_id},
@@ -100,8 +101,11 @@ Json lost_as_json(const LostLease& lease) {
                    {"priority", guest.priority},
                    {"memory_bytes", guest.memory_bytes},
                    {"image_disks", guest.image_disks}};
+  const ImageLabel label = ImageLabel::in(lease.name, lease.label).value_or(ImageLabel());
   return {{"name", lease.name},
           {"lost", true},
+          {"image", or_null(label.image)},
+          {"guest_name", or_null(guest.name.empty() ? label.guest : guest.name)},
           {"generation", lease.generation},
           {"host_name", lease.host_name},
           {"host_id", lease.host_id},
@@ -116,6 +120,7 @@ Json status_as_json(const Status& status, const Health& health) {
   const std::optional<double>& age = status.renewed_ago_s;
   Json json{{"health", health.word},
             {"health_detail", health.why},
+            {"guests_down", health.guests_down ? Json(*health.guests_down) : Json()},
             {"problem", or_null(status.problem)},
             {"cluster", or_null(status.cluster)},
             {"host_name", or_null(status.host_name)},

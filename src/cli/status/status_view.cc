@@ -184,7 +184,7 @@ std::string host_row(const Status& status, const Status::Host& host, const std::
   const auto span = [&](double seconds) {
     return exact ? fmt::format("{:.1f} s", seconds) : roughly(seconds);
   };
-  const double left = expires_in(status, host.renewed_ago_s, host.expiry_s);
+  const double left = expires_in(status, host);
   const bool live = host.state == "live";
   const std::string renewed = status.ages_are_known ? span(host.renewed_ago_s) + " ago" : "?";
   const std::string expires = !has_id(host) ? "-" : !live ? "?" : left > 0 ? span(left) : "passed";

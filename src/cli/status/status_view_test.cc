@@ -60,6 +60,32 @@ TEST(StatusView, NamesStayText) {
             name);
 }
 
+// K624.
+TEST(StatusView, ThisHostHasOneTimeToItsExpiry) {
+  Status status = with_disks({"ok"});
+  status.host_id = 1;
+  status.timers = {1, 20, 22};
+  status.renewed_ago_s = 0.1;
+  status.hosts = {{.id = 1, .name = "a", .state = "live", .renewed_ago_s = 0.1, .expiry_s = 20.4}};
+  EXPECT_THAT(text_of(status), HasSubstr("expires in 19.9 s"));
+  EXPECT_THAT(text_of(status), testing::Not(HasSubstr("20.3 s")));
+  const Json json = status_as_json(status, health_of(status));
+  EXPECT_EQ(json["hosts"][0]["expires_in"], json["expires_in"]);
+}
+
+// K622.
+TEST(StatusView, AClusterIsHealthyOnlyIfNoGuestIsKnownToBeDown) {
+  const Health well = health_of(with_disks({"ok"}));
+  std::vector<LostLease> lost{{.name = "a lock"}};
+  EXPECT_EQ(with_guests(well, GuestsDown::among(lost)).word, "healthy");
+  EXPECT_EQ(with_guests(well, tl::unexpected(Error{ErrorCode::kUnavailable})).word, "degraded");
+
+  lost.resize(7, {.name = "vm", .defined = Defined::kChanging});
+  const Health health = with_guests(well, GuestsDown::among(lost));
+  EXPECT_EQ(health.word, "degraded");
+  EXPECT_THAT(health.why, HasSubstr("6 guests are down (vm, vm, vm, vm and 2 more)"));
+}
+
 // Every host renewed 4 s ago, and holds `each` leases.
 Status crowd(uint32_t hosts, uint32_t each) {
   Status status = with_disks({"ok", "ok", "ok"});

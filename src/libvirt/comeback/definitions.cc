@@ -333,6 +333,11 @@ bool has_lost_a_disk(const Libvirtd& libvirtd, const std::string& guest) {
   return !std::ranges::all_of(published, [&](const auto& target) { return now.contains(target); });
 }
 
+Result<bool> is_to_come_back(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  return definition_of(guest, libvirtd.settings(), definition_in(libvirtd.status_file(guest.name)))
+      .map([](const std::optional<Definition>& definition) { return definition.has_value(); });
+}
+
 Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) {
   return may_have_definition(libvirtd, guest) ? Publisher(libvirtd, guest).run() : Result<>();
 }

@@ -22,6 +22,9 @@ bool may_lack_offer(const GuestStatus& guest);
 // A running guest keeps its leases and its definition when the lock manager is turned off.
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);
 
+// Whether a running guest asks to be restarted, or why it can have no definition.
+Result<bool> is_to_come_back(const Libvirtd& libvirtd, const GuestStatus& guest);
+
 // A guest can eject a disk with no call to libvirt. Its definition must then be published again.
 bool has_lost_a_disk(const Libvirtd& libvirtd, const std::string& guest);
 

@@ -35,6 +35,14 @@ Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
   return facts;
 }
 
+std::string definition_in(const std::filesystem::path& status_file) {
+  pugi::xml_document status;
+  status.load_file(status_file.c_str());
+  std::ostringstream text;
+  status.child("domstatus").child("domain").print(text, "", pugi::format_raw);
+  return text.str();
+}
+
 std::vector<std::string> tpm_states_in(const std::string& definition) {
   pugi::xml_document document;
   document.load_string(definition.c_str());

@@ -16,6 +16,9 @@ namespace tenure::libvirt {
 // Its name, priority and memory. Unset if its metadata says that it is not to be restarted.
 Result<std::optional<GuestFacts>> facts_in(const std::string& definition);
 
+// The definition within a running guest's status. Empty if that cannot be read.
+std::string definition_in(const std::filesystem::path& status_file);
+
 // Where its emulated TPMs keep their state.
 std::vector<std::string> tpm_states_in(const std::string& definition);
 // Whether it writes a drive that QEMU reaches by its PCI address.

@@ -44,7 +44,10 @@ Chore<HostId> find_host(const Roster& roster, const std::string& host) {
   if (const std::vector strays = roster.strays().running(); id == live.end() && !strays.empty())
     return setback(Setback::kUnavailable, "no order was given: " + describe_stray(strays.front()));
   if (id == live.end())
-    return setback(Setback::kRefused, "no live host has the name or ID " + in_quotes(host));
+    return setback(Setback::kRefused,
+                   fmt::format("no live host has the name or ID {}. `tenure status --all` has each "
+                               "host that is dead or has left, until its ID is used again",
+                               in_quotes(host)));
   // The number may be the name of a host that is down. So beside such names, it is an ID only for a
   // host that cannot be named.
   const std::string& name = roster.record(*id).host_name;
