@@ -181,7 +181,7 @@ constexpr size_t kOptionalFields<ForProcess> = 5;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
-constexpr size_t kOptionalFields<LostLease> = 2;
+constexpr size_t kOptionalFields<LostLease> = 3;
 template <>
 constexpr size_t kOptionalFields<GuestFacts> = 1;
 template <>
