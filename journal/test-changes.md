@@ -743,3 +743,10 @@ Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start
 | --- | --- |
 | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` is two cases. | It raced with the hook's watcher: see [K642](bugs/K642.md). The first case keeps the watcher away, and has all the old checks. The second is new. |
 | R472's and T1163's expected failures are tests of their fixes. | T1163's only timed a refusal. It now brings the daemon back, and demands that the step succeeds with the kept generation. |
+
+## Lost guests
+
+| Change | Why |
+| --- | --- |
+| `test_even_if_its_own_host_runs_no_service` is no expected failure, and waits for the note where it slept 12 s. | [R447](bugs/R447.md) is fixed. |
+| The new `TheOnlyHostThatCanStartAGuestTriesAsSoonAsItBoots` counts its 5 s from the drain, as the other tests of `Fleet` do. | As first written it counted from the boot, and failed at 5.3 to 5.6 s: a host that is not the guest's own waits a drain time before it counts turns. Without [K613](bugs/K613.md)'s fix it takes 65 s or more. |
