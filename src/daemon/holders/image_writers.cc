@@ -86,6 +86,7 @@ void look_at_process(pid_t pid, std::vector<Search>& searches) {
 // leads nowhere in any of them goes by its name.
 std::vector<OpenImage> files_at(const std::string& path, const std::map<fs::path, pid_t>& viewers) {
   std::vector<OpenImage> files;
+  files.reserve(viewers.size());
   for (const auto& [space, pid] : viewers) files.push_back(open_files::seen_by(pid, path));
   if (std::ranges::any_of(files, &OpenImage::inode))
     std::erase_if(files, [](const OpenImage& file) { return file.inode == 0; });
