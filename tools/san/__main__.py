@@ -5,8 +5,8 @@ import argparse
 import sys
 
 from qemu.suite import run_suite
-from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, main_job,
-                 migrations, outliving_writes, paths, queues, resent_writes, wrong_luns)
+from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, hidden_writers,
+                 main_job, migrations, outliving_writes, paths, queues, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
@@ -19,6 +19,7 @@ STORIES = [
     *wrong_luns.STORIES,
     *crashes.STORIES,
     *outliving_writes.STORIES,
+    *hidden_writers.STORIES,
     *cut_off_holder.STORIES,
     *guests_images.STORIES,
     *migrations.STORIES,

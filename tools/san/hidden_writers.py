@@ -1,0 +1,34 @@
+"""Writers of a file on NFS, for which Linux shows no count, that list no descriptor of it."""
+
+from qemu.cluster import expect
+from qemu.guest import wait_for
+from qemu.suite import ROOT
+from san.rig import ISCSI, San
+
+IMAGE = "/srv/images/hidden"
+# This mount has inodes of its own.
+ELSEWHERE = "/mnt/again/hidden"
+
+
+def hidden_writers_on_nfs(san: San) -> str:
+    alpha, beta = san.boot(ISCSI, nfs=True)
+    san.join_all()
+    hide = "python3 " + san.share("hide.py", (ROOT / "tests/hidden_writers.py").read_text())
+    alpha.run(f"truncate -s 1M {IMAGE}\n"
+              "mount --mkdir -t nfs4 -o nosharecache $(findmnt -no SOURCE /srv/images) /mnt/again")
+    loop = f"d=$(losetup -f --show {IMAGE}); echo; cat; losetup -d $d"
+    writers = [f"{hide} {IMAGE} ring", f"{hide} {IMAGE} thread", f"{hide} {ELSEWHERE} ring", loop]
+    for number, writer in enumerate(writers):
+        script = san.share(f"writer{number}", (
+            f"until [ -e /run/end{number} ]; do sleep 1; done | ({writer}) >/run/ready{number}"))
+        alpha.run(f"systemd-run bash {script}")
+        wait_for("the writer", lambda: alpha.attempt(f"[ -s /run/ready{number} ]").status == 0)
+        alpha.run(f"tenure run --image {IMAGE} --wait 60 -- true")
+        refusal = beta.attempt(f"tenure run --image {IMAGE} --wait 10 -- true")
+        expect(refusal.status == 75, f"the image moved under `{writer}`: {refusal.output}")
+        alpha.run(f"tenure who --image {IMAGE} | grep 'to close its image'; touch /run/end{number}")
+        beta.run(f"tenure run --image {IMAGE} --wait 60 -- true")
+    return f"each of {len(writers)} writers kept the image until it ended"
+
+
+STORIES = [hidden_writers_on_nfs]
