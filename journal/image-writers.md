@@ -18,3 +18,14 @@ Everything that has the image open for writing counts, the holder too. A program
 | Peeking into such a queue | Dropped unbuilt. It reads other programs' messages, and shows only the first with descriptors. |
 | `LOOP_GET_STATUS64`, for a loop device's inode | Dropped unbuilt. It can wait for a hung FUSE server, where a path from sysfs is looked up only in the cache. |
 | Reading `i_writecount` with BPF | Linux allows it only under the GPL. |
+
+## Cost
+
+Medians of 40 rounds by a Python program, in three runs of each daemon by turns. The machine had 32 cores, a load of 90, 720 processes and 4,300 descriptors.
+
+| A plain release of a file | 0.4.1 | Now |
+| --- | --- | --- |
+| With a count, as on ext4 | 0.9 to 1.5 ms | 1.4 to 1.8 ms |
+| With none, as on NFS, or a renamed one as here | 0.9 to 1.5 ms | 270 to 390 ms, for two walks |
+
+Releases that are under way together share their walks. A grant no longer waits for the file's server in the daemon.

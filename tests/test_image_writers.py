@@ -238,6 +238,12 @@ def test_a_lease_that_is_named_for_a_files_path_waits_too(cluster, hosts, pool):
     check_kept_until(worker.kill, hosts, pool / "old", f"process {worker.pid}")
 
 
+def test_but_not_if_that_file_is_no_image(cluster, hosts):
+    (file := cluster.folder / "local").touch()
+    start_worker(cluster, file)
+    assert hosts[0].gets(file, wait=PATIENCE) and hosts[1].gets(file, wait=PATIENCE)
+
+
 def start_hider(cluster, image, way):
     return start_worker(cluster, image, way, code=Path(hidden_writers.__file__).read_text())
 

@@ -26,7 +26,12 @@ A process that is no descendant of the holder has a socket with one descriptor i
 All that Linux shows of the process and the file is the same. To peek into the queue would read other programs' messages, can move their own place in it, and shows only the first with descriptors.
 A BPF program could read the count, but Linux allows that only under the GPL, and the project has no licence.
 
-A ring with no descriptor is alike: its mapping shows, and its files do not.
+A ring with no descriptor is alike: its mapping shows, and its files do not. So is a ring on Linux 6.1 whose file has a name of 32 bytes or more, which that kernel does not show.
+
+## What is not forced
+
+FUSE and OCFS2 have the count, but the daemon needs a path to ask for it. It follows none of a user's, which would show the user what it may not see, and has none for a file that has been renamed.
+A descriptor that the daemon held from the grant would cover the rename until its next restart. None was built.
 
 ## Cost
 

@@ -239,7 +239,10 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   if (const Location& image = won.lease.location; won.lease.naming != WantedLease::Naming::kLease) {
     if (image.kind == Location::Kind::kDevice) made.image = image.device;
   }
-  if (const Location& image = won.lease.location; image.kind == Location::Kind::kFile) {
+  // A name that is the path of a file with no identity is only a name.
+  if (const Location& image = won.lease.location;
+      image.kind == Location::Kind::kFile &&
+      (won.lease.naming != WantedLease::Naming::kLease || bundles_.has(lease))) {
     made.file = ImageWriters::File::at(image);
     // The daemon follows no user's path.
     if (peer_->privileged()) made.counted = CountedFile::at(image);
