@@ -42,6 +42,7 @@ def test_a_cluster_is_not_healthy_while_a_guest_is_down(cluster, tmp_path):
 
 def test_the_doctor_names_a_guest_that_could_not_be_restarted(vm):
     assert findings(vm.host, "guest-restart") == []
+    assert any("none lacks" in summary for summary in findings(vm.host, "guests"))
     (state := vm.libvirtd.root / "state").touch()
 
     change = vm.change("disks ")
@@ -59,6 +60,7 @@ def test_the_doctor_names_a_guest_that_could_not_be_restarted(vm):
     vm.qemu.save()
     assert findings(vm.host, "guest-restart") == [
         f'guest "vm" will not be restarted if this host dies: no other host can reach "{state}"']
+    assert not any("none lacks" in summary for summary in findings(vm.host, "guests"))
 
 
 def test_a_libvirt_guest_with_no_definition_is_down_under_its_name(cluster, library_path,

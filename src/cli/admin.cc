@@ -160,7 +160,7 @@ int report_refused_fence(const std::string& socket, const std::string& word, con
                       has_left ? "has left the cluster, and was not reset. It holds no lease and "
                                  "has no watchdog, so it may still be running"
                                : "is dead already: its fence time has passed, and it has lost its "
-                                 "leases. It was given no order, and may have booted since")});
+                                 "leases. No new order was given, and it may have booted")});
   return has_left ? kHasLeft : kIsDead;
 }
 

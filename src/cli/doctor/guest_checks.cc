@@ -96,15 +96,18 @@ void check_guests(const Config& config, Findings& findings) {
   const std::vector<libvirt::Libvirtd::Qemu> qemus = libvirtd.qemus();
   if (qemus.empty() && !libvirtd.is_installed()) return;
 
-  const auto defined =
-      Client::connect(config.socket).and_then([](Client client) { return client.guests_here(); });
+  Expected<std::vector<LostLease>> defined;
+  if (!qemus.empty())
+    defined = Client::connect(config.socket).and_then([](Client own) { return own.guests_here(); });
   bool sound = true;
   for (const auto& qemu : qemus) {
     if (const auto guest = libvirtd.status(qemu.guest)) {
       check_caches({findings, "guest-cache"}, *guest, libvirtd.settings());
       check_arrays({findings, "guest-arrays"}, *guest, libvirtd.settings());
       check_images({findings, "guest-images"}, *guest, libvirtd.settings());
+      const size_t before = findings.size();
       check_comeback({findings, "guest-restart"}, libvirtd, *guest, defined);
+      sound = sound && findings.size() == before;
     }
     const auto now = libvirt::examine(libvirtd, qemu.guest, config.socket);
     if (!now) {
