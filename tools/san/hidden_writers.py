@@ -3,6 +3,7 @@
 from qemu.cluster import expect
 from qemu.guest import wait_for
 from qemu.suite import ROOT
+from san.outliving_writes import MOUNT_NFS_4_0
 from san.rig import ISCSI, San
 
 IMAGE = "/srv/images/hidden"
@@ -12,10 +13,14 @@ ELSEWHERE = "/mnt/again/hidden"
 
 def hidden_writers_on_nfs(san: San) -> str:
     alpha, beta = san.boot(ISCSI, nfs=True)
+    # Each release ends with a drain, which NFS 4.2 would make long (W23).
+    for host in alpha, beta:
+        host.run(MOUNT_NFS_4_0)
     san.join_all()
     hide = "python3 " + san.share("hide.py", (ROOT / "tests/hidden_writers.py").read_text())
     alpha.run(f"truncate -s 1M {IMAGE}\n"
-              "mount --mkdir -t nfs4 -o nosharecache $(findmnt -no SOURCE /srv/images) /mnt/again")
+              "source=$(findmnt -no SOURCE /srv/images)\n"
+              "mount --mkdir -t nfs4 -o vers=4.0,nosharecache $source /mnt/again")
     loop = f"d=$(losetup -f --show {IMAGE}); echo; cat; losetup -d $d"
     writers = [f"{hide} {IMAGE} ring", f"{hide} {IMAGE} thread", f"{hide} {ELSEWHERE} ring", loop]
     for number, writer in enumerate(writers):
