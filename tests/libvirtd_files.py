@@ -252,6 +252,7 @@ class Libvirtd:
 
     def hook(self, name, operation, *devices):
         program = self.host.cluster.bin_dir / "tenure-libvirt-hook"
-        definition = f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>"
+        definition = (f"<domain><name>{escape(name)}</name><uuid>{uuid_of(name)}</uuid>"
+                      f"{as_domain(devices)}</domain>")
         return subprocess.run([program, name, operation, "begin", "-"], input=definition, text=True,
                               capture_output=True, env=self.host.environment)

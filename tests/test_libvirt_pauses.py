@@ -145,15 +145,3 @@ def test_so_is_one_that_is_stopped_and_resumed_past_libvirt(hosts, vm, driver, t
     eventually(lambda: own_lease(vm)["state"] == "offered")
     if not is_listed_after_death(hosts, tmp_path):
         raise Unlisted
-
-
-@pytest.mark.xfail(strict=True, raises=Unlisted, reason="T1028")
-def test_and_one_whose_destination_dies_as_it_arrives(hosts, vm, driver, library, tmp_path):
-    state = stop_for("migration out", vm, driver).state
-    alpha, beta = hosts
-    lockspace, name = guest_lease("vm").split("/")
-    own = resource(name, "/tenure/image-disk-0", lockspace=lockspace)
-    Guest(library, beta.socket, beta.cluster.start("sleep", "600"), [own], state).resume()
-    if (not is_listed_after_death((beta, alpha), tmp_path)
-            or lost(alpha)[guest_lease("vm")]["definition"] != "ready"):
-        raise Unlisted

@@ -3,10 +3,12 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "tenure/async_client.h"
+#include "tenure/lost.h"
 #include "tenure/types.h"
 
 namespace tenure {
@@ -31,6 +33,9 @@ class Proxy {
   bool is_admitted() const { return is_admitted_; }
   // For work on the guest that has that lease. It takes nothing that is reserved for another.
   Proxy for_guest(std::string lease) const;
+  // For a guest that arrives. take_over() then returns only once the disks have that definition
+  // with its own lease, or after 10 s more. With no body, they have it as changing.
+  Proxy bringing(Definition definition) const;
 
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;
@@ -78,6 +83,7 @@ class Proxy {
   std::string socket_path_;
   bool is_admitted_ = false;
   std::string guest_;
+  std::optional<Definition> definition_;
 };
 
 }  // namespace tenure

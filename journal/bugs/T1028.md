@@ -1,10 +1,9 @@
 # T1028. A guest whose destination dies just as it arrives is not restarted
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py`
+- **Test:** `test_one_whose_destination_dies_as_it_arrives_is_lost_there` in `tests/test_libvirt_arrivals.py`; `test_even_if_its_destination_dies_as_soon_as_it_runs` in `tests/libvirt/comeback_stories.py`
 - **Found by:** a tester of guests, who wrote none of the code
-- **Known issue:** If a migration's destination dies within about a second of the switch, the guest runs nowhere, and `tenure lost` may not show it. Start it by hand.
 
 ## How it showed
 
@@ -12,9 +11,14 @@ Under real libvirt, in 4 of 4 runs that aimed at that moment. In three, the gues
 
 ## Cause
 
-The source lists the guest only until its offer is taken. The destination lists it a moment after its grant, and has its definition only after the hook's `virsh dumpxml`.
+The source lists the guest only until its offer is taken. The destination listed it a moment after its grant, and had its definition only after the hook's `virsh dumpxml`. By then the guest ran, and the source had ended its QEMU.
 
-## Left to try
+## Fix
 
-No fix has been tried. The destination would have to list the guest, with its own definition of it, before it takes the offer. Wills have no item for a lease that is not yet held.
-To copy the source's definition would not do: it can name images that the migration has left behind.
+The destination lists the guest, with its own definition, before it lets it run or writes the source's receipt. So a guest that has left its source is always listed. [The decision](../arrivals.md) has the options.
+
+If the destination dies before that, in the switch itself, the migration fails and the guest is still at its source, paused and with its memory. It is not lost, but it needs an operator to [resume it](../../docs/reference/libvirt.md#a-guest-that-arrives-paused), as it did.
+
+## Cost
+
+The guest stands still for two more versions of the destination's will: see the decision.

@@ -119,6 +119,12 @@ Proxy Proxy::for_guest(std::string lease) const {
   return copy;
 }
 
+Proxy Proxy::bringing(Definition definition) const {
+  Proxy copy = *this;
+  copy.definition_ = std::move(definition);
+  return copy;
+}
+
 Expected<> Proxy::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kHold,
@@ -168,7 +174,8 @@ Expected<> Proxy::take_over(std::vector<LeaseRequest> leases,
                                .action = Action::kTakeOver,
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
-                               .is_admitted = is_admitted_});
+                               .is_admitted = is_admitted_,
+                               .definition = definition_});
 }
 
 Expected<> Proxy::take_back(std::chrono::microseconds wait) const {

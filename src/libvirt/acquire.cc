@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "images/storage.h"
 #include "libvirt/arrays.h"
+#include "libvirt/comeback/arrivals.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
@@ -300,7 +301,11 @@ Expected<> acquire(pid_t pid, std::vector<LeaseRequest> leases, std::optional<St
   if (done && !guest->is_starting() && !guest->is_arriving()) await_releases(leases, proxy);
   describe(*guest, settings, leases);
   const bool is_under_way = state || guest->is_starting() || guest->is_arriving();
-  const Proxy taker = is_under_way ? proxy.admitted() : proxy;
+  Proxy taker = is_under_way ? proxy.admitted() : proxy;
+  if (done && state && guest->is_arriving()) {
+    if (auto definition = definition_on_arrival(libvirtd, *guest, settings))
+      taker = taker.bringing(std::move(*definition));
+  }
   // libvirt resumes a guest within its migration only if it ran when that began. Its source then
   // took back any older offer, so this one was made at the switch, and no write has followed it.
   if (done) done = hold(taker, leases, state, may_need_pin, guest->is_arriving());

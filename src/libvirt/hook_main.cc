@@ -21,6 +21,7 @@
 #include "base/time.h"
 #include "images/storage.h"
 #include "libvirt/adoption.h"
+#include "libvirt/comeback/arrivals.h"
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/comeback/power_offs.h"
 #include "libvirt/comeback/processors.h"
@@ -281,9 +282,16 @@ void on_stopped(const std::string& name, const std::string& definition) {
   const Libvirtd libvirtd;
   if (const Result<> noted = note_end(libvirtd, name, definition); !noted)
     report(name, "may be restarted if this host dies before its lease is free", noted.error());
+  forget_arrival(libvirtd, name);
   log_end(libvirtd, name);
   // A later hook may deactivate the guest's volumes, and libvirtd removes its status.
   libvirtd.take_turn_to_save(name);
+}
+
+// libvirtd would take any output for a new definition.
+void on_migrate(const std::string& name, const std::string& definition) {
+  if (const Result<> noted = note_arrival(Libvirtd(), name, definition); !noted)
+    report(name, "may not be restarted if this host dies as it arrives", noted.error());
 }
 
 // The daemon is in libvirtd's PID namespace, so it sees what we see.
@@ -320,6 +328,7 @@ int main(int argc, char** argv) {
   const std::string definition(std::istreambuf_iterator<char>(std::cin), {});
   if (operation == "prepare") return on_prepare(argv[1], definition);
   if (operation == "started") return on_started(argv[1]);
+  if (operation == "migrate") on_migrate(argv[1], definition);
   if (operation == "stopped") on_stopped(argv[1], definition);
   if (operation == "reconnect") on_reconnect(argv[1]);
   if (operation == "adopted") on_adopted(argv[1]);

@@ -213,10 +213,11 @@ struct ForProcess {
   std::vector<LeaseRequest> leases;  // For kRelease, `presents` is the generation, or 0 for any.
   uint64_t wait_us = 0;
   std::vector<Located> images;  // Only those that are block devices, but for kPrepareToLeave.
-  std::optional<std::string> account;  // If set, it stands in for the process.
-  bool is_admitted = false;            // See Proxy::admitted.
-  bool stays_listed = false;           // See Proxy::offer_all_listed.
-  std::string guest;                   // See Proxy::for_guest.
+  std::optional<std::string> account;    // If set, it stands in for the process.
+  bool is_admitted = false;              // See Proxy::admitted.
+  bool stays_listed = false;             // See Proxy::offer_all_listed.
+  std::string guest;                     // See Proxy::for_guest.
+  std::optional<Definition> definition;  // See Proxy::bringing.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.

@@ -310,6 +310,30 @@ def test_a_guest_that_has_arrived_comes_back_too(defined_site):
     site.boot.await_writes(await_comeback(site))
 
 
+@with_automatic_leases
+@pytest.mark.parametrize("way", ["live", "p2p", "postcopy", "copy"])
+def test_even_if_its_destination_dies_as_soon_as_it_runs(defined_site, way):
+    """With no virsh there, the hook publishes nothing."""
+    site = defined_site
+    alpha, beta, gamma = site.hosts
+    for host in [alpha, beta] * (way == "postcopy"):  # Only root may use userfaultfd here.
+        with open(host.file("/etc/libvirt/qemu.conf"), "a") as settings:
+            print('user = "root"', file=settings)
+        host.crash_libvirtd()
+    secret = "<graphics type='vnc' listen='127.0.0.1' passwd='secret'/>"
+    start(site, beta, guest("vm", disk(site.boot), secret))
+    alpha.shell("mount --bind /dev/null /usr/bin/virsh")
+    image = site.data if way == "copy" else site.boot
+    options = {"live": [], "p2p": ["--p2p"], "postcopy": ["--postcopy", "--postcopy-after-precopy"],
+               "copy": ["--copy-storage-all"]}[way]
+    xml = beta.virsh("dumpxml", "--migratable", "--security-info", "vm")
+    beta.virsh(*migration(alpha, "--live", *options), xml=xml.replace(site.boot.path, image.path))
+    gamma.start_ha()
+    site.lab.do("kill_host", hosts=[alpha.number])
+    image.await_writes(gamma)
+    assert "passwd='secret'" in gamma.virsh("dumpxml", "--security-info", "vm")
+
+
 @with_leases
 def test_so_does_one_whose_migration_failed(defined_site):
     site = defined_site

@@ -32,9 +32,10 @@ class Ward {
     std::map<std::string, BlockDevice> devices;  // Of the images that are block devices, by lease.
     uint64_t token =
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
-    bool believes_clean_offers = false;  // See Proxy::take_over.
-    bool is_admitted = false;            // See Proxy::admitted.
-    std::string guest;                   // See Proxy::for_guest.
+    bool believes_clean_offers = false;    // See Proxy::take_over.
+    bool is_admitted = false;              // See Proxy::admitted.
+    std::string guest;                     // See Proxy::for_guest.
+    std::optional<Definition> definition;  // See Proxy::bringing.
   };
 
   // `idle` runs whenever the ward has nothing and awaits nothing. It must not destroy the ward.
@@ -122,6 +123,8 @@ class Ward {
     bool is_admitted = false;
     std::set<std::string> invited;  // Those among `names` that are reserved for this ward.
     std::map<std::string, Winner> winners;
+    std::optional<Definition> definition;
+    std::shared_ptr<Time> defined_by;  // When it goes on, once that is being written.
   };
 
   static tl::unexpected<Error> refuse(const std::string& lease, std::string why);
@@ -137,6 +140,7 @@ class Ward {
   void wait_for_giver(const std::string& undrained, void (Ward::*next)());
   void await_givers_writes();
   void await_relisting();
+  void await_definition();
   void fail_hold(const std::string& lease, AcquireResult refusal);
   void undo_hold();
   void undo_earlier_attempt(uint64_t token);

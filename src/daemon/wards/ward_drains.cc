@@ -11,12 +11,14 @@
 
 #include "daemon/wards/ward.h"
 #include "tenure/proxy.h"
+#include "wire/guest_leases.h"
 
 namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kLookAtWillEvery = 2ms;
+constexpr Duration kLongestWaitForDefinition = 10s;
 // An offer that has been won cannot be handed back, so even a hold that does not wait has this.
 constexpr Duration kLeastWaitForGiver = 20s;
 // A giver that cannot drain, and whose process has ended, opens its offers this long after its last
@@ -200,9 +202,38 @@ void Ward::await_relisting() {
   const auto is_relisting = [this](const AcquireRequest& request) {
     return host_.lost().is_relisting(request.lease);
   };
-  if (gone_ || std::ranges::none_of(hold_->presented, is_relisting)) return end_hold();
+  if (gone_ || std::ranges::none_of(hold_->presented, is_relisting)) return await_definition();
   hold_->next = &Ward::await_relisting;
   look_at_drains_.set(loop_.now() + kLookAtWillEvery);
+}
+
+// A guest must not run here until it would come back from here. Its source forgets it as soon as
+// this host writes the receipt, at the end of the hold:
+//
+//     source                          this host
+//     offers, and stays listed
+//                                     takes the offer
+//                                     lists the guest, with its own definition
+//                                     writes the receipt, and lets the guest run
+//     ends its QEMU
+//
+// The offer cannot be handed back, so a guest whose definition is refused or slow runs without it.
+void Ward::await_definition() {
+  const auto own = std::ranges::find_if(hold_->names, wire::is_guest_lease);
+  if (gone_ || !hold_->definition || own == hold_->names.end()) return end_hold();
+  if (!hold_->defined_by) {
+    hold_->defined_by = std::make_shared<Time>(loop_.now() + kLongestWaitForDefinition);
+    const auto written = [this, open = std::weak_ptr(hold_->defined_by)](const Answered<>&) {
+      if (const auto defined_by = open.lock()) look_at_drains_.set(*defined_by = loop_.now());
+    };
+    const Generation generation = leases_.at(*own).generation;
+    hold_->definition->body.empty()
+        ? host_.lost().mark(*own, generation, Defined::kChanging, written)
+        : host_.lost().define(*own, generation, *hold_->definition, written);
+  }
+  if (loop_.now() >= *hold_->defined_by) return end_hold();
+  hold_->next = &Ward::await_definition;
+  look_at_drains_.set(loop_.now() + kLookEvery);
 }
 
 }  // namespace tenure

@@ -59,6 +59,7 @@ void Ward::hold(const std::vector<LeaseRequest>& leases, const Use& use, Duratio
   // Half of the wait for an offer must outlast its drain: see await_own_offers.
   OpenHold hold{.token = use.token, .asked = loop_.now(), .wait = wait + 2 * takers_extra()};
   hold.believes_clean_offers = use.believes_clean_offers;
+  hold.definition = use.definition;
   for (const LeaseRequest& lease : leases) {
     if (is_invited_to(lease.name, use)) hold.invited.insert(lease.name);
   }

@@ -41,7 +41,8 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
                         .token = token,
                         .believes_clean_offers = request.action == Action::kTakeOver,
                         .is_admitted = request.is_admitted,
-                        .guest = request.guest},
+                        .guest = request.guest,
+                        .definition = request.definition},
                        wait, answer);
     case Action::kPrepareToLeave:
       return ward.prepare_to_leave(images_in(request), wait, answer);

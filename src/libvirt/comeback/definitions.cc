@@ -31,6 +31,12 @@ constexpr Duration kQuickestTry = 20ms;
 constexpr Duration kSlowestTry = 500ms;
 constexpr Duration kRetryLibvirtdAfter = 5s;
 constexpr Duration kPatienceAtTheEnd = 5s;
+constexpr Duration kPatienceWithSwitch = 30s;
+
+// In post-copy it runs, on its final disks, while the rest of its memory arrives.
+bool is_yet_to_arrive(const std::optional<GuestStatus>& guest) {
+  return guest && guest->is_arriving() && guest->state != "running";
+}
 
 // Where it writes, and where it reads. The start itself refuses an image whose array is unknown.
 std::vector<uint32_t> arrays_needed_by(const GuestStatus& guest, const Settings& settings) {
@@ -55,21 +61,6 @@ Result<> check_nothing_local(const GuestStatus& guest, const Settings& settings,
       return failure("no other host can reach {}", in_quotes(path));
   }
   return {};
-}
-
-// Unset if the guest is not to be restarted.
-Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const Settings& settings,
-                                                std::string xml) {
-  Result<std::optional<GuestFacts>> facts = facts_in(xml);
-  if (!facts) return failure("{}", facts.error());
-  if (!*facts) return std::nullopt;
-  if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
-    return failure("{}", shared.error());
-  if (xml.size() > kMaxDefinitionBytes)
-    return failure("the definition is {} bytes long, and the limit is {}", xml.size(),
-                   kMaxDefinitionBytes);
-  (*facts)->image_disks = arrays_needed_by(guest, settings);
-  return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
 }
 
 // A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
@@ -240,10 +231,8 @@ class Publisher {
   bool is_settled(const GuestStatus& guest) const {
     const DiskActivity disks = read_disk_activity(libvirtd_.status_file(name_));
     const auto is_there = [&](const std::string& target) { return disks.aliases.contains(target); };
-    // In post-copy it runs, on its final disks, while the rest of its memory arrives.
-    const bool has_come = !guest.is_arriving() || guest.state == "running";
-    return !guest.is_starting() && has_come && !guest.is_leaving() && !guest.is_being_saved() &&
-           !guest.is_in_limbo && !disks.has_unsettled_job &&
+    return !guest.is_starting() && !is_yet_to_arrive(guest) && !guest.is_leaving() &&
+           !guest.is_being_saved() && !guest.is_in_limbo && !disks.has_unsettled_job &&
            std::ranges::none_of(changes_.unplugs(), is_there);
   }
 
@@ -323,6 +312,20 @@ bool cannot_open_offer(const GuestStatus& guest) {
          });
 }
 
+Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const Settings& settings,
+                                                std::string xml) {
+  Result<std::optional<GuestFacts>> facts = facts_in(xml);
+  if (!facts) return failure("{}", facts.error());
+  if (!*facts) return std::nullopt;
+  if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
+    return failure("{}", shared.error());
+  if (xml.size() > kMaxDefinitionBytes)
+    return failure("the definition is {} bytes long, and the limit is {}", xml.size(),
+                   kMaxDefinitionBytes);
+  (*facts)->image_disks = arrays_needed_by(guest, settings);
+  return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
+}
+
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest) {
   return libvirtd.settings().locking || Changes(libvirtd, guest).is_running();
 }
@@ -343,6 +346,12 @@ Result<> publish_definition(const Libvirtd& libvirtd, const std::string& guest) 
 }
 
 Result<> mark_as_changing(const Libvirtd& libvirtd, Changes& changes, const std::string& name) {
+  // At a migration's switch, a mark could come before the lease and its first definition.
+  for (const Time deadline = host_now() + kPatienceWithSwitch;
+       changes.is_running() && is_yet_to_arrive(libvirtd.status(name));
+       std::this_thread::sleep_for(kQuickestTry)) {
+    if (host_now() > deadline) return failure("the guest is still arriving");
+  }
   return unless_unheld(mark(libvirtd, changes, name)).and_then([&] {
     return changes.note_disks({});
   });

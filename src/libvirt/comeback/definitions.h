@@ -6,9 +6,11 @@
 // A stale one would boot an old image. So it is marked as changing before any call that may change
 // the guest's disks, and is published again only once libvirt has finished with them.
 
+#include <optional>
 #include <string>
 
 #include "libvirt/comeback/changes.h"
+#include "tenure/lost.h"
 
 namespace tenure::libvirt {
 
@@ -18,6 +20,10 @@ inline constexpr std::string_view kCannotComeBack = "will not be restarted if th
 bool cannot_open_offer(const GuestStatus& guest);
 // The same, but also true if the daemon cannot tell.
 bool may_lack_offer(const GuestStatus& guest);
+
+// From its XML. Unset if the guest is not to be restarted.
+Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const Settings& settings,
+                                                std::string xml);
 
 // A running guest keeps its leases and its definition when the lock manager is turned off.
 bool may_have_definition(const Libvirtd& libvirtd, const std::string& guest);
