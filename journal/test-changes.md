@@ -754,3 +754,8 @@ Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start
 ## T1028's expected failure
 
 It gave the destination no definition at all, so only a copy of the source's could have passed it, which the bug's file rules out. Its replacement in `tests/test_libvirt_arrivals.py` calls the hook as libvirtd does, kills the daemon as soon as the switch has returned, and also checks whose definition is listed.
+## A volume's reader keeps its lease
+
+| Change | Why |
+| --- | --- |
+| For a volume, the fixture `kept_open` in `tests/alone/test_named_images.py` puts an idle map on it, where it had a reader. | The tests need a dirty page that no close writes back. [A reader now keeps the lease](open-count.md), which `open_volume` asserts. |

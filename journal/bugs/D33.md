@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`
+- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py`
 - **Found by:** the work on D14
-- **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, but on older kernels for sockets to block storage.
+- **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
 
 ## How it showed
 
@@ -26,11 +26,20 @@ A socket shows only the user and the cgroup of its maker, and in those two tests
 be right in both, and a limit on the wait would free a lease while its bytes are still to be sent. Destroying the socket would be
 safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
 
-Left to try is to pass over sockets that were closed before the grant. That would not stop a user who closes one later.
+Passing over sockets that were closed before the grant was not built. Linux does not date a close, so each grant would have to list every network namespace's sockets, and a user need only close one later.
 
 The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
 
-A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for root's closed sockets to block storage: `test_nor_does_a_strangers_closed_socket` in `tests/alone/test_named_images.py`. Linux 6.1 shows every closed socket as root's. Readers of memory are not searched for if the device mapper shows the image closed.
+The lease of a logical volume or a multipath map waits for [its count of openers](../open-count.md), and for sockets only after an error on its own paths. That of any other block device waits only for root's closed sockets to block storage: `test_nor_does_a_strangers_closed_socket` in `tests/alone/test_named_images.py`. Linux 6.1 shows every closed socket as root's.
+
+## Two runs that no host can tell apart
+
+Root holds a bare name. A process of user U, in another cgroup, connects to a storage port, hands the socket to a second process, and ends. That one fills the socket and closes it. The holder is killed.
+
+In the first run the second process was the holder, so the lease must stay until the bytes are delivered. In the second it was another of U's, and the lease should move. The closed socket shows only its maker's user and cgroup, which are the same in both.
+Nothing notes who wrote to it, and the holder's ledger has no connection in either.
+
+A task that is stuck reading an ended process's memory shows that it has an address space, and not whose that was. With the holder's, it keeps the holder's AIO, and the lease must stay. With another ended process's, it should move.
 
 ## Cost
 

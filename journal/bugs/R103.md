@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`
+- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or leaves a Python block with no exception, unless it has connected to one of storage's usual TCP ports and the lease's image disks are known. So can one before an offer, and a killed holder's AIO under a debugger or a profiler. Collect every completion first, or release as aborted.
+- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or `offer`, or leaves a Python block with no exception. That is not so if its image is a logical volume or a multipath map. Nor is it for a release of a lease with known image disks, if the program has connected to one of storage's usual TCP ports. A killed holder's AIO can land likewise under a debugger or a profiler. Name the image, collect every completion first, or release as aborted.
 
 ## How it showed
 
@@ -25,6 +25,16 @@ A daemon was built that drains at every release of a lease that names its image 
 so a hot lease could change hands only once in 2 s. It was dropped.
 
 That drain is kept for a program that has connected to a storage port: `test_and_such_a_programs_lease_that_names_its_disk`. Its unmapped leases get none. A program keeps its connections from one grant to the next, so all their releases would stop while any array is away.
+
+A lease that names a block device waits for [its openers](../open-count.md), and so for an uncollected request. It drains if a path's count of errors has moved since the grant, or if nothing counts them.
+A bare name with known image disks drains after any failed request in the kernel's log, if its holder has opened a device for writing.
+
+## Two runs that no host can tell apart
+
+They are [R102](R102.md)'s, with a release in the place of the exit.
+
+A program that runs on has a second pair, which needs no fault. It releases a bare name and keeps a ring open. In the first run the ring has a write that it has yet to start, and in the second it has none, and serves a network socket for good.
+Linux shows no request of a running task's ring, so a wait for the first never ends in the second.
 
 ## Cost
 

@@ -21,9 +21,14 @@ and the documented `--image nbd://SERVER/EXPORT` stopped working. Naming a disk 
 
 No wait can do better. The host cannot ask a server on which it has no disk, and a stall has no bound.
 
-## Why the rest may be forced
+## Two runs that no host can tell apart
 
-The brief has hosts talk only through the arrays, and has a dead host's leases move in about a minute. A survivor cannot tell a dead holder that wrote to a stalled fourth server from one that wrote nothing, so it must take both leases. The brief's own images are all on the three arrays.
+The holder of a bare name sends one message to a server that has no lock disk. The server acknowledges the bytes and then stalls, and the holder is killed.
+
+In the first run the message was a write, which lands whenever the stall ends. In the second it asked the time. The holder's host and every survivor see the same in both, and for good, as no host has a disk there to ask through.
+A dead holder's lease must move in the second run, so it moves in the first. No limit on the wait is safe, since a stall has none.
+
+The set-up is refused where the host can see it: an `--image` whose array is seen to have no lock disk.
 
 ## Cost
 

@@ -25,9 +25,15 @@ leases too, and so does one that was writable.
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
-## Left to try
+## Two runs that no host can tell apart
 
-A lazily unmounted file system can be made writable through a descriptor, and for these kinds Linux then shows nothing new. The brief makes that case wait, so the other does too. Only the kernel's own structures differ, and [Tenure's BPF programs may not read those](../record-of-forks.md).
+A file system of such a kind is mounted read-only before a bare name's grant, and lazily unmounted while a service has a file there. The holder sends the service one message, and ends.
+
+In the first run the service makes the file system writable through its descriptor, and writes for the holder, so the lease must stay. In the second it does nothing, and the lease should move.
+The file system is in no table, sysfs has no folder for it, and `quotactl` gives the same error in both. The write is still in the cache, so the device's counts are the same too. Only the kernel's own structures differ, and [Tenure's BPF programs may not read those](../record-of-forks.md).
+An undated kind in a container is the same pair, with a new mount in the place of the remount.
+
+A logical volume's or a multipath map's lease looks at no mounts: it waits for [its own count](../open-count.md).
 
 ## Cost
 

@@ -30,9 +30,14 @@ Only the operator knows, so a drive that `[image_names]` calls `local` now count
 
 A lease that [names its image](../one-lease-for-an-image.md), if that is a block device, waits only for the mounts on it: `test_nor_does_another_devices_mount` in `tests/alone/test_named_images.py`.
 
-## Why the rest may be forced
+## Two runs that no host can tell apart
 
-The brief forbids an old write to land after a new grant. A service may have mounted the disk for the holder, and a host sees the same whether or not a second host is cabled to it. One case must wait, so both do, unless the operator says which it is.
+The holder of a bare name sends a service one message, and is killed. Meanwhile the service mounts a disk behind a SAS or RAID adapter, or a virtual one, which no setting mentions.
+
+In the first run a second host is cabled to that disk, and the message asked for the mount. The lease must stay. In the second no other host has the disk, and the lease should move. The host's sysfs, its mounts and its lock disks are the same in both, as a cable that nobody uses leaves no trace.
+Only the operator knows, and can say so under `[image_names]`. To refuse every host that has such a disk unnamed would refuse most servers' system disks.
+
+A logical volume's or a multipath map's lease looks at no mounts: it waits for [its own count](../open-count.md).
 
 ## Cost
 

@@ -10,7 +10,8 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/own_mounts.cc
-  holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
+  holders/flag_notes.cc holders/image_closing.cc holders/image_flags.cc holders/image_openers.cc
+  holders/open_count.cc holders/offspring.cc holders/bookmarks.cc holders/mount_ids.cc
   holders/mount_waits.cc holders/shared_wait.cc holders/storage_sockets.cc
   holders/stale_pages.cc restart/notebook_file.cc sessions/client_socket.cc
   sessions/connection.cc sessions/door.cc turns.cc
@@ -25,6 +26,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
   restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc
+  sessions/session_devices.cc sessions/session_waiters.cc wards/ward_devices.cc
   sessions/session_images.cc sessions/session_notes.cc sessions/session_offspring.cc
   sessions/session_release.cc sessions/session_reports.cc sessions/session_writers.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
@@ -33,5 +35,6 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
 target_link_libraries(tenured PRIVATE image_question clients config disk_list libtenure monitor watchdog)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
+  holders/open_count_test.cc
   holders/shared_wait_test.cc holders/device_arrays_test.cc holders/late_writes_test.cc
   holders/fork_record_test.cc holders/mounts_test.cc restart/notebook_file_test.cc LIBRARIES clients)

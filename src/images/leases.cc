@@ -59,6 +59,10 @@ bool is_mark(const std::string& lease) {
          (lease.ends_with(kParts) || lease.ends_with(kSharers) || lease.ends_with(kReaders));
 }
 
+bool is_mark_of_sharers(const std::string& lease) {
+  return is_identity(lease) && lease.ends_with(kSharers);
+}
+
 std::vector<std::string> rivals_of_mark(const std::string& mark) {
   const std::string whole = mark.substr(0, mark.rfind('-'));
   if (mark.ends_with(kParts)) return {mark_of_sharers(whole), mark_of_readers(whole)};

@@ -47,6 +47,7 @@ std::string mark_of_parts(const std::string& lease);
 std::string mark_of_sharers(const std::string& lease);
 std::string mark_of_readers(const std::string& lease);
 bool is_mark(const std::string& lease);
+bool is_mark_of_sharers(const std::string& lease);
 // Those that nobody may have beside that mark.
 std::vector<std::string> rivals_of_mark(const std::string& mark);
 std::string gate_of(const std::string& lease);

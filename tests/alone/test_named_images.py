@@ -122,10 +122,17 @@ def healthy(cluster, kind, luns):
 
 
 @pytest.fixture
-def kept_open(stalled):
-    """Its last close would write its cache back."""
-    with open(stalled.path, "rb"):
-        yield stalled
+def kept_open(cluster, kind, stalled):
+    """Its last close would write its cache back. A volume's reader would keep its lease for good,
+    so an idle map stands in for that."""
+    if kind == "loop":
+        with open(stalled.path, "rb"):
+            yield stalled
+        return
+    name = f"{cluster.folder.name}-idle"
+    assert dmsetup("create", name, "--table", f"0 8 linear {stalled.path} 0").returncode == 0
+    yield stalled
+    dmsetup("remove", "--deferred", name)
 
 
 @each_writer

@@ -12,7 +12,7 @@ import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, RawClient, eventually
+from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_late_writes import turn  # noqa: F401
 from test_users import needs_root
 
@@ -223,3 +223,18 @@ def test_a_grant_opens_no_device_that_nobody_has_open(hosts, lun):
     finally:
         os.close(opens)
         eventually(lambda: subprocess.run(["delpart", lun.paths[0], "1"]).returncode == 0)
+
+
+def test_the_grant_of_an_image_opens_no_other_device(cluster, lun):
+    cluster.format()
+    host, trace = Host(cluster, "alpha"), cluster.folder / "trace"
+    host.start_daemon(under=["strace", "-Dfo", trace, "--trace=openat"])
+    host.await_event()
+    other = Lun(cluster, "other")
+    try:
+        done = host.tenure("elect", "vm", "--image", lun.paths[0], "--", "true")
+        assert done.returncode == 0, done.stderr
+        assert f'"{other.paths[0]}"' not in trace.read_text()
+        assert host.gets("name", wait=PATIENCE) and f'"{other.paths[0]}"' in trace.read_text()
+    finally:
+        other.close()

@@ -180,3 +180,15 @@ def test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing(hosts, im
     os.kill(holder.command, signal.SIGKILL)
     eventually(lambda: image.asked() or beta.status("vm")["leases"][0]["state"] != "held")
     assert beta.gets("vm", wait=WRONG_RELEASE_SHOWS)
+
+
+def test_unless_it_is_known_to_be_local(cluster, image):  # noqa: F811
+    cluster.format()
+    alpha, beta = [join(cluster, name, settings=f'image_names."{image.path}" = "local"')
+                   for name in ["alpha", "beta"]]
+    holder = alpha.hold("vm")
+    with open(image.path, "r+b") as unrelated:
+        unrelated.write(b"x")
+    holder.kill()
+    os.kill(holder.command, signal.SIGKILL)
+    assert beta.gets("vm", wait=PATIENCE) and not image.written()

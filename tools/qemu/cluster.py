@@ -93,6 +93,9 @@ class Host(Guest):
         ran = self.attempt("tenure status --json")
         return json.loads(ran.output) if ran.status == 0 else {}
 
+    def has(self, path: str) -> bool:
+        return self.attempt(f"test -e {path}").status == 0
+
     def findings(self, check: str) -> str:
         """What `tenure doctor` says under that name, a line for each."""
         found = json.loads(self.attempt("tenure doctor --json").output)["findings"]

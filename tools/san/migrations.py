@@ -57,6 +57,12 @@ class Guest:
     def switch(self) -> None:
         self._signal(self.source, "USR2")
 
+    def pause(self) -> None:
+        """It offers its leases, and nobody takes them."""
+        self._signal(self.source, "USR1")
+        wait_for("the state", lambda: self.source.has("/run/state"))
+        self.switch()
+
     def last_pause(self) -> float:
         """Between the last writes of the source and the first of the destination."""
         writes = self._san.writes

@@ -23,7 +23,7 @@ SETTINGS = "/etc/tenure/tenure.toml"
 
 PACKAGES = ["iproute2", "nftables", "dmsetup", "e2fsprogs", "fdisk", "python3", "open-iscsi",
             "multipath-tools", "sg3-utils", "nvme-cli", "nfs-kernel-server", "samba", "nbdkit",
-            "nbd-client"]
+            "nbd-client", "lvm2", "thin-provisioning-tools", "kpartx"]
 
 # Each guest starts only the services of its part. multipath.conf has what the manual asks for, and
 # the package brings the rest.
@@ -32,7 +32,9 @@ cd "$1"
 ln -s /dev/null etc/systemd/network/99-default.link
 rm usr/share/initramfs-tools/hooks/nbd*  # They add every network driver, and rename eth0.
 rm usr/share/initramfs-tools/scripts/local-top/nbd
+rm -f usr/share/initramfs-tools/hooks/lvm2 usr/share/initramfs-tools/hooks/thin*
 chroot . update-initramfs -u
+printf 'global {\n event_activation = 0\n}\n' > etc/lvm/lvmlocal.conf
 printf 'defaults {\n find_multipaths greedy\n}\n' > etc/multipath.conf
 printf 'blacklist {\n devnode "^(vd|nvme)"\n}\n' >> etc/multipath.conf
 {
@@ -117,15 +119,20 @@ class San(Rig):
     def disks(self) -> list[str]:
         return [self.transport.device(lock) for lock in LOCKS]
 
+    def storage_of(self, lun: str) -> Path:
+        return self._folder / lun
+
     def guests(self) -> Sequence[Guest]:
         return [*self._arrays, *self.hosts]
 
     def boot(self, transport: Transport = ISCSI, nfs: bool = False, hosts: int = 2,
-             options: Sequence[str] = tuple(I6300ESB), formatting: str = "") -> list[Host]:
+             options: Sequence[str] = tuple(I6300ESB), formatting: str = "",
+             watches_image: bool = True) -> list[Host]:
         """Boots the guests, installs the package and formats the disks. No host joins yet.
 
         With `nfs`, the image is a file on NFS. `options` are QEMU's for each host, and
-        `formatting` has more for `tenure format`.
+        `formatting` has more for `tenure format`. A watched image's first sector must have only
+        the writers' tags.
         """
         self.transport = transport
         self._arrays.append(Array("array", self._image, self._folder, self._share,
@@ -136,7 +143,8 @@ class San(Rig):
         self.array.wait_until_up()
         self.array.run(f"bash /share/array {transport.name}")
         offset = int(self.array.run("bash /share/nfs-server")) if nfs else 0
-        self.watch_image(self._folder / (FILES if nfs else "image"), offset)
+        if watches_image:
+            self.watch_image(self.storage_of(FILES if nfs else "image"), offset)
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda host: self._attach(host, nfs), self.hosts))
         self.hosts[0].run(f"tenure format --hosts 4 {formatting} " + " ".join(self.disks))

@@ -18,7 +18,9 @@
 
 #include "base/time.h"
 #include "daemon/holders/device_calls.h"
+#include "daemon/holders/flag_notes.h"
 #include "daemon/holders/procfs.h"
+#include "images/read_only.h"
 #include "platform/disks/block_paths.h"
 #include "platform/small_files.h"
 
@@ -50,12 +52,10 @@ std::set<dev_t> with_a_medium() {
   return numbers;
 }
 
-bool is_read_only(dev_t device) {
-  return first_line(block_devices::folder_of(device) / "ro") == "1";
-}
-
+// A flag that is set for a moment leaves the dirty pages that there were.
 bool is_writable(const Node& node) {
-  return first_line(folder_of(node) / "size") != "0" && !is_read_only(node.number);
+  return first_line(folder_of(node) / "size") != "0" &&
+         (!is_read_only(node.number) || flag_notes::has(BlockDevice::with_number(node.number)));
 }
 
 // A write that fails is left to LostWrites.
@@ -70,6 +70,10 @@ bool write_back_one(const char* path) {
   sync_file_range(device, 0, 0, SYNC_FILE_RANGE_WAIT_AFTER);
   close(device);
   return true;
+}
+
+Call call_to_write_back(const Node& node) {
+  return {has_second_cache(node) ? write_back_one<true> : write_back_one<false>, node.path};
 }
 
 bool drop_pages_of_one(const char* path) {
@@ -262,15 +266,20 @@ Result<bool> write_back(const std::vector<Node>& nodes,
                         const std::function<bool(dev_t)>& is_excused, const Delay& delay) {
   std::vector<Call> calls;
   for (const Node& node : nodes) {
-    if (!is_writable(node)) continue;
-    calls.push_back(
-        {has_second_cache(node) ? write_back_one<true> : write_back_one<false>, node.path});
+    if (is_writable(node)) calls.push_back(call_to_write_back(node));
   }
   return device_calls::make_all(calls, [&](const std::string& path, Duration asleep) {
     if (asleep > 0s && is_excused(std::ranges::find(nodes, path, &Node::path)->number)) return true;
     delay("the page cache of " + path + " to be written back");
     return false;
   });
+}
+
+Result<> write_back_flagged(const std::vector<Node>& nodes, const Delay& delay) {
+  std::vector<Call> calls;
+  std::ranges::transform(nodes, std::back_inserter(calls), call_to_write_back);
+  return device_calls::make_all(calls, never_but_tell(delay, "the page cache to be written back"))
+      .and_then([&](bool done) { return done ? Result<>() : sync_host(delay); });
 }
 
 Result<> drop_pages(const std::vector<Node>& nodes) {

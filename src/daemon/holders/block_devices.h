@@ -46,6 +46,8 @@ bool is_package(dev_t device);
 // one that `is_excused`.
 Result<bool> write_back(const std::vector<Node>& nodes,
                         const std::function<bool(dev_t)>& is_excused, const Delay& delay);
+// The same for devices that may be read-only by now. It excuses none.
+Result<> write_back_flagged(const std::vector<Node>& nodes, const Delay& delay);
 // The same for every device and every file system.
 Result<> sync_host(const Delay& delay);
 

@@ -1,16 +1,12 @@
 #include "daemon/holders/image_devices.h"
 
-#include <fmt/format.h>
-#include <libdevmapper.h>
 #include <linux/major.h>
-#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <memory>
-#include <mutex>
 
 #include "daemon/holders/block_devices.h"
+#include "daemon/holders/open_count.h"
 #include "daemon/holders/procfs.h"
 #include "images/stacks.h"
 
@@ -19,19 +15,6 @@ namespace {
 
 bool is_mapped(dev_t device) {
   return !procfs::text_of(block_devices::folder_of(device) / "dm/name").empty();
-}
-
-bool is_closed(dev_t device) {
-  static std::mutex mutex;  // The library keeps its state in globals.
-  const std::scoped_lock lock(mutex);
-  const std::unique_ptr<dm_task, void (*)(dm_task*)> task(dm_task_create(DM_DEVICE_INFO),
-                                                          dm_task_destroy);
-  dm_info info{};
-  return task &&
-         dm_task_set_major_minor(task.get(), static_cast<int>(major(device)),
-                                 static_cast<int>(minor(device)), 0) != 0 &&
-         dm_task_run(task.get()) != 0 && dm_task_get_info(task.get(), &info) != 0 &&
-         info.exists != 0 && info.open_count == 0;
 }
 
 }  // namespace
@@ -69,7 +52,7 @@ std::set<dev_t> ImageDevices::opened_in(const ledger::Entries& ledger) {
 }
 
 bool ImageDevices::are_closed() const {
-  return counted_ && std::ranges::all_of(images_, is_closed, &BlockDevice::number) &&
+  return counted_ && std::ranges::all_of(images_, open_count::is_zero, &BlockDevice::number) &&
          std::ranges::all_of(images_, &BlockDevice::is_still_there);
 }
 

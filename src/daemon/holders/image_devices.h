@@ -2,9 +2,8 @@
 
 // The block devices through which a holder can write to the images that it has named.
 //
-// The device mapper counts who has each of its devices open: descriptors, mappings, mounts, devices
-// on top, and requests that outlive their process. The last to close one writes its cache back. So
-// a count of 0 proves that no write is left. No other kind of device has such a count.
+// The last to close a device writes its cache back. So an open count of 0 proves that no write is
+// left: see open_count.h.
 //
 // These calls block, and throw as procfs::text_of does.
 

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <charconv>
 #include <map>
 #include <set>
 
@@ -63,17 +62,6 @@ struct Search {
   std::string writer;
 };
 
-std::vector<pid_t> other_processes() {
-  std::vector<pid_t> all;
-  for (const fs::path& entry : procfs::listing_of("/proc")) {
-    const std::string name = entry.filename();
-    pid_t pid = 0;
-    std::from_chars(name.data(), name.data() + name.size(), pid);
-    if (pid > 0 && pid != getpid()) all.push_back(pid);
-  }
-  return all;
-}
-
 void look_at_process(pid_t pid, std::vector<Search>& searches) {
   for (const OpenImage& open : open_files::writable_in(pid)) {
     for (Search& search : searches) {
@@ -99,7 +87,7 @@ void look_at_loops(std::vector<Search>& searches) {
   if (loops.empty()) return;
   std::map<fs::path, pid_t> viewers;
   std::error_code gone;
-  for (const pid_t pid : other_processes())
+  for (const pid_t pid : procfs::other_processes())
     viewers.emplace(fs::read_symlink(fmt::format("/proc/{}/ns/mnt", pid), gone), pid);
   viewers[fs::read_symlink("/proc/self/ns/mnt", gone)] = getpid();
   for (const auto& [device, path] : loops) {
@@ -123,7 +111,7 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
   // A walk is no snapshot. During the first, a writer may fork and exit, or hand its descriptor to
   // a process that has been looked at.
   for (int pass = 0; pass < 2 && !is_over(); ++pass) {
-    for (const pid_t pid : other_processes()) {
+    for (const pid_t pid : procfs::other_processes()) {
       if (!is_over()) look_at_process(pid, searches);
     }
   }

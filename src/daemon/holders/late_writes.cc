@@ -126,7 +126,11 @@ Result<> LateWrites::await_images(const ImageDevices& devices, const Reach& reac
                 .and_then(await_cache);
   }
   // A write that the kernel has given up on can still be in its socket to the array.
-  return ended.and_then([&] { return shared<unsent_bytes::await_kernels_delivery>(delay); });
+  return ended.and_then([&] { return await_kernels_sockets(delay); });
+}
+
+Result<> LateWrites::await_kernels_sockets(const Delay& delay) {
+  return shared<unsent_bytes::await_kernels_delivery>(delay);
 }
 
 void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::system_error&) {
@@ -150,6 +154,7 @@ LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
     const bool by_this_node = node.changed_us >= written.since_us;
     const bool by_another =
         (other_nodes || ledger.opened.contains(node.number)) && !mounts.local.contains(node.number);
+    if (!is_open && !ledger.opened.contains(node.number)) reach.by_others.insert(node.number);
     if (is_open || ((by_this_node || by_another) && !contains(lock_disks_, node.number)))
       reach.devices.push_back(std::move(node));
   }
@@ -160,9 +165,9 @@ LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
 Result<> LateWrites::write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const {
   std::optional<DeviceArrays> arrays;  // Only a stall makes it worth finding out.
   const auto is_elsewhere = [&](dev_t device) {
-    if (image_disks.all()) return false;
     if (!arrays) arrays.emplace(addresses_, image_map_);
-    return arrays->is_on_none_of(image_disks, device);
+    return (!image_disks.all() && arrays->is_on_none_of(image_disks, device)) ||
+           (reach.by_others.contains(device) && arrays->is_local(device));
   };
   return block_devices::write_back(reach.devices, is_elsewhere, delay).and_then([&](bool done) {
     return done && !reach.whole_host ? Result<>() : shared<block_devices::sync_host>(delay);

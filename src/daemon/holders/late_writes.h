@@ -48,12 +48,16 @@ class LateWrites {
   // Blocks. Returns whether the holder can have written to anything that another host reaches.
   // Several threads may call it at once.
   Result<bool> await(const Scope& scope, const Delay& delay);
+  // Blocks until the sockets that the kernel has closed to block storage have nothing to deliver.
+  static Result<> await_kernels_sockets(const Delay& delay);
+  const std::vector<dev_t>& lock_disks() const { return lock_disks_; }
   // Notes those that are new. It blocks too.
   void date_mounts();
 
  private:
   struct Reach {
     std::vector<block_devices::Node> devices;
+    std::set<dev_t> by_others;  // Those that the holder is not known to have opened.
     bool whole_host = false;
     bool servers = false;
 

@@ -1,5 +1,6 @@
 #include "daemon/holders/peer.h"
 
+#include "daemon/holders/off_loop.h"
 #include "daemon/holders/procfs.h"
 #include "libvirt/pid_files.h"
 #include "platform/clock.h"
@@ -212,9 +213,35 @@ void Peer::once_enclosed(std::function<void()> then) {
   moving_ ? moved_.push_back(std::move(then)) : then();
 }
 
-void Peer::drop_stale_pages(std::function<void()> done) {
-  enclosure_.with_ledger(
-      [this, done = std::move(done)](ledger::Id id) { peers_.stale_pages_.drop(id, done); });
+void Peer::drop_stale_pages(StalePages::Images images, std::function<void()> done) {
+  enclosure_.with_ledger([this, images = std::move(images), done = std::move(done)](ledger::Id id) {
+    peers_.stale_pages_.drop(id, images, done);
+  });
+}
+
+ImageFlags& Peer::image_flags() { return peers_.image_flags_; }
+
+Task<ImageClosing::Outcome> Peer::close_image(ImageFlags::Use use, ImageClosing::Plan plan) {
+  plan.ledger = [this] {
+    return await_callback<ledger::Id>(peers_.loop_.scheduler(),
+                                      [this](auto done) { enclosure_.with_ledger(done); });
+  };
+  return ImageClosing::run(peers_.closing_tools_, std::move(use), std::move(plan));
+}
+
+Task<std::vector<bool>> Peer::has_open(std::vector<Location> images) {
+  const auto look = [pid = pid(), images = std::move(images)] {
+    try {
+      return image_openers::include(pid, images);
+    } catch (const std::system_error&) {
+      return std::vector<bool>(images.size());
+    }
+  };
+  return off_loop(peers_.loop_.scheduler(), peers_.writers_threads_, look);
+}
+
+bool Peer::has_lost_writes(uint64_t since_us) {
+  return peers_.lost_writes_.any_lately(since_us, procfs::duration_of(id_.seen));
 }
 
 MountWaits::Claim Peer::claim_mounts(own_mounts::Claim claim) {
@@ -392,7 +419,7 @@ wire::Written Peer::written_as_a_guest() const {
 
 void Peer::on_writes_ended(LateWrites::Scope scope, std::function<void(bool)> ended, Delay delay) {
   auto judge = [this, since_us = scope.written.since_us, ended = std::move(ended)](bool shared) {
-    ended(shared && peers_.lost_writes_.any_lately(since_us, procfs::duration_of(id_.seen)));
+    ended(shared && has_lost_writes(since_us));
   };
   enclosure_.with_ledger([this, scope = std::move(scope), judge = std::move(judge),
                           delay = std::move(delay)](ledger::Id ledger) mutable {

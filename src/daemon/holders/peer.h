@@ -13,6 +13,7 @@
 #include "daemon/holders/census.h"
 #include "daemon/holders/cgroups.h"
 #include "daemon/holders/holder_id.h"
+#include "daemon/holders/image_closing.h"
 #include "daemon/holders/image_writers.h"
 #include "daemon/holders/kernel_writes.h"
 #include "daemon/holders/lost_writes.h"
@@ -63,7 +64,15 @@ class Peer {
   std::string_view noted_marks() const;
   void restore_marks(std::string_view noted);
   // As in StalePages.
-  void drop_stale_pages(std::function<void()> done);
+  void drop_stale_pages(StalePages::Images images, std::function<void()> done);
+
+  ImageFlags& image_flags();
+  // As in ImageClosing. It fills in the ledger.
+  Task<ImageClosing::Outcome> close_image(ImageFlags::Use use, ImageClosing::Plan plan);
+  // Which of those the process has open, as image_openers::include says. None, if that fails.
+  Task<std::vector<bool>> has_open(std::vector<Location> images);
+  // Whether a write from this host's cache that may be the holder's has failed lately.
+  bool has_lost_writes(uint64_t since_us);
 
   // As in MountWaits. It fills in the ledger and the cgroup.
   MountWaits::Claim claim_mounts(own_mounts::Claim claim);
@@ -177,6 +186,8 @@ class Peers {
     mount_waits_.set_image_map(map);
   }
 
+  ImageFlags& image_flags() { return image_flags_; }
+
   // The process at the other end of a connection.
   Result<std::unique_ptr<Peer>> of_client(const ucred& credentials);
   // Any process. It counts as root's, so only a privileged client may name one.
@@ -210,6 +221,9 @@ class Peers {
                               writers_threads_};  // It has no count of openers to spare it a walk.
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
+  ImageFlags image_flags_{loop_};
+  ImageClosing::Tools closing_tools_{loop_, writers_threads_, image_flags_, lost_writes_,
+                                     late_writes_->lock_disks()};
   MountWaits mount_waits_;
 };
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -168,6 +169,17 @@ std::vector<std::filesystem::path> listing_of(const std::filesystem::path& folde
   }
   if (error) throw_unless_absent(error.value(), folder);
   return entries;
+}
+
+std::vector<pid_t> other_processes() {
+  std::vector<pid_t> all;
+  for (const std::filesystem::path& entry : listing_of("/proc")) {
+    const std::string name = entry.filename();
+    pid_t pid = 0;
+    std::from_chars(name.data(), name.data() + name.size(), pid);
+    if (pid > 0 && pid != getpid()) all.push_back(pid);
+  }
+  return all;
 }
 
 std::vector<std::filesystem::path> tasks() {

@@ -48,6 +48,8 @@ std::optional<std::set<pid_t>> children(pid_t pid, size_t most_threads = 256);
 std::string text_of(const std::filesystem::path& file);
 std::vector<std::filesystem::path> listing_of(const std::filesystem::path& folder);
 
+// All but this one. It throws likewise.
+std::vector<pid_t> other_processes();
 // The folder of every thread on the host, as /proc/PID/task/TID. It throws likewise.
 std::vector<std::filesystem::path> tasks();
 

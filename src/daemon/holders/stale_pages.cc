@@ -1,24 +1,32 @@
 #include "daemon/holders/stale_pages.h"
 
 #include "daemon/holders/block_devices.h"
+#include "daemon/holders/open_count.h"
 #include "daemon/holders/own_mounts.h"
+#include "images/stacks.h"
 
 namespace tenure {
 namespace {
 
-Result<> drop_unmounted(Mounts& mounts, const std::set<ledger::Id>& ledgers) try {
+Result<> drop_unmounted(Mounts& mounts, const std::set<ledger::Id>& ledgers,
+                        const StalePages::Images& images) try {
   own_mounts::take_stock(ledgers);
   const Mounts::Table mounted = mounts.read_table();
-  return block_devices::drop_pages(
-      block_devices::nodes_with_a_medium([&](dev_t one) { return mounted.contains(one); }));
+  std::set<dev_t> around;
+  for (const dev_t image : images.value_or(around)) around.merge(devices_around(image));
+  // A closed device has no pages, and whoever removes one while it is open finds it busy.
+  const auto is_left_out = [&](dev_t one) {
+    return mounted.contains(one) || (images && !around.contains(one)) || open_count::is_zero(one);
+  };
+  return block_devices::drop_pages(block_devices::nodes_with_a_medium(is_left_out));
 } catch (const std::system_error& error) {
   return failure("{}", error.what());
 }
 
 }  // namespace
 
-void StalePages::drop(ledger::Id ledger, std::function<void()> done) {
-  next_.push_back({ledger, std::move(done)});
+void StalePages::drop(ledger::Id ledger, Images images, std::function<void()> done) {
+  next_.push_back({ledger, std::move(images), std::move(done)});
   if (running_.empty()) run_round();
 }
 
@@ -26,9 +34,14 @@ void StalePages::run_round() {
   // A round that has begun may have passed a device before a later caller's grant.
   if (running_.empty()) running_.swap(next_);
   std::set<ledger::Id> ledgers;
-  for (const Waiter& waiter : running_) ledgers.insert(waiter.ledger);
-  thread_.run(IoThreads::Turn::kLater, [this, mounts = mounts_, ledgers] {
-    return [this, result = drop_unmounted(*mounts, ledgers)] { end_round(result); };
+  Images images(std::in_place);
+  for (const Waiter& waiter : running_) {
+    ledgers.insert(waiter.ledger);
+    if (!waiter.images) images.reset();
+    if (images) images->insert(waiter.images->begin(), waiter.images->end());
+  }
+  thread_.run(IoThreads::Turn::kLater, [this, mounts = mounts_, ledgers, images] {
+    return [this, result = drop_unmounted(*mounts, ledgers, images)] { end_round(result); };
   });
 }
 

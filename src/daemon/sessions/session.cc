@@ -132,8 +132,11 @@ void Session::on_holder_gone() {
                         peer_->pid(), held_.size());
   // They stay held and noted while they wait, so a successor waits too, and the host cannot leave.
   std::vector<Numbered> free;
+  std::vector<Numbered> devices;
   for (const auto& [lease, grant] : held_) {
-    if (grant.claim) {
+    if (grant.names_a_device()) {
+      if (grant.use->closings == 0) devices.emplace_back(lease, grant.number);
+    } else if (grant.claim) {
       after_other_writers(
           lease, grant, [] {},
           [this, which = Numbered(lease, grant.number)] {
@@ -144,18 +147,15 @@ void Session::on_holder_gone() {
       free.emplace_back(lease, grant.number);
     }
   }
+  const LateWrites::Scope scope{.written = peer_->written_unseen()};
+  for (const Numbered& which : devices)
+    tasks_.spawn(end_with_device(which, {.scope = scope, .is_abandoned = true}));
   release_abandoned(free);
 }
 
 void Session::abandon_when_unmounted(const std::string& lease, const Grant& grant) {
-  const auto ended = [this, which = Numbered(lease, grant.number), has_image = grant.has_image,
-                      image = grant.image] {
+  const auto ended = [this, which = Numbered(lease, grant.number), has_image = grant.has_image] {
     if (!has_image) return release_abandoned({which});
-    if (image.serial != 0) {
-      LateWrites::Scope scope = scope_of_all({.written = peer_->written_unseen()});
-      scope.images = {image};
-      return abandon_after_writes({which}, scope);
-    }
     if (unmounted_.empty()) {
       turns_.add(lifetime_.guard([this] {
         abandon_after_writes(std::exchange(unmounted_, {}),
@@ -196,12 +196,13 @@ void Session::log_end(const std::string& lease, Ending ending) {
   host_.monitor().leases().ended(lease, peer_->pid(), ending);
 }
 
-void Session::release_unasked(const std::string& lease, uint64_t number, ImageWrites writes) {
+void Session::release_unasked(const std::string& lease, uint64_t number, ImageWrites writes,
+                              std::function<void()> done) {
   const std::optional<Grant> grant = take_out(lease, number);
   if (!grant) return;
   log_end(lease, Ending::kAbandoned);
   const Result<> released =
-      bundles_.release(lease, grant->generation, writes, with_places(lease, [] {}));
+      bundles_.release(lease, grant->generation, writes, with_places(lease, std::move(done)));
   if (!released) loop_.log(LogLevel::kError, released.error());
 }
 

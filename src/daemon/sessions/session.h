@@ -56,12 +56,18 @@ class Session {
     size_t leases = 0;
     std::vector<Places::Taken> places;
   };
+  struct WaitedImage {
+    std::string lease;
+    Location location;
+  };
   struct OpenAcquire {
     std::map<uint32_t, Cancel> undecided;  // By place in the call.
     std::optional<OpenTogether> together;
     std::vector<wire::Decision> unsent;
     Time asked = host_now();
-    bool reads_any_device = false;
+    StalePages::Images stale{std::in_place};    // The devices whose pages are yet to be dropped.
+    std::vector<ImageFlags::Use> flagged;       // Those that may yet be read-only.
+    std::map<uint32_t, WaitedImage> awaited;    // By index.
     std::map<uint32_t, std::string> were_lost;  // By index. See LostCalls::note_taker.
     std::vector<std::string> presented;         // See LostCalls::is_relisting.
     Birth granted;                              // No later than any grant in `unsent`.
@@ -79,6 +85,7 @@ class Session {
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
     CountedFile counted;      // The same, if its holder is privileged.
+    ImageFlags::Use use;      // Null unless its name or its image is a block device.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
@@ -87,6 +94,7 @@ class Session {
     std::vector<std::function<void()>> closings;  // Run when it has ended.
 
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
+    bool names_a_device() const { return use && image.serial != 0; }
     bool writes_one_image() const { return !shared && (image.serial != 0 || file.with_name != 0); }
   };
   using Grants = std::multimap<std::string, Grant>;
@@ -94,6 +102,14 @@ class Session {
   // `outlived`: a process that the client started under it ran on after the release.
   using EndGrant = std::function<void(const std::string& lease, Grant& grant, bool outlived,
                                       const std::function<void()>& done)>;
+  // How a grant is given up.
+  struct Letting {
+    std::optional<LateWrites::Scope> scope;  // Unset if its holder has written nothing.
+    ImageWrites writes = ImageWrites::kAborted;
+    bool is_abandoned = false;
+    std::shared_ptr<wire::Done> reply = std::make_shared<wire::Done>();
+    std::function<void()> done = [] {};
+  };
   struct Won {
     WantedLease lease;  // With the image disks that it was granted.
     Generation generation = 0;
@@ -208,6 +224,8 @@ class Session {
   void end_after_offspring(const std::vector<Numbered>& grants, const Offspring& offspring,
                            const EndGrant& end, const std::function<void()>& done);
   bool may_have_unanswered_writes(const Grant& grant) const;
+  bool may_have_failed_writes(const Grant& grant) const;
+  Task<> finish_after_a_drain(Numbered which, Letting letting);
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);
   void after_other_writers(const std::string& lease, const Grant& grant,
@@ -216,6 +234,17 @@ class Session {
                          const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
                          const std::shared_ptr<wire::Done>& reply,
                          const std::function<void()>& done);
+  void answer_before_the_end(const Numbered& which, wire::Done& reply,
+                             const std::function<void()>& done);
+  void after_kernel(const std::string& lease, const Grant& grant,
+                    std::optional<LateWrites::Scope> scope,
+                    const std::function<void(bool failed)>& ended);
+  void finish_ending(const Numbered& which, ImageWrites writes, bool failed, wire::Done& reply,
+                     const std::function<void()>& done);
+  Task<> end_with_device(Numbered which, Letting letting);
+  Task<> await_writers(Numbered which, std::function<void()> found);
+  Task<bool> await_kernel(Numbered which, std::optional<LateWrites::Scope> scope);
+  bool has_only_counted_images() const;
   void resume_releases();
   static std::function<void()> with_closings(const Grant& grant, std::function<void()> done);
   Grant& add_grant(std::string lease, Grant grant);
@@ -225,13 +254,21 @@ class Session {
   void end_all_undecided(const Error& error);
   void queue(wire::Id id, wire::Decision decision);
   static bool reads_any_device(const Grant& grant);
+  static void prepare_to_answer(OpenAcquire& open, const Grant& grant);
+  Task<> prepare_once_writable(wire::Id id, std::vector<ImageFlags::Use> uses);
+  void watch_waiters(wire::Id id, const std::vector<LeaseRequest>& leases, const Locations& images);
+  Task<> refuse_waiters_with_open_images();
+  bool may_have_open(const Location& image) const;
+  void refuse_waiter(wire::Id id, uint32_t index);
   void note_takers(Taker taker);
   void prepare_decisions(wire::Id id);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);
   Result<> check_held(const std::vector<std::string>& leases);
   std::function<void()> answer_after(size_t steps, const std::shared_ptr<wire::Done>& reply);
   void log_end(const std::string& lease, Ending ending);
-  void release_unasked(const std::string& lease, uint64_t number, ImageWrites writes);
+  void release_unasked(
+      const std::string& lease, uint64_t number, ImageWrites writes,
+      std::function<void()> done = [] {});
   void refuse_if_failed(wire::Id id, const Result<>& result);
   // Returns whether it did.
   bool refuse_if_expired(wire::Id id);
@@ -248,6 +285,7 @@ class Session {
   wire::Id last_heard_ = 0;
   bool ended_ = false;  // No request can come.
   bool flushing_ = false;
+  bool watches_waiters_ = false;
   std::string guest_;               // As in the last wire::Acquire.
   bool is_admitted_ = false;        // The same.
   bool has_run_a_command_ = false;  // It cannot speak for what that has left behind.

@@ -47,8 +47,9 @@ void Session::handle(wire::Acquire& request) {
   is_admitted_ = peer_->privileged() && request.is_admitted;
   const Duration wait(std::min<uint64_t>(request.wait_us, kWaitForever.count()));
   const Locations images = locations_in(std::move(request.images));
-  if (!request.together) return acquire_each(id, request.leases, images, wait, settled);
-  if (!settled.front()) acquire_all(id, request.leases, images, wait);
+  if (!request.together) acquire_each(id, request.leases, images, wait, settled);
+  if (request.together && !settled.front()) acquire_all(id, request.leases, images, wait);
+  if (wait > 0s) watch_waiters(id, request.leases, images);
 }
 
 Result<> Session::check_room(const wire::Acquire& request, const std::vector<bool>& settled) const {
@@ -247,6 +248,9 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
     // The daemon follows no user's path.
     if (peer_->privileged()) made.counted = CountedFile::at(image);
   }
+  if (const Location& image = won.lease.location;
+      image.kind == Location::Kind::kDevice && reads_any_device(made))
+    made.use = peer_->image_flags().use(image.device, true);
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
@@ -264,7 +268,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
     note_offer(lease);
   }
   host_.monitor().leases().began({lease, generation, asked.shared, peer_->pid(), peer_->uid()});
-  acquires_[id].reads_any_device |= reads_any_device(made);
+  prepare_to_answer(acquires_[id], made);
   queue(id, {index, generation});
 }
 
@@ -311,6 +315,17 @@ void Session::queue(wire::Id id, wire::Decision decision) {
 // Even if it is named for one: each partition and volume on a disk has a cache of its own.
 bool Session::reads_any_device(const Grant& grant) { return grant.has_image || grant.shared; }
 
+void Session::prepare_to_answer(OpenAcquire& open, const Grant& grant) {
+  if (grant.use) open.flagged.push_back(grant.use);
+  if (!grant.names_a_device() && reads_any_device(grant)) open.stale.reset();
+  if (grant.names_a_device() && open.stale) open.stale->insert(grant.image.number);
+}
+
+Task<> Session::prepare_once_writable(wire::Id id, std::vector<ImageFlags::Use> uses) {
+  for (ImageFlags::Use& use : uses) co_await peer_->image_flags().await_writable(std::move(use));
+  turns_.add(lifetime_.guard([this, id] { prepare_decisions(id); }));
+}
+
 // A grant that comes after the pages' drop has begun needs another.
 void Session::prepare_decisions(wire::Id id) {
   peer_->once_enclosed(lifetime_.guard([this, id] {
@@ -320,9 +335,13 @@ void Session::prepare_decisions(wire::Id id) {
       return lost_.once_relisted(std::exchange(open->second.presented, {}),
                                  [this, id] { prepare_decisions(id); });
     }
-    if (!std::exchange(open->second.reads_any_device, false)) return send_decisions(id);
-    peer_->drop_stale_pages(lifetime_.guard(
-        [this, id, count = open->second.unsent.size()] { send_decisions(id, count); }));
+    if (!open->second.flagged.empty())
+      return tasks_.spawn(prepare_once_writable(id, std::exchange(open->second.flagged, {})));
+    const StalePages::Images stale = std::exchange(open->second.stale, std::set<dev_t>());
+    if (stale && stale->empty()) return send_decisions(id);
+    peer_->drop_stale_pages(stale, lifetime_.guard([this, id, count = open->second.unsent.size()] {
+      send_decisions(id, count);
+    }));
   }));
 }
 

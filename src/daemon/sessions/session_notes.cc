@@ -104,6 +104,11 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
              grant.file.with_file_system, grant.file.only_name, grant.counted.path,
              grant.counted.file_system, grant.counted.inode);
     claim_mounts(lease, grant, claim.since, claim.device);
+    BlockDevice device = grant.image;
+    if (const auto named = block_devices::number_within_dev(claim.device);
+        named && device.serial == 0)
+      device = BlockDevice::with_number(*named);
+    if (grant.claim && device.serial != 0) grant.use = peer_->image_flags().use(device, false);
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});
     host_.monitor().leases().began(
@@ -191,7 +196,7 @@ std::vector<bool> Session::answer_again(const wire::Acquire& request) {
         known_as(request.leases[grant.index]) != lease)
       continue;
     settled[grant.index] = true;
-    acquires_[request.id].reads_any_device |= reads_any_device(grant);
+    prepare_to_answer(acquires_[request.id], grant);
     const std::string& first = bundles_.first_of(lease);
     acquires_[request.id].presented.push_back(first);
     if (host_.rescuers().of(first) != nullptr) acquires_[request.id].were_lost[grant.index] = first;

@@ -185,6 +185,7 @@ void Session::handle(wire::Flush& request) {
     // A connection that holds nothing asks for another one.
     const auto has_image = [](const auto& held) { return held.second.has_image; };
     if (!held_.empty() && std::ranges::none_of(held_, has_image)) return answer(std::nullopt);
+    if (has_only_counted_images()) return ended(false);
     const auto explain = [this](const std::string& cause) {
       for (const auto& [lease, grant] : held_) bundles_.keep_until(lease, grant.generation, cause);
     };
@@ -209,20 +210,35 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
                                const std::function<void()>& done) {
   grant.ending = true;
   note_grant(lease, grant);
+  after_kernel(
+      lease, grant, std::move(scope),
+      [this, which = Numbered(lease, grant.number), writes, reply, done](bool failed) {
+        const auto held = find_grant(which.first, which.second);
+        if (failed || held == held_.end() || !may_have_failed_writes(held->second))
+          return finish_ending(which, writes, failed, *reply, done);
+        tasks_.spawn(finish_after_a_drain(which, {.writes = writes, .reply = reply, .done = done}));
+      });
+}
+
+void Session::finish_ending(const Numbered& which, ImageWrites writes, bool failed,
+                            wire::Done& reply, const std::function<void()>& done) {
+  const auto& [lease, number] = which;
+  if (host_.expired()) {
+    reply.error = expired_error();
+    const auto held = find_grant(lease, number);
+    return held == held_.end() ? done() : with_closings(held->second, done)();
+  }
+  const std::optional<Grant> given = take_out(lease, number);
+  if (!given) return done();
+  end_grant(lease, *given, writes, failed, reply, done);
+  note_client();
+  if (ended_ && held_.empty()) finished_();
+}
+
+void Session::after_kernel(const std::string& lease, const Grant& grant, std::optional<Scope> scope,
+                           const std::function<void(bool)>& ended) {
   if (scope) scope->image_disks = grant.image_disks;
   if (scope && grant.image.serial != 0) scope->images = {grant.image};
-  const auto ended = [this, lease, number = grant.number, writes, reply, done](bool failed) {
-    if (host_.expired()) {
-      reply->error = expired_error();
-      const auto held = find_grant(lease, number);
-      return held == held_.end() ? done() : with_closings(held->second, done)();
-    }
-    const std::optional<Grant> given = take_out(lease, number);
-    if (!given) return done();
-    end_grant(lease, *given, writes, failed, *reply, done);
-    note_client();
-    if (ended_ && held_.empty()) finished_();
-  };
   const auto explain =
       lifetime_.guard([this, lease, generation = grant.generation](const std::string& cause) {
         bundles_.keep_until(lease, generation, cause);

@@ -2,6 +2,7 @@
 // open (see ImageWriters), or a server.
 
 #include "daemon/sessions/session.h"
+#include "platform/clock.h"
 
 namespace tenure {
 
@@ -31,6 +32,28 @@ Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
   done();
 }
 
+// A holder may have let go of a write that then failed, and only the kernel's log tells of that. It
+// leaves out most lines, so any failure counts. That is why an unmapped lease cannot mind it: its
+// drain would wait for the very array whose failure fills the log.
+bool Session::may_have_failed_writes(const Grant& grant) const {
+  return grant.claim && grant.writes_named_disks() && peer_->has_opened_devices() &&
+         peer_->last_failed_request() >=
+             host_now() - (read_clock(CLOCK_MONOTONIC) - grant.claim->since);
+}
+
+// An offer has no drain of its own.
+Task<> Session::finish_after_a_drain(Numbered which, Letting letting) {
+  const auto held = find_grant(which.first, which.second);
+  if (held != held_.end() && held->second.offering) {
+    bundles_.keep_until(which.first, held->second.generation,
+                        "its image disks to drain, as a write of its holder's may have failed");
+    co_await await_drain(held->second.image_disks, [] {});
+  } else {
+    letting.writes = ImageWrites::kAborted;
+  }
+  finish_ending(which, letting.writes, false, *letting.reply, letting.done);
+}
+
 // `found` runs, once, if there is a writer to wait for. `ended` may run at once.
 void Session::after_other_writers(const std::string& lease, const Grant& grant,
                                   const std::function<void()>& found,
@@ -49,6 +72,19 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
   peer_->await_image_writers({grant.image, grant.file, grant.counted}, lifetime_.watch(), report);
 }
 
+void Session::answer_before_the_end(const Numbered& which, wire::Done& reply,
+                                    const std::function<void()>& done) {
+  if (const auto held = find_grant(which.first, which.second);
+      held != held_.end() && std::exchange(held->second.offering, false)) {
+    note_grant(which.first, held->second);
+    reply.error = Error{ErrorCode::kBusy,
+                        "no offer is made, since a process still has the image open: see "
+                        "`tenure status`"};
+  }
+  host_.notebook().commit();
+  done();
+}
+
 // They may run for days, so the client has its answer as soon as one is found. Nobody has then
 // vouched for their writes.
 void Session::end_after_writers(const std::string& lease, Grant& grant,
@@ -57,18 +93,14 @@ void Session::end_after_writers(const std::string& lease, Grant& grant,
                                 const std::function<void()>& done) {
   grant.ending = true;
   note_grant(lease, grant);
+  if (grant.names_a_device()) {
+    return tasks_.spawn(end_with_device(
+        {lease, grant.number}, {.scope = scope, .writes = writes, .reply = reply, .done = done}));
+  }
   const auto outlived = std::make_shared<bool>(false);
   const auto found = [=, this, number = grant.number] {
     *outlived = true;
-    if (const auto held = find_grant(lease, number);
-        held != held_.end() && std::exchange(held->second.offering, false)) {
-      note_grant(lease, held->second);
-      host_.notebook().commit();
-      reply->error = Error{ErrorCode::kBusy,
-                           "no offer is made, since a process still has the image open: see "
-                           "`tenure status`"};
-    }
-    done();
+    answer_before_the_end({lease, number}, *reply, done);
   };
   after_other_writers(lease, grant, found, [=, this, number = grant.number] {
     const std::function<void()> rest = *outlived ? [] {} : done;

@@ -89,6 +89,7 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation, bool
       guarded.kind != Guarded::Kind::kAnything)
     lease.guarded = guarded;
   note(request.lease);
+  follow_device(request.lease, true);
   log_grant(request.lease, false);
 }
 
@@ -165,33 +166,30 @@ void Ward::give_up(const std::string& name, const std::function<void()>& done) {
   found->second.offer_after = kNever;
   note(name);
   if (!has_image(found->second.image_disks)) return close(name, done);
-  const LateWrites::Scope scope{.written = peer_->written_as_a_guest(),
-                                .image_disks = found->second.image_disks.value_or(~DiskSet()),
-                                .images = images_under(found->second)};
-  const auto ended = [this, name, done](bool) {
-    if (host_.expired()) return;
-    close(name, done);
-    if (is_idle()) idle_();
-  };
-  const auto explain = [this, name, generation = found->second.generation](const std::string& why) {
-    host_.keep_until(name, generation, why);
-  };
-  peer_->on_writes_ended(scope, ended, explain);
+  tasks_.spawn(close_after_writes(name, done));
 }
 
 // Closing an offer would free the lease with no drain, so the offer is taken back and released.
 void Ward::close(const std::string& name, const std::function<void()>& done) {
   const Lease& lease = leases_.at(name);
   if (!lease.offered) {
-    note_release(name, lease.generation);
+    if (!lease.was_taken_back) note_release(name, lease.generation);
     return release_held(name, ImageWrites::kAborted, done);
   }
 
   const auto decided = [this, name, done, offer = lease.generation](const AcquireResult& result) {
     if (result.outcome == AcquireResult::Outcome::kGranted) {
       note_release(name, offer);
-      leases_.at(name).generation = result.generation;
-      release_held(name, ImageWrites::kAborted, done);
+      Lease& own = leases_.at(name);
+      own.generation = result.generation;
+      if (!writes_device(name, own)) {
+        release_held(name, ImageWrites::kAborted, done);
+      } else {
+        own.offered = false;
+        own.was_taken_back = true;
+        note(name);
+        tasks_.spawn(close_after_writes(name, done));
+      }
     } else {
       forget(name);
       const bool taken = result.outcome == AcquireResult::Outcome::kOutdated;
@@ -243,6 +241,8 @@ void Ward::leave_reserved(const std::string& name, ImageWrites writes,
 void Ward::forget(const std::string& name) {
   const Lease lease = std::move(leases_.extract(name).mapped());
   note(name);
+  if (writes_device(name, lease) && leases_on(lease.guarded.device).empty())
+    devices_.erase(lease.guarded.device);
   for (const auto& done : lease.repeats) host_.await_written(name, done);
 }
 

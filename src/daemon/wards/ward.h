@@ -81,6 +81,7 @@ class Ward {
     bool shared = false;
     bool offered = false;   // Other hosts can see the offer.
     bool outdated = false;  // The offer was taken. That is kept in mind, so that it stays refused.
+    bool was_taken_back = false;  // Only to be released. Its manager never had this generation.
     bool pinned = false;
     bool closing = false;  // It will be released, once its writes have ended and any offer is back.
     uint64_t first_use = 0;  // The token of the call that took it.
@@ -103,6 +104,13 @@ class Ward {
   struct Winner {
     Time drain_since;
     std::function<void()> go_on;  // Empty once it has been called.
+  };
+  // A block device that it writes under its leases.
+  struct Device {
+    ImageFlags::Use use;
+    bool is_closing = false;
+    std::set<std::string> awaited_by;  // The leases that end with it.
+    std::optional<ImageClosing::Outcome> closed;
   };
   struct OpenHold {
     std::vector<AcquireRequest> fresh;
@@ -171,6 +179,15 @@ class Ward {
   bool await_own_offers();
   static Guarded guarded_by(const LeaseRequest& lease, const Use& use);
   std::vector<BlockDevice> images_under(const Lease& lease) const;
+  static bool writes_device(const std::string& name, const Lease& lease);
+  std::vector<std::string> leases_on(const BlockDevice& image) const;
+  void follow_device(const std::string& name, bool is_new);
+  Task<> go_on_once_writable(ImageFlags::Use use);
+  bool are_devices_writable() const;
+  std::shared_ptr<Device> begin_closing(const BlockDevice& image);
+  Task<> close_device(std::shared_ptr<Device> device);
+  Task<> await_writes(DiskSet image_disks, std::vector<BlockDevice> images, Delay explain);
+  Task<> close_after_writes(std::string name, std::function<void()> done);
   void log_grant(const std::string& name, bool resumed);
   void give_up(const std::string& name, const std::function<void()>& done);
   void close(const std::string& name, const std::function<void()>& done);
@@ -197,6 +214,8 @@ class Ward {
   // one for a device that was unplugged and plugged in again during a pause.
   std::map<std::string, Generation> released_;
   std::vector<std::string> closing_;  // Those whose releases an earlier daemon began.
+  std::map<BlockDevice, std::shared_ptr<Device>> devices_;
+  Signal closed_{loop_.scheduler()};
   std::optional<OpenHold> hold_;
   std::optional<Departure> departure_;
   std::deque<std::function<void()>> changes_;
@@ -208,6 +227,7 @@ class Ward {
   Alarm give_up_on_holds_{loop_.io(), [this] { undo_abandoned_holds(); }};
   Alarm look_at_drains_{loop_.io(), [this] { follow_drains(); }};
   Alarm check_beside_giver_{loop_.io(), [this] { check_beside_giver(); }};
+  Tasks tasks_;
 };
 
 }  // namespace tenure

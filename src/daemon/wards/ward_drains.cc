@@ -202,7 +202,8 @@ void Ward::await_relisting() {
   const auto is_relisting = [this](const AcquireRequest& request) {
     return host_.lost().is_relisting(request.lease);
   };
-  if (gone_ || std::ranges::none_of(hold_->presented, is_relisting)) return await_definition();
+  if (gone_ || (std::ranges::none_of(hold_->presented, is_relisting) && are_devices_writable()))
+    return await_definition();
   hold_->next = &Ward::await_relisting;
   look_at_drains_.set(loop_.now() + kLookAtWillEvery);
 }

@@ -55,6 +55,7 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   peer_->restore_marks(marks);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});
+  follow_device(name, false);
   if (!lease.offered) log_grant(name, true);
   if (closing) closing_.push_back(name);
   if (lease.taken_by != 0) give_up_on_holds_.set(loop_.now() + kTimeToAskAgain);

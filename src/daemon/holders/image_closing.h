@@ -1,0 +1,90 @@
+#pragma once
+
+// The end of a grant whose image is a block device.
+//
+//  1. Wait until nobody on this host has the device open. The device mapper's count shows that. For
+//     any other device, the holder's own searches stand in.
+//  2. Set the read-only flag, so that no new writer can open it.
+//  3. Wait as in step 1 again, for whoever opened it just before the flag.
+//  4. Write its cache back.
+//  5. See whether a write may have failed since the grant. Such a write can still land.
+//
+// The count comes before the flag, so that a child or a mount finishes its work under the lease.
+// While another grant on this host uses the device, the count and the flag are left to that one.
+//
+// It keeps nothing that a restart could lose: the next daemon repeats the steps, and drains.
+
+#include <functional>
+#include <vector>
+
+#include "daemon/holders/delay.h"
+#include "daemon/holders/image_flags.h"
+#include "daemon/holders/image_openers.h"
+#include "daemon/holders/ledger.h"
+#include "daemon/holders/lost_writes.h"
+
+namespace tenure {
+
+class ImageClosing {
+ public:
+  struct Tools {
+    EventLoop& loop;
+    IoThreads& threads;
+    ImageFlags& flags;
+    LostWrites& lost_writes;
+    std::vector<dev_t> lock_disks;
+  };
+  using Search = std::function<Task<>()>;
+  struct Plan {
+    // These two show whether the holder has written round the device, as to one of its paths.
+    std::function<Task<ledger::Id>()> ledger;
+    std::vector<uint64_t> opened;
+    pid_t goes_on = 0;  // If this process has the device open, it has a right to.
+    bool shared = false;
+    // Waits for all that the holder can have left. It runs unless the count has shown as much.
+    Search search;
+    // Step 3, if there is no count. It may be empty.
+    Search search_again;
+    Delay explain;
+    // Hears of each process that is no passing reader, as udev is. It may be empty.
+    std::function<void(const image_openers::Opener&)> found;
+  };
+  struct Outcome {
+    bool is_counted = false;  // The search did not run.
+    bool may_have_failed = false;
+    ImageFlags::Flag flag;  // Keep it until the lease is free.
+  };
+
+  static Task<Outcome> run(const Tools& tools, ImageFlags::Use use, Plan plan);
+
+  ImageClosing(const ImageClosing&) = delete;
+  ~ImageClosing() { --use_->closings; }
+
+ private:
+  struct Survey {
+    bool is_ours = false;  // To wait for and to flag.
+    bool has_count = false;
+    bool is_only_way = false;  // For the holder's writes.
+    std::set<dev_t> around;
+    std::vector<BlockDevice> to_flag;
+  };
+
+  ImageClosing(const Tools& tools, ImageFlags::Use use, Plan plan);
+
+  static Survey survey(const ImageFlags::Writer& writer, const std::set<dev_t>& opened,
+                       pid_t goes_on, const std::vector<dev_t>& lock_disks);
+
+  Task<Outcome> take_steps();
+  Task<Survey> look();
+  Task<std::vector<BlockDevice>> await_count(const std::set<dev_t>& around);
+  Task<bool> have_counts_moved();
+  template <typename Work>
+  Task<typename std::invoke_result_t<Work>::value_type> insist(std::string cause, Work work);
+
+  const Tools& tools_;
+  Scheduler& scheduler_;
+  ImageFlags::Use use_;
+  Plan plan_;
+};
+
+}  // namespace tenure

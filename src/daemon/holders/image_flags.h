@@ -1,0 +1,92 @@
+#pragma once
+
+// Which block devices this host's grants may write, and the read-only flags that keep new writers
+// out while the last such grant ends.
+//
+// No flag may meet a rightful writer. So none is set on a device that a grant still uses, and a new
+// grant is not answered until each change that is under way has ended, and the flag is off.
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "images/failure_counts.h"
+#include "images/location.h"
+#include "platform/event_loop.h"
+#include "platform/io_threads.h"
+#include "platform/lifetime.h"
+
+namespace tenure {
+
+class ImageFlags {
+ public:
+  // What a device was like as its grant began.
+  struct Start {
+    bool has_count = false;
+    std::string medium;  // A loop device keeps its serial number when it is given another file.
+    std::optional<FailureCounts> failures;  // Unset if they are not known.
+  };
+  // A grant under which the device may be written.
+  struct Writer {
+    BlockDevice image;
+    Time granted;
+    std::optional<Start> start;  // Set once the flag is off.
+    size_t closings = 0;         // While it has any, its holder has let go.
+
+    bool has_count() const { return start && start->has_count; }
+  };
+  using Use = std::shared_ptr<Writer>;
+  // It is cleared once all copies have gone, unless the device is protected.
+  using Flag = std::shared_ptr<void>;
+  // Whether a device is to stay read-only while no grant uses it. It runs off the loop.
+  using IsProtected = std::function<bool(const BlockDevice&)>;
+
+  // It clears the flags that an earlier daemon left. A release that was cut short sets them again.
+  explicit ImageFlags(EventLoop& loop);
+  void set_protection(IsProtected is_protected) { is_protected_ = std::move(is_protected); }
+
+  // `is_new` is false for an earlier daemon's grant.
+  Use use(const BlockDevice& image, bool is_new);
+  Task<> await_writable(Use use);
+  // Whether a grant whose holder has not let go may write it.
+  bool is_in_use(dev_t device) const;
+
+  // Flags the image, which is the first of `devices`. The result is null if one of those `around`
+  // it is in use. A failure is only logged.
+  Task<Flag> set(std::vector<BlockDevice> devices, std::set<dev_t> around);
+  // Drops that copy, and returns once no change of a flag is left to make for it.
+  Task<> clear(Flag flag);
+  // The same, as a callback that then runs `done`.
+  std::function<void()> clear_before(Flag flag, std::function<void()> done);
+
+  static std::string medium_of(const BlockDevice& image);
+
+ private:
+  struct Flagged {
+    std::vector<BlockDevice> devices;
+    std::set<dev_t> around;
+  };
+
+  Task<> prepare(Use use, bool is_new);
+  Task<> change(std::set<dev_t> devices, std::function<Result<>()> work);
+  Task<> await_changes(std::set<dev_t> devices);
+  Task<> clear_and_run(Flag flag, std::function<void()> done);
+
+  EventLoop& loop_;
+  IoThreads threads_{loop_.io(), {.threads = 32, .later = 32}};
+  IsProtected is_protected_ = [](const BlockDevice&) { return false; };
+  std::multimap<dev_t, const Writer*> writers_;
+  std::map<dev_t, std::weak_ptr<void>> flags_;  // By image.
+  std::list<std::set<dev_t>> changing_;         // In order. Each waits for those that it overlaps.
+  std::string last_failure_;
+  Signal changed_{loop_.scheduler()};
+  Tasks tasks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,55 @@
+"""A process that waits for an image which it has open would keep the lease from ending."""
+
+import pytest
+from test_image_paths import hosts, pool  # noqa: F401
+from test_image_writers import host_with_a_device  # noqa: F401
+from test_users import needs_root
+
+# flake8: noqa: F811
+
+WAIT = """
+    file = open(sys.argv[1], "r+b")
+    try:
+        {call}
+        print("granted")
+    except tenure.Error as error:
+        print(type(error).__name__, error)
+    """
+CALLS = ["client.acquire(image=sys.argv[1], wait=60)",
+         "client.acquire_all(['other', tenure.Request(image=sys.argv[1])], wait=60)"]
+
+
+def expect_refusal(python, host, image, call):
+    holder = host.hold("--image", image)
+    waiter = python(host, WAIT.format(call=call), image)
+    answer = waiter.stdout.readline()
+    assert answer.startswith("Refused") and f'process {waiter.pid} waits for "{image}"' in answer
+    holder.stdin.close()
+    assert host.tenure("run", "--image", image, "--wait", "60", "--", "true").returncode == 0
+
+
+@pytest.mark.parametrize("call", CALLS, ids=["one", "all"])
+def test_a_waiter_that_has_its_file_open_is_refused_by_name(hosts, pool, python, call):
+    expect_refusal(python, hosts[0], pool / "old", call)
+
+
+@needs_root
+def test_so_is_one_that_has_its_device_open(host_with_a_device, python):
+    expect_refusal(python, *host_with_a_device, CALLS[0])
+
+
+@pytest.mark.parametrize("connection", ["client", "tenure.Client()"])
+def test_a_thread_may_wait_while_another_has_the_lease_and_the_image(hosts, pool, python,
+                                                                     connection):
+    program = python(hosts[0], f"""
+        def wait():
+            {connection}.acquire(image=sys.argv[1], wait=60)
+            print("granted")
+
+        lease = client.acquire(image=sys.argv[1], wait=60)
+        with open(sys.argv[1], "r+b"):
+            threading.Thread(target=wait).start()
+            time.sleep(3)  # The daemon looks every second.
+        lease.release()
+        """, pool / "old")
+    assert program.stdout.readline() == "granted\n"
