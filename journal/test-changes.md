@@ -742,6 +742,7 @@ Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start
 | Change | Why |
 | --- | --- |
 | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` is two cases. | It raced with the hook's watcher: see [K642](bugs/K642.md). The first case keeps the watcher away, and has all the old checks. The second is new. |
+| `guest_problems`, in the stories under libvirt, takes a `guest-restart` finding as proof that the doctor has looked at the guests. | Since K622 the doctor gives no `ok` beside one. The problems that it returns are the same. |
 | R472's and T1163's expected failures are tests of their fixes. | T1163's only timed a refusal. It now brings the daemon back, and demands that the step succeeds with the kept generation. |
 
 ## Lost guests

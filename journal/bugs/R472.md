@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_nor_one_that_writes_a_file_over_it`, `test_nor_a_start_whose_console_would_log_to_it` in `tests/test_libvirt_reservations.py`
+- **Test:** `test_nor_one_that_writes_a_file_over_it`, `test_nor_a_start_whose_console_would_log_to_it` in `tests/test_libvirt_reservations.py`; `test_a_revert_survives_a_fault_between_its_two_qemus` in `tests/libvirt/offline_stories.py`
 - **Found by:** a review of the fix of [T960](T960.md)
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_the_second_qemu_waits_for_the_daemon`, `test_any_other_start_is_refused_at_once` in `tests/test_libvirt_reservations.py`
+- **Test:** `test_the_second_qemu_waits_for_the_daemon`, `test_any_other_start_is_refused_at_once` in `tests/test_libvirt_reservations.py`; `test_a_revert_survives_a_fault_between_its_two_qemus` in `tests/libvirt/offline_stories.py`
 - **Found by:** a tester of guests, who wrote none of the code
 
 ## How it showed

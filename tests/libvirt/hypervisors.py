@@ -201,9 +201,10 @@ class Hypervisor:
 
     def guest_problems(self):
         findings = json.loads(self.tenure("doctor", "--json").stdout)["findings"]
-        about_guests = [finding for finding in findings if finding["check"] == "guests"]
-        assert about_guests
-        return [finding["summary"] for finding in about_guests if finding["level"] == "problem"]
+        # It does not call the guests ok beside one that could not be restarted.
+        assert any(finding["check"] in ("guests", "guest-restart") for finding in findings)
+        return [finding["summary"] for finding in findings
+                if finding["check"] == "guests" and finding["level"] == "problem"]
 
     def lease(self, name):
         """What `tenure status` says of it."""

@@ -1,9 +1,11 @@
 """Commands that rewrite the image of a guest that is shut off here, and runs elsewhere."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hypervisors import file_disk, guest, lease
+from lab import wait_until
 from steps import (REFUSED, await_free, await_holder, start, turns, with_automatic_leases,
                    with_leases)
 
@@ -179,3 +181,32 @@ def test_a_snapshot_does_not_format_a_lun_that_another_guest_writes(defined_site
                 f"<driver type='qcow2'/><source dev='{lun.path}'/></disk></disks></domainsnapshot>")
     assert REFUSED in alpha.refusal("snapshot-create", "vm", "--disk-only", "--no-metadata",
                                     xml=snapshot)
+
+
+@pytest.mark.parametrize("snapshot", ["cold", "warm"])
+@pytest.mark.parametrize("fault", ["the daemon dies", "a dump over its image"])
+@with_automatic_leases
+def test_a_revert_survives_a_fault_between_its_two_qemus(defined_site, snapshot, fault):
+    site = defined_site
+    alpha = site.hosts[0]
+    site.boot.make_qcow2()
+    alpha.virsh("create", xml=guest("other"))
+    alpha.virsh("define", xml=site.vm.replace("type='raw'", "type='qcow2'"))
+    alpha.virsh("snapshot-create-as", "vm", "cold")
+    alpha.virsh("start", "vm")
+    site.boot.await_writes(alpha)
+    alpha.virsh("snapshot-create-as", "vm", "warm")
+    alpha.add_hook("wait", '[ "$1 $2" != "vm stopped" ] || { touch /run/waiting\n'
+                           "while [ -e /run/waiting ]; do sleep 0.1; done; }")
+    with ThreadPoolExecutor() as pool:
+        revert = pool.submit(alpha.virsh, "snapshot-revert", "vm", snapshot, "--running")
+        wait_until(alpha.file("/run/waiting").exists, "the first QEMU to end")
+        try:
+            if fault == "the daemon dies":
+                site.lab.wait_for("fault", line=site.lab.do("kill_daemon", hosts=[0], for_=4))
+            else:
+                assert REFUSED in alpha.refusal("dump", "other", site.boot.path)
+        finally:
+            alpha.file("/run/waiting").unlink()
+        revert.result()
+    site.boot.await_writes(alpha)
