@@ -53,3 +53,13 @@ def test_a_thread_may_wait_while_another_has_the_lease_and_the_image(hosts, pool
         lease.release()
         """, pool / "old")
     assert program.stdout.readline() == "granted\n"
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_a_name_that_is_a_path_is_an_image_only_on_shared_storage(cluster, hosts, pool, python,
+                                                                  is_shared):
+    """Users of flock open their lock file first."""
+    (path := pool / "old" if is_shared else cluster.folder / "lock").touch()
+    hosts[0].hold(path)
+    waiter = python(hosts[0], WAIT.format(call="client.acquire(sys.argv[1], wait=10)"), path)
+    assert waiter.stdout.readline().startswith("Refused" if is_shared else "Timeout")

@@ -59,6 +59,7 @@ class Session {
   struct WaitedImage {
     std::string lease;
     Location location;
+    bool is_named_as_one = false;  // Otherwise its path is only the lease's name.
   };
   struct OpenAcquire {
     std::map<uint32_t, Cancel> undecided;  // By place in the call.
@@ -259,7 +260,7 @@ class Session {
   void watch_waiters(wire::Id id, const std::vector<LeaseRequest>& leases, const Locations& images);
   Task<> refuse_waiters_with_open_images();
   bool may_have_open(const Location& image) const;
-  void refuse_waiter(wire::Id id, uint32_t index);
+  Task<> refuse_waiter(wire::Id id, uint32_t index);
   void note_takers(Taker taker);
   void prepare_decisions(wire::Id id);
   void send_decisions(wire::Id id, size_t most = SIZE_MAX);

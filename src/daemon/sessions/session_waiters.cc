@@ -26,7 +26,7 @@ void Session::watch_waiters(wire::Id id, const std::vector<LeaseRequest>& leases
     // Only a file's lease waits for an image that is merely its name.
     if (index < leases.size() && can_be_open && leases[index].presents == 0 &&
         (!leases[index].image.empty() || image.kind == Location::Kind::kFile))
-      open->second.awaited[index] = {known_as(leases[index]), image};
+      open->second.awaited[index] = {known_as(leases[index]), image, !leases[index].image.empty()};
   }
   if (!open->second.awaited.empty() && !std::exchange(watches_waiters_, true))
     tasks_.spawn(refuse_waiters_with_open_images());
@@ -51,8 +51,7 @@ Task<> Session::refuse_waiters_with_open_images() {
     if (images.empty()) continue;
     const std::vector<bool> is_open = co_await peer_->has_open(images);
     for (size_t place = 0; place < waiters.size(); ++place) {
-      if (is_open[place] && !may_have_open(images[place]))
-        refuse_waiter(waiters[place].first, waiters[place].second);
+      if (is_open[place]) co_await refuse_waiter(waiters[place].first, waiters[place].second);
     }
   }
 }
@@ -71,10 +70,20 @@ bool Session::may_have_open(const Location& image) const {
   });
 }
 
-void Session::refuse_waiter(wire::Id id, uint32_t index) {
+Task<> Session::refuse_waiter(wire::Id id, uint32_t index) {
+  if (!acquires_.contains(id) || !acquires_.at(id).awaited.contains(index)) co_return;
+  const WaitedImage image = acquires_.at(id).awaited.at(index);
+  using Found = std::vector<ImageFinder::Found>;
+  const auto find = [&](auto done) {
+    host_.image_finder().find({image.location}, peer_->privileged(), done);
+  };
+  // A name that is the path of a file with no identity is only a name.
+  const bool is_only_a_name =
+      !image.is_named_as_one &&
+      (co_await await_callback<Found>(loop_.scheduler(), find)).front().storage.identity.empty();
   const auto open = acquires_.find(id);
-  if (open == acquires_.end() || !open->second.awaited.contains(index)) return;
-  const WaitedImage image = open->second.awaited.at(index);
+  if (open == acquires_.end() || may_have_open(image.location)) co_return;
+  if (is_only_a_name) co_return void(open->second.awaited.erase(index));
   const Error error{
       ErrorCode::kRefused,
       fmt::format("process {} waits for {} and has it open, which would keep the lease from "
