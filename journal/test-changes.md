@@ -760,3 +760,9 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | Change | Why |
 | --- | --- |
 | For a volume, the fixture `kept_open` in `tests/alone/test_named_images.py` puts an idle map on it, where it had a reader. | The tests need a dirty page that no close writes back. [A reader now keeps the lease](open-count.md), which `open_volume` asserts. |
+## A wait is kept under any load
+
+| Change | Why |
+| --- | --- |
+| `RestoredMajority.ANewcomerOutlastsAHoldersLastWrites` waits 28 s, not 20. | [K619](bugs/K619.md). It was granted 7 s after its wait had ended. It gave up 32 s after the call then, and does so now. |
+| The simulator fails a call that is 30 s late on slow disks. | Stricter: it excused any lateness there. |

@@ -74,6 +74,8 @@ struct AcquireRequest {
   // it go on, and its generation is from after that. If the claim cannot be kept up meanwhile, the
   // request is refused. Not for a presenter.
   std::function<void(std::function<void()> go_on)> on_winning;
+  // For one step of a longer call: when that call gives up. See time_to_give_up.
+  std::optional<Time> gives_up_at;
 };
 
 struct Holder {

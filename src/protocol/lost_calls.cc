@@ -15,6 +15,9 @@ constexpr Duration kPatienceWithObstacles = 3s;
 constexpr Duration kPatience = 25s;
 // As a lone request has. A receipt that lands after a refusal still ends the listing.
 constexpr Duration kPatienceWithReceipts = 12s;
+// However long the ballots have taken, the client must hear before it gives up.
+constexpr Duration kMostOverdue = 27s;
+constexpr Duration kLeastForReceipts = 2s;
 constexpr Duration kLookEvery = 100ms;
 
 tl::unexpected<AcquireResult> refuse(std::string reason) {
@@ -195,8 +198,9 @@ void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> 
   };
   const Time began = scheduler_.now();
   const Time until = std::max(wait_ends, began) + kPatienceWithReceipts;
+  const Time last = std::max(wait_ends + kMostOverdue, began + kLeastForReceipts);
   tasks_.spawn(answer(start, std::move(done), [=, this, usual = usual_patience()] {
-    if (leases_.are_wills_overdue(began, wait_ends)) return false;
+    if (leases_.are_wills_overdue(began, wait_ends) || scheduler_.now() > last) return false;
     return usual() || (scheduler_.now() < until && scheduler_.defends("receipts-outlast-a-stall"));
   }));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/requests/patience.h"
 #include "protocol/requests/refusal.h"
 
 namespace tenure {
@@ -12,7 +13,6 @@ using Ending = AcquireResult::Outcome;
 constexpr Duration kReleasePatience = 3s;
 // A call that has outlasted its wait by this much leaves its releases only a moment.
 constexpr Duration kOverdue = 14s;
-constexpr Duration kLeastReleasePatience = 250ms;
 
 }  // namespace
 
@@ -55,6 +55,7 @@ struct Together::Call {
   std::vector<std::string> to_confirm;
   bool waits = false;
   Time deadline;
+  Time gives_up_at;
   size_t undecided = 0;
   size_t releasing = 0;
   bool cancelled = false;
@@ -65,7 +66,10 @@ Together::RequestId Together::acquire(std::vector<AcquireRequest> leases, Durati
                                       std::function<void(Outcome)> done) {
   const auto call = std::make_shared<Call>(scheduler_);
   call->parts.reserve(leases.size());
+  call->gives_up_at = time_to_give_up(scheduler_.now(), wait);
+  if (!leases.empty()) call->gives_up_at = leases.front().gives_up_at.value_or(call->gives_up_at);
   for (AcquireRequest& lease : leases) {
+    lease.gives_up_at = call->gives_up_at;
     if (leases.size() > 1 && scheduler_.defends("all-or-none-is-tentative") &&
         !std::exchange(lease.tentative, true))
       call->to_confirm.push_back(lease.lease);
@@ -93,8 +97,8 @@ void Together::cancel(RequestId request) {
   close(request);
 }
 
-Time Together::releases_due(Time now, Time wait_ends) {
-  return std::clamp(wait_ends + kOverdue, now + kLeastReleasePatience, now + kReleasePatience);
+Time Together::releases_due(Time now, Time wait_ends, Time gives_up_at) {
+  return end_of_last_step(now, kReleasePatience, std::min(wait_ends + kOverdue, gives_up_at));
 }
 
 void Together::close(RequestId id) { open_leases_ -= calls_.extract(id).mapped()->parts.size(); }
@@ -111,7 +115,7 @@ Task<> Together::serve(RequestId id, std::shared_ptr<Call> call,
   if (refusal) {
     give_back(call, 0);
     co_await call->changed.until([&] { return call->releasing == 0; },
-                                 releases_due(scheduler_.now(), call->deadline));
+                                 releases_due(scheduler_.now(), call->deadline, call->gives_up_at));
   }
   if (call->cancelled) co_return;
   close(id);

@@ -40,15 +40,15 @@ class Together {
                   std::bind_front(&Node::release, &node),
                   std::bind_front(&LostCalls::confirm, &node.lost())}) {}
 
-  // `wait` replaces each lease's own. `done` runs from Scheduler::run. It is for the caller to
-  // confirm those that it marks as tentative.
+  // `wait` replaces each lease's own, and the first lease's `gives_up_at` counts for all. `done`
+  // runs from Scheduler::run. It is for the caller to confirm those that it marks as tentative.
   RequestId acquire(std::vector<AcquireRequest> leases, Duration wait,
                     std::function<void(Outcome)> done);
   // Its callback will not run, and no lease will be left held. No effect once it has run.
   void cancel(RequestId request);
 
   // Until when a refusal waits for other hosts to see that nothing was kept.
-  static Time releases_due(Time now, Time wait_ends);
+  static Time releases_due(Time now, Time wait_ends, Time gives_up_at);
 
   // The leases of all open calls.
   size_t open_leases() const { return open_leases_; }

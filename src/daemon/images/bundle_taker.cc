@@ -8,6 +8,7 @@
 
 #include "daemon/images/ties.h"
 #include "images/leases.h"
+#include "protocol/requests/patience.h"
 #include "protocol/requests/refusal.h"
 
 namespace tenure {
@@ -72,7 +73,10 @@ Answered<Generation> offered_with(const AcquireRequest& first, const LeaseStatus
 // Until the end, a refusal's index is a place in `plan.parts`.
 struct BundleTaker::Call {
   Call(Scheduler& scheduler, Order asked)
-      : order(std::move(asked)), deadline(scheduler.now() + order.wait), changed(scheduler) {}
+      : order(std::move(asked)),
+        deadline(scheduler.now() + order.wait),
+        gives_up_at(time_to_give_up(scheduler.now(), order.wait)),
+        changed(scheduler) {}
 
   // A call that has waited ends as a timeout, even if no time is left for its last attempt.
   Duration wait_left(Time now) const {
@@ -114,6 +118,7 @@ struct BundleTaker::Call {
 
   Order order;
   Time deadline;
+  Time gives_up_at;  // All its steps share this.
   std::optional<Claim> claim;
   Refused claims_refusal;
   BundlePlan plan;
@@ -157,6 +162,7 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     call->plan = std::move(*plan);
     for (size_t place = 0; place < call->plan.bundles.size(); ++place)
       call->plan.parts[place].request.comes_last = call->comes_last(place);
+    for (Part& part : call->plan.parts) part.request.gives_up_at = call->gives_up_at;
     call->ties.clear();
     refusal = co_await agree_on_names(call, images);
     if (!refusal && !call->cancelled) refusal = co_await check_storage(call, Check::kNames);
@@ -180,8 +186,8 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
   if (!refusal) co_return done(std::exchange(call->plan, {}));
   give_back_all(call);
   co_await name_the_image(call, *refusal);
-  co_await call->changed.until([&] { return call->releasing == 0; },
-                               Together::releases_due(scheduler_.now(), call->deadline));
+  const Time due = Together::releases_due(scheduler_.now(), call->deadline, call->gives_up_at);
+  co_await call->changed.until([&] { return call->releasing == 0; }, due);
   refusal->index = call->plan.parts[refusal->index].wanted_by;
   if (!call->cancelled) done(tl::make_unexpected(std::move(*refusal)));
 }
@@ -191,8 +197,11 @@ Task<BundleTaker::Refused> BundleTaker::agree_on_names(Shared call,
                                                        std::vector<ImageFinder::Found> images) {
   const auto named = std::ranges::find_if_not(images, &NameSet::empty, &ImageFinder::Found::names);
   while (named != images.end() && !call->cancelled) {
-    auto refusal = co_await await_callback<std::optional<AcquireResult>>(
-        scheduler_, [&](auto done) { node_.agree_on_names(named->names, 0s, done); });
+    const auto ask = [&](auto done) { node_.agree_on_names(named->names, 0s, done); };
+    auto answer =
+        co_await with_deadline(scheduler_, call->gives_up_at,
+                               await_callback<std::optional<AcquireResult>>(scheduler_, ask));
+    auto refusal = answer.value_or(unavailable(std::string(kNamesNotCompared)));
     if (!refusal) break;
     if (refusal->outcome == Ending::kRefused || scheduler_.now() >= call->deadline)
       co_return Together::Refusal{static_cast<size_t>(named - images.begin()), std::move(*refusal)};
@@ -405,7 +414,9 @@ Task<BundleTaker::Refused> BundleTaker::pass_through(Shared call, Together::Refu
     mark.result = std::move(result);
     call->end_step();
   };
-  const auto id = node_.acquire({.lease = rival, .wait = wait, .image_disks = DiskSet()}, decided);
+  const auto id = node_.acquire(
+      {.lease = rival, .wait = wait, .image_disks = DiskSet(), .gives_up_at = call->gives_up_at},
+      decided);
   if (!co_await call->await_step([this, id] { node_.cancel(id); }) ||
       mark.result.outcome == Ending::kGranted)
     co_return std::nullopt;
@@ -566,16 +577,15 @@ void BundleTaker::note_win(Call& call, size_t place) {
     relays_.forget(parts[won].request.lease, parts[won].generation);
 }
 
-// In the order of `leases`. Empty if the disks cannot be read.
+// In the order of `leases`. Empty if the disks cannot be read in time.
 Task<std::vector<LeaseStatus>> BundleTaker::look_at(Shared call, std::vector<std::string> leases) {
-  const auto seen = std::make_shared<std::vector<LeaseStatus>>();
-  if (leases.empty() || call->cancelled) co_return *seen;
-  node_.status(std::move(leases), [call, seen](ClusterStatus status) {
-    if (status.problem.empty()) *seen = std::move(status.leases);
-    call->end_step();
-  });
-  co_await call->await_step([] {});
-  co_return *seen;
+  if (leases.empty() || call->cancelled) co_return std::vector<LeaseStatus>();
+  const auto ask = [&](auto done) { node_.status(std::move(leases), done); };
+  std::optional<ClusterStatus> status = co_await with_deadline(
+      scheduler_, end_of_last_step(scheduler_.now(), kLongestWait, call->gives_up_at),
+      await_callback<ClusterStatus>(scheduler_, ask));
+  const bool is_read = status && status->problem.empty() && !call->cancelled;
+  co_return is_read ? std::move(status->leases) : std::vector<LeaseStatus>();
 }
 
 // The lease in the way has only a hash for a name, so the refusal says what its holder has.

@@ -61,6 +61,11 @@ bool Finder::uses_cache(size_t rows) const {
   if (!disks_.layout().has_cache() || !disks_.is_majority(disks_.cached()) ||
       !roster_.strays().running().empty())
     return false;
+  // Each of the cache's round trips would wait for that disk, and the table is one read. Only a few
+  // hosts take over at once, so even a large fleet can afford it.
+  if (is_taking_over_ && (disks_.keeping_up() & disks_.laggards()).any() &&
+      disks_.scheduler().defends("a-takeover-beside-a-far-disk-reads-the-table"))
+    return false;
   if (roster_.size() > Publisher::kMostIdsInACheapTable) return true;
   // Each round trip would wait for one slow disk.
   if ((disks_.keeping_up() & disks_.slow()).any() && !disks_.is_majority(disks_.slow()))

@@ -30,6 +30,8 @@ class Finder {
 
   // Whether a search of so many rows would begin with the cache. The table is always right.
   bool uses_cache(size_t rows = 1) const;
+  // Whether this host is claiming a dead host's leases.
+  void set_taking_over(bool is_taking_over) { is_taking_over_ = is_taking_over; }
   // Only a member may claim, or mend the cells that it finds stale.
   void set_member(Membership* member) { member_ = member; }
 
@@ -51,6 +53,7 @@ class Finder {
   Roster& roster_;
   Pages& pages_;
   Membership* member_ = nullptr;
+  bool is_taking_over_ = false;
   Head head_{disks_.layout()};
   Time head_changed_ = kLongAgo;
   Time board_read_ = kLongAgo;  // From a majority, by a read that began then.

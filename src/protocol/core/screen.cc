@@ -151,8 +151,8 @@ size_t Screen::awaiting_notes(Generation since) const {
   return least;
 }
 
-bool Screen::awaits_a_note(uint32_t group, Generation since) const {
-  return std::ranges::any_of(places_in(answered_),
+bool Screen::awaits_a_note(uint32_t group, Generation since, DiskSet disks) const {
+  return std::ranges::any_of(places_in(answered_ & disks),
                              [&](size_t d) { return groups_[group].awaits_note(d, since); });
 }
 

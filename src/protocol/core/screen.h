@@ -42,7 +42,7 @@ class Screen {
   // How many others lack a note on every disk, and have a flag that is dated after `since`.
   size_t awaiting_notes(Generation since) const;
   // Whether that is so of the group on any disk.
-  bool awaits_a_note(uint32_t group, Generation since) const;
+  bool awaits_a_note(uint32_t group, Generation since, DiskSet disks) const;
   // The disks on which the group's pages were read for nothing: its flag has had no note since that
   // date, or its note has a name that they have dropped.
   DiskSet worth_refreshing(uint32_t group, Generation since) const;

@@ -111,11 +111,19 @@ Task<std::optional<Reading>> Search::read(Ranges ranges) {
   Reading reading = co_await roster_.read(std::move(ranges), options_);
   options_.preferred = reading.answered();
   last_read_took_ = scheduler_.now() - reading.started();
+  // One far disk is no sign of a crowd. A batch that went by slivers for its sake would wait for it
+  // some thirty times.
+  if ((far_disks() & reading.answered()).any())
+    last_read_took_ = std::min(last_read_took_, disks_.latency());
   const DiskSet unbroken =
       disks_.where([this](size_t d) { return eras_[d] == disks_[d].standing().era(); });
   const bool counts = disks_.is_majority(reading.answered() & disks_.cached() & unbroken);
   if (!counts && !is_hint()) co_return std::nullopt;
   co_return reading;
+}
+
+DiskSet Search::far_disks() const {
+  return scheduler_.defends("a-far-disk-is-no-crowd") ? disks_.laggards() : DiskSet();
 }
 
 // A large batch goes a slice at a time. The slices grow while the disks have no queue.
@@ -244,7 +252,9 @@ bool Search::meets_a_sweep(std::span<const Screen> screens) const {
   Generation since = finder_.orphaned_before();
   since -= std::min<Generation>(since, (kRoundTripsToASweep * last_read_took_).count());
   for (uint32_t group = 0; group <= layout_.group_of(open_ids_); ++group) {
-    const auto awaits = [&](const Screen& screen) { return screen.awaits_a_note(group, since); };
+    const auto awaits = [&](const Screen& screen) {
+      return screen.awaits_a_note(group, since, ~far_disks());
+    };
     if (std::ranges::all_of(screens, awaits)) return true;
   }
   return false;

@@ -38,6 +38,7 @@ class Search {
   bool meets_a_sweep(std::span<const Screen> screens) const;
   Task<bool> read_open_groups();
   Task<std::optional<Reading>> read(Ranges ranges);
+  DiskSet far_disks() const;
   void take_pages(Reading reading);
   Task<> rest(int looks);
   void mend(Generation orphaned_before);

@@ -226,6 +226,10 @@ std::vector<Extent> Mirror::writes_for(size_t place, const Copy& copy) const {
     encode_open_gate(gate);
     writes.push_back(gate.finish());
   }
+  // A slow disk is sent a few at a time. If the record went first, that of a busy host would nearly
+  // always name sectors that have yet to land, and no reader could ever rule that host out.
+  if (disks_[place].queue().is_slow() && disks_.scheduler().defends("slow-disk-gets-record-last"))
+    std::ranges::rotate(writes, writes.begin() + 1);
   return writes;
 }
 

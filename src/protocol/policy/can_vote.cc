@@ -45,6 +45,10 @@ Task<> CanVote::time_a_read() {
   do {
     co_await scheduler_.sleep(kLookEvery);
     latency = std::max(latency, disks_.latency_in_a_crowd());
+    // A ballot also waits for each other disk that keeps up, so the slowest of them sets its pace.
+    if (!scheduler_.defends("a-slow-minority-makes-no-read-stuck")) continue;
+    for (const size_t place : places_in(disks_.keeping_up()))
+      latency = std::max(latency, disks_[place].latency());
   } while (!has_renewed_since(began + kLongestQuickRead + kMostRoundTrips * latency));
   co_await scheduler_.sleep(kLookEvery);
   scheduler_.reached("ballots: a read of the table is stuck");

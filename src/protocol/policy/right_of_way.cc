@@ -16,11 +16,14 @@ constexpr Duration kProlongEvery = 250ms;
 
 RightOfWay::Takeover::Takeover(RightOfWay& way) : way_(way), hurry_(way.disks_) {
   if (way_.takeovers_++ == 0 && way_.must_withdraw()) way_.clear();
+  way_.areas_.finder().set_taking_over(true);
   way_.begun_.notify();
 }
 
 RightOfWay::Takeover::~Takeover() {
-  if (--way_.takeovers_ == 0) way_.ended_.notify();
+  if (--way_.takeovers_ > 0) return;
+  way_.areas_.finder().set_taking_over(false);
+  way_.ended_.notify();
 }
 
 Task<> RightOfWay::let_lapse(std::optional<Takeover>& takeover) {

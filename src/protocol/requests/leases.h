@@ -7,6 +7,7 @@
 
 #include "protocol/core/shares.h"
 #include "protocol/kept_by_mount.h"
+#include "protocol/policy/claim_limit.h"
 #include "protocol/policy/contention_policy.h"
 #include "protocol/requests/lease_state.h"
 #include "protocol/requests/name_agreement.h"
@@ -148,6 +149,8 @@ class Leases {
   Task<> attend(RequestId id, Result<> admitted);
   bool end_if_due(RequestId id);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
+  std::optional<AcquireResult> reason_not_to_vote(Duration overdue) const;
+  AcquireResult reason_for_lateness(RequestId id) const;
   std::optional<Refusal> final_refusal(RequestId id) const;
   std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
   bool has_waiting_presenter(const Lease& lease) const;
@@ -174,6 +177,7 @@ class Leases {
   bool turn_away(const Lease& lease, RequestId id);
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
   Task<Outcome> attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner);
+  Task<Outcome> run_ballot(Bid& bid, RequestId id);
   Task<> pause(Bid& bid, RequestId id);
   Task<bool> make_room(Time deadline);
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);
@@ -232,6 +236,7 @@ class Leases {
   std::optional<Silences> silences_;
   std::optional<NameAgreement> name_agreement_;
   std::unique_ptr<wills::LostLeases> lost_;
+  ClaimLimit claim_limit_{disks_};
   Watches watches_{disks_};
   NewestTerms newest_terms_{Notebook::Kind::kReported};
   Roster* roster_ = nullptr;

@@ -134,7 +134,7 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   std::optional<RightOfWay::Takeover> takeover;
   if (!rival && manner.takes_over) takeover.emplace(pacer_->right_of_way());
   if (takeover && lost_) lost_->read_ahead(bid.lease);
-  Outcome outcome = rival ? std::move(*rival) : co_await ballots_->attempt(bid);
+  Outcome outcome = rival ? std::move(*rival) : co_await run_ballot(bid, id);
   if (outcome.kind == Kind::kWon && is_pending(id) && requests_.at(id).asked.on_winning &&
       !bid.offer_is_clean) {
     takeover.reset();  // The caller's other ballots would wait for it.
@@ -155,6 +155,12 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
   }
   outcome.unconfirmed = contention_->may_be_outdated(bid, manner, outcome);
   co_return outcome;
+}
+
+// A claim that is urgent, or already open, has others waiting for it.
+Task<Outcome> Leases::run_ballot(Bid& bid, RequestId id) {
+  if (bid.urgent || bid.stage >= Stage::kClaiming || !is_pending(id)) return ballots_->attempt(bid);
+  return claim_limit_.run(*requests_.at(id).asked.gives_up_at, ballots_->attempt(bid));
 }
 
 // A presenter's offer stays open meanwhile. One that is clean is taken with no pause.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "protocol/core/drain_wording.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/queue_bound.h"
 #include "protocol/requests/leases.h"
+#include "protocol/requests/patience.h"
 #include "protocol/requests/refusal.h"
 
 namespace tenure {
@@ -39,6 +41,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   const RequestId id = ++requests_made_;
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
+  if (!request.gives_up_at) request.gives_up_at = time_to_give_up(scheduler_.now(), request.wait);
   if (admitted) {
     Lease& lease = find_or_add(request.lease);
     lease.queue.insert(id);
@@ -121,8 +124,7 @@ Task<> Leases::await_agreement(NameSet names, Time deadline, OnAgreement done) {
     if (scheduler_.now() < deadline) continue;
     if (auto obstacle = obstacle_()) co_return done(unavailable(std::move(*obstacle)));
     if (scheduler_.now() >= deadline + kPatienceWithAudits)
-      co_return done(unavailable("the hosts' [image_names] could not be compared in time" +
-                                 describe_wait_for_trust(disks_)));
+      co_return done(unavailable(std::string(kNamesNotCompared) + describe_wait_for_trust(disks_)));
   }
   done(std::move(*answer));
 }
@@ -168,8 +170,9 @@ Task<> Leases::attend(RequestId id, Result<> admitted) {
   while (is_pending(id) && !end_if_due(id)) {
     Request& request = requests_.at(id);
     const Time now = scheduler_.now();
-    co_await request.changed.wait(now < request.deadline ? request.deadline
-                                                         : now + kCheckObstaclesEvery);
+    const Time next = now < request.deadline ? request.deadline : now + kCheckObstaclesEvery;
+    const Time last = *request.asked.gives_up_at;
+    co_await request.changed.wait(now < last ? std::min(next, last) : next);
   }
 }
 
@@ -178,9 +181,17 @@ bool Leases::end_if_due(RequestId id) {
     withdraw(id)(*result);
     return true;
   }
-  const std::optional<Refusal> refusal = final_refusal(id);
-  if (refusal) tasks_.spawn(send_refusal(id, *refusal));
-  return refusal.has_value();
+  if (const std::optional<Refusal> refusal = final_refusal(id)) {
+    tasks_.spawn(send_refusal(id, *refusal));
+    return true;
+  }
+  if (scheduler_.now() < *requests_.at(id).asked.gives_up_at || is_being_granted(id) ||
+      !scheduler_.defends("a-wait-is-kept-under-load"))
+    return false;
+  scheduler_.reached("requests: gave up on an attempt");
+  const AcquireResult result = reason_for_lateness(id);
+  withdraw(id)(result);
+  return true;
 }
 
 Task<> Leases::send_refusal(RequestId id, Refusal refusal) {
@@ -226,9 +237,14 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (presents != 0 && is_superseded_by_strays(request.asked))
     return explain({Kind::kOutdated}, request.asked);
   if (now < request.deadline) return std::nullopt;
+  return reason_not_to_vote(now - request.deadline);
+}
+
+// What keeps this host from all ballots, unless it may pass before a request is much more overdue.
+std::optional<AcquireResult> Leases::reason_not_to_vote(Duration overdue) const {
   const DiskSet missing = disks_.all() & ~(disks_.answering() & disks_.trusted());
   if (auto obstacle = obstacle_()) return unavailable(std::move(*obstacle), missing);
-  if (!disks_.is_majority(disks_.trusted()) && now >= request.deadline + kPatienceWithAudits) {
+  if (!disks_.is_majority(disks_.trusted()) && overdue >= kPatienceWithAudits) {
     const char* why = disks_.probation_ends() == kLongAgo
                           ? "they answer, but could not be compared in time"
                           : "they may have been restored, and some host has yet to answer";
@@ -238,7 +254,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   // A running peer ends it within two renewals.
   const Duration probation =
       std::clamp(3 * disks_.timers().renew, kPatienceWithAudits, 2 * kPatienceWithAudits);
-  if ((roster_ == nullptr || roster_->is_on_probation()) && now >= request.deadline + probation) {
+  if ((roster_ == nullptr || roster_->is_on_probation()) && overdue >= probation) {
     return unavailable(
         "this host has just started, and none of the hosts that the disks show has answered: it "
         "grants nothing until one does, or for a fence time" +
@@ -246,13 +262,12 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   }
   const DiskSet draining = member_ != nullptr ? member_->draining() : DiskSet();
   if (draining.any() && !disks_.is_majority(disks_.usable() & ~missing & ~draining) &&
-      now >= request.deadline + kPatienceWithAudits)
+      overdue >= kPatienceWithAudits)
     return unavailable("no majority of disks: on some, " + describe_own_drain(disks_), draining);
   // A read that only waited for a disk to catch up looks stuck until it ends, a moment later.
-  if (pacer_ && pacer_->voting().is_stuck() && now >= request.deadline + kPatienceWithRivals)
+  if (pacer_ && pacer_->voting().is_stuck() && overdue >= kPatienceWithRivals)
     return unavailable("this host's reads of the table of hosts fail or hang on too many disks");
-  if (now >= request.deadline + kLastLook && now < request.deadline + kAnswerWithin &&
-      disks_.slow().none()) {
+  if (overdue >= kLastLook && overdue < kAnswerWithin && disks_.slow().none()) {
     const DiskSet silent =
         missing | disks_.where([&](size_t d) { return disks_[d].longest_wait() > kShortSilence; });
     if (silent != missing && !disks_.is_majority(disks_.all() & ~silent))
@@ -261,7 +276,24 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   return std::nullopt;
 }
 
-// Past its deadline, a request still waits for one attempt to end, as long as the disks answer.
+// For a request that has run out of time with nothing known to be in its way.
+AcquireResult Leases::reason_for_lateness(RequestId id) const {
+  const AcquireRequest& asked = requests_.at(id).asked;
+  const Lease& lease = leases_.at(asked.lease);
+  if (std::optional<AcquireResult> reason = reason_not_to_vote(Duration::max())) return *reason;
+  if (lease.awaits_wills_since != kNever) return unavailable(kNoWills);
+  if (lease.turn != 0 && lease.turn != id)
+    return explain({Kind::kQueued, member_->as_holder(0)}, asked);
+  if (const DiskSet slow = disks_.slow(); slow.any()) {
+    return unavailable(fmt::format("no attempt ended in time, as this host waits for {}, which {} "
+                                   "slow or overloaded",
+                                   list_disks(slow), slow.count() == 1 ? "is" : "are"),
+                       slow);
+  }
+  return unavailable("no attempt ended in time: this host or its disks are overloaded or stalled");
+}
+
+// Past its deadline, a request still waits for one attempt to end, until it has to give up.
 std::optional<Leases::Refusal> Leases::final_refusal(RequestId id) const {
   const Request& request = requests_.at(id);
   const Time now = scheduler_.now();
@@ -342,10 +374,12 @@ bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
 Task<Outcome> Leases::refuse_afresh(AcquireRequest asked, Refusal old) {
   Bid bid(asked.lease, asked, asked.image_disks.value_or(disks_.all()), 0);
   const HostId likely = old.may_be_old ? 0 : old.outcome.host.id;
-  const auto holder = co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithRivals,
-                                             contention_->confirmed_holder(bid, likely));
+  const Time end = end_of_last_step(scheduler_.now(), kPatienceWithRivals, *asked.gives_up_at);
+  const auto holder =
+      co_await with_deadline(scheduler_, end, contention_->confirmed_holder(bid, likely));
   if (holder && *holder) co_return **holder;
-  co_return old.may_be_old ? Outcome{Kind::kQueued, member_->as_holder(0)} : Outcome();
+  if (old.may_be_old) co_return Outcome{Kind::kQueued, member_->as_holder(0)};
+  co_return Outcome{.unconfirmed = !holder};
 }
 
 std::function<void(AcquireResult)> Leases::withdraw(RequestId id) {

@@ -9,6 +9,9 @@
 
 namespace tenure {
 
+inline constexpr std::string_view kNamesNotCompared =
+    "the hosts' [image_names] could not be compared in time";
+
 AcquireResult refused(std::string reason);
 AcquireResult unavailable(std::string reason, DiskSet disks = {});
 // `silence` is that of the host in the way, if it is known to be late.

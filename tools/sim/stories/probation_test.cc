@@ -90,7 +90,7 @@ TEST_P(RestoredMajority, ANewcomerOutlastsAHoldersLastWrites) {
   cluster.world.start(kRival);
   cluster.wait(20s);
   cluster.cut({kHolder}, cluster.world.all_disks(), Cut::kHoldRequests, kForGood);
-  EXPECT_THAT(ask(kRival, {.wait = 20s, .write_every = 100ms}), granted());
+  EXPECT_THAT(ask(kRival, {.wait = 28s, .write_every = 100ms}), granted());
 }
 
 // The wall clocks are right.

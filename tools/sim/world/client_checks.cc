@@ -13,11 +13,11 @@ constexpr Duration kHoldsBackFor = 30s;
 }  // namespace
 
 // A wait begins at the daemon's first look at its clock after it has the request. It is blamed only
-// for a time in which it ran, and its disks were quick or silent. If it dies, the next gets the
-// request again.
-void Clients::expect_answer(Call call, Instant wait_ends) {
+// for a time in which it ran. Slow disks, or a probation, give it twice as long and no more. If it
+// dies, the next gets the request again.
+void Clients::expect_answer(Call call, Instant wait_ends, bool may_be_late) {
   Daemon& daemon = *daemon_;
-  process_.after(wait_ends - context_.now(), [this, call, &daemon] {
+  process_.after(wait_ends - context_.now(), [this, call, may_be_late, &daemon] {
     if (!pending_.contains(call)) return;
     const auto time_lost = [this, &daemon] {
       return daemon.process().time_lost() + process_.time_lost();
@@ -28,15 +28,15 @@ void Clients::expect_answer(Call call, Instant wait_ends) {
                        was_new = daemon.process().alive() && daemon.node().vitals().on_probation] {
           const auto pending = pending_.find(call);
           if (pending == pending_.end() || !daemon.process().alive()) return;
+          if (!ran || time_lost() != lost) return expect_answer(call, daemon.process().now());
           // A host that has just joined may wait out two renewals.
-          const Vitals vitals = daemon.node().vitals();
-          bool excused =
-              !ran || time_lost() != lost || (was_new && 3 * vitals.timers.renew >= kLastAttempt);
+          bool excused = was_new && 3 * daemon.node().vitals().timers.renew >= kLastAttempt;
           for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
             excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
-          if (excused) return expect_answer(call, daemon.process().now());
+          if (excused && may_be_late) return expect_answer(call, daemon.process().now(), false);
           context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
-                        name_.host, pending->second.ask.lease, to_seconds(kLastAttempt));
+                        name_.host, pending->second.ask.lease,
+                        to_seconds(kLastAttempt) * (may_be_late ? 1 : 2));
         });
   });
 }

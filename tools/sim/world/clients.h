@@ -172,7 +172,7 @@ class Clients {
   void send_acquire(Call call, const AcquireRequest& request);
   void send_acquire_all(Call first, const std::vector<AcquireRequest>& requests, Duration wait);
   void on_result(Call call, const std::string& lease, const AcquireResult& result);
-  void expect_answer(Call call, Instant wait_ends);
+  void expect_answer(Call call, Instant wait_ends, bool may_be_late = true);
   void check_refusal(const Pending& pending, const AcquireResult& result);
   void record(const Pending& pending, const AcquireResult& result);
   void hold(const Ask& ask, Generation generation);

@@ -1,0 +1,102 @@
+// A few hosts on disks that are formatted for 2,000, so that their ballots use the cache.
+
+#include "sim/stories/storm.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::IsEmpty;
+
+// Its leases have their images on the last array.
+class LargeFormat : public OwnsWorld, public Story {
+ public:
+  explicit LargeFormat(HostNumber hosts, uint64_t seed = 1)
+      : OwnsWorld{World({.seed = seed, .hosts = 2000})}, Story(world) {
+    for (HostNumber host = 0; host < hosts; ++host) world.start(host, {});
+    wait(1min);
+  }
+  ~LargeFormat() { EXPECT_THAT(failures(), IsEmpty()); }
+
+  std::vector<std::string> new_names(size_t count) {
+    std::vector<std::string> names;
+    while (names.size() < count) {
+      std::string name = fmt::format("vm-{}", next_name_++);
+      if (judge::image_disk(name, 3) == kC) names.push_back(std::move(name));
+    }
+    return names;
+  }
+  // Returns the calls, once they have all ended. The hosts take turns.
+  Calls churn(const Hosts& hosts, int rate, Duration length) {
+    Calls calls;
+    for (const std::string& name : new_names(rate * length / 1s)) {
+      const HostNumber host = hosts[calls.size() % hosts.size()];
+      calls.push_back(&ask(host, {.lease = name, .wait = 5s, .hold = 50ms}));
+      wait(Duration(1s) / rate);
+    }
+    wait(15s);
+    return calls;
+  }
+  // Ballots must now wait for the far disk, as one host has no other to share with the rest.
+  void need_a_far_disk(Duration latency, Duration spread) {
+    slow({kA}, {.latency = latency - spread / 2, .jitter = spread}, kForGood);
+    cut({kWitness}, {kB}, Cut::kErrors, kForGood);
+    wait(8s);
+  }
+
+ private:
+  int next_name_ = 0;
+};
+
+size_t grants_among(const Calls& calls) {
+  return std::ranges::count_if(calls, &Story::Call::granted);
+}
+
+// K618
+TEST(NeededFarDisk, CostsNoHostAFreeLease) {
+  LargeFormat cluster(6);
+  cluster.need_a_far_disk(480ms, 160ms);
+  const Calls calls = cluster.churn({0, 0, 0, 1, 1, 1, 3, 4}, 40, 1min);
+  EXPECT_EQ(grants_among(calls), calls.size());
+}
+
+TEST(NeededFarDisk, IsWaitedForOnlyAFewTimesByABatch) {
+  LargeFormat cluster(6);
+  cluster.need_a_far_disk(120ms, 100ms);
+  Calls calls;
+  for (const std::string& name : cluster.new_names(150))
+    calls.push_back(&cluster.ask(kRival, name));
+  cluster.wait(4600ms);
+  EXPECT_EQ(grants_among(calls), calls.size());
+}
+
+// K631. The promise is the fence time and 5 s.
+TEST(NeededFarDisk, LeavesAFailoverWithinItsPromise) {
+  for (const Duration latency : {100ms, 300ms, 500ms}) {
+    SCOPED_TRACE(to_seconds(latency));
+    LargeFormat cluster(8);
+    const std::vector<std::string> names = cluster.new_names(150);
+    for (const std::string& name : names) cluster.ask(kHolder, name);
+    cluster.wait(5s);
+    Calls calls;
+    for (HostNumber host = 3; host < 8; ++host) {
+      for (const std::string& name : names) calls.push_back(&cluster.ask(host, name, kLongWait));
+    }
+    cluster.need_a_far_disk(latency, latency * 4 / 5);
+    cluster.wait_for_renewal(kHolder);
+    cluster.kill_host(kHolder);
+    cluster.wait(kDefaultTimers.fence + 5s);
+    EXPECT_EQ(grants_among(calls), names.size());
+  }
+}
+
+// K619. The arrays have room for about 20 leases a second.
+TEST(OverloadedCache, GoesOnGrantingWhileMostRequestsGiveUp) {
+  LargeFormat cluster(12);
+  cluster.slow({kA, kB, kC}, {.iops = 375, .mib_s = 8}, kForGood);
+  const Calls calls = cluster.churn({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 60, 1min);
+  EXPECT_TRUE(std::ranges::all_of(calls, [](auto* call) { return call->result.has_value(); }));
+  EXPECT_GT(grants_among(calls), 15 * 60);
+}
+
+}  // namespace
+}  // namespace tenure::sim
