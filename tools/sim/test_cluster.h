@@ -26,19 +26,33 @@ struct OwnsWorld {
 // A story whose hosts have all joined, and which must end with every check intact.
 // With TENURE_TRACE set, it prints its trace, and each disk request too if that is "io".
 // TENURE_SEED_SHIFT is added to its seed, which shows whether a story passes by luck.
-// TENURE_SIM_CACHE gives it tiny groups, so that its hosts use the cache.
+// TENURE_SIM_CACHE gives it tiny groups, so that its hosts use the cache, unless it chooses its own.
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {
     EXPECT_TRUE(world.with_no_wait_to_join([this] { return start_all(); }));
+    if (is_given_a_cache(setup)) await_the_cache();
   }
   ~TestCluster() { EXPECT_THAT(failures(), testing::IsEmpty()); }
 
  private:
+  static bool is_given_a_cache(const Setup& setup) {
+    return std::getenv("TENURE_SIM_CACHE") != nullptr && setup.grouping == Grouping() &&
+           !setup.layout().has_cache();
+  }
+  // Hosts of several groups boot as a crowd, and join before they trust the disks. They read the
+  // table until one has audited the pages and the others have heard of it, which is after the end
+  // of most stories.
+  void await_the_cache() {
+    const auto is_audited = [this] {
+      return world.context().reached.contains("cache: audited the pages");
+    };
+    EXPECT_TRUE(world.run_until(is_audited, 10min));
+    wait(4 * world.setup().timers.renew);
+  }
   static Setup with_environment(Setup setup) {
     if (const char* shift = std::getenv("TENURE_SEED_SHIFT")) setup.seed += std::stoull(shift);
-    if (std::getenv("TENURE_SIM_CACHE") != nullptr && !setup.layout().has_cache())
-      setup.grouping = kTinyGroups;
+    if (is_given_a_cache(setup)) setup.grouping = kTinyGroups;
     if (std::getenv("TENURE_TRACE") != nullptr)
       setup.tracing = {&std::cout, std::getenv("TENURE_TRACE") == std::string_view("io")};
     return setup;

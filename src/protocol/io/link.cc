@@ -244,6 +244,11 @@ Task<bool> Link::write(std::vector<Extent> extents, Lane lane, Contents contents
         uint32_t room = 1;
         const bool announces =
             cluster_ && (cluster_->layout.pages().overlaps(rest) || is_cache(rest));
+        // A disk that has fallen behind is owed dozens of pages. If every host sent them urgently
+        // while the fleet gives way, a late host's renewal would wait behind them all.
+        if (announces && queue().yields() && queue().backlog(Lane::kBallot) > 0us &&
+            scheduler_.defends("pages-go-singly-in-a-takeover"))
+          co_await tally->await();
         if (!announces || rest.count > 1 || !queue().admits_a_page(lane)) {
           const uint32_t most = largest_request(disk_, queue(), scheduler_);
           room = co_await queue().admit(lane, std::min({rest.count, kLargestWrite, most}));

@@ -18,9 +18,8 @@ void overload(Stage& cluster, Duration length) {
   }
 }
 
-// R341
-TEST(LateReturns, FindRoomOnACrowdedArray) {
-  Stage cluster({.hosts = kHosts});
+void expect_room_on_a_crowded_array(Grouping grouping) {
+  Stage cluster({.hosts = kHosts, .grouping = grouping});
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
   cluster.wait(900ms);
@@ -31,6 +30,12 @@ TEST(LateReturns, FindRoomOnACrowdedArray) {
   cluster.wait(1min);
   EXPECT_EQ(cluster.resets(), 0);
 }
+
+// R341
+TEST(LateReturns, FindRoomOnACrowdedArray) { expect_room_on_a_crowded_array({}); }
+
+// S200
+TEST(LateReturns, FindRoomOnAnArrayThatIsOwedPages) { expect_room_on_a_crowded_array(kTinyGroups); }
 
 // R342
 TEST(LateReturns, AreInTimeSoonAfterACrowdedSpell) {
