@@ -766,3 +766,4 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | --- | --- |
 | `RestoredMajority.ANewcomerOutlastsAHoldersLastWrites` waits 28 s, not 20. | [K619](bugs/K619.md). It was granted 7 s after its wait had ended. It gave up 32 s after the call then, and does so now. |
 | The simulator fails a call that is 30 s late on slow disks. | Stricter: it excused any lateness there. |
+| In the expected failure of [R273](bugs/R273.md), the frozen host waits a minute, not 3 s. | With 3 s it now gives up and withdraws its claim, so the story passed. The bug remains for longer waits. |

@@ -16,6 +16,7 @@
 #include "protocol/lost/lost_leases.h"
 #include "protocol/policy/failure_detector.h"
 #include "protocol/requests/leases.h"
+#include "protocol/requests/patience.h"
 #include "protocol/requests/status.h"
 #include "protocol/trust/admission.h"
 #include "protocol/trust/cache_vouching.h"
@@ -453,6 +454,15 @@ class Node::Impl {
     return disks_.time_to_settle() + kRepairPatience;
   }
 
+  // An operator gives no wait, and needs these commands most while disks are slow. So after the
+  // wait for another command, there is time for a whole attempt.
+  AcquireRequest turn_for_a_chore(std::string lease, Duration wait) const {
+    return {.lease = std::move(lease),
+            .wait = wait,
+            .image_disks = DiskSet(),
+            .gives_up_at = time_to_give_up(scheduler_.now() + wait, 0s)};
+  }
+
   // Does that to a disk, while no other host can replace one.
   using Change = std::function<Task<Chore<>>()>;
   Task<Chore<>> change_disk(size_t disk, Change change, std::string_view what) {
@@ -463,7 +473,7 @@ class Node::Impl {
                                     disks_.size() - 1));
     const std::string lease(kRepairLease);
     const AcquireResult turn = co_await await_callback<AcquireResult>(scheduler_, [&](auto done) {
-      leases_.acquire({lease, repair_patience(), DiskSet()}, done);
+      leases_.acquire(turn_for_a_chore(lease, repair_patience()), done);
     });
     if (turn.outcome != AcquireResult::Outcome::kGranted) {
       const bool busy = turn.outcome == AcquireResult::Outcome::kTimeout && !obstacle();
@@ -478,8 +488,9 @@ class Node::Impl {
   Task<> change_cordon(std::string host, bool cordoned, Wanted wanted,
                        std::function<void(Chore<>)> done) {
     const std::string lease(kCordonLease);
-    const AcquireResult turn = co_await await_callback<AcquireResult>(
-        scheduler_, [&](auto done) { leases_.acquire({lease, kRepairPatience, DiskSet()}, done); });
+    const AcquireResult turn = co_await await_callback<AcquireResult>(scheduler_, [&](auto done) {
+      leases_.acquire(turn_for_a_chore(lease, kRepairPatience), done);
+    });
     if (turn.outcome != AcquireResult::Outcome::kGranted)
       co_return done(setback(Setback::kUnavailable, "the command cannot start: " + turn.reason));
     co_await roster_->read(disks_.layout().table(), From::kMajority);

@@ -26,7 +26,8 @@ struct OwnsWorld {
 // A story whose hosts have all joined, and which must end with every check intact.
 // With TENURE_TRACE set, it prints its trace, and each disk request too if that is "io".
 // TENURE_SEED_SHIFT is added to its seed, which shows whether a story passes by luck.
-// TENURE_SIM_CACHE gives it tiny groups, so that its hosts use the cache, unless it chooses its own.
+// TENURE_SIM_CACHE gives it tiny groups, so that its hosts use the cache, unless it chooses its
+// own.
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {

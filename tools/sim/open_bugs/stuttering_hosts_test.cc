@@ -15,7 +15,7 @@ TEST(StutteringHost, KeepsNoHealthyPeerFromAFreeLease) {
   };
   stutter(3);
   stage.stall({kC}, 5min);
-  stage.ask(kRival, {.lease = image_on(kA), .wait = 3s, .hold = 1ms});
+  stage.ask(kRival, {.lease = image_on(kA), .wait = 1min, .hold = 1ms});
   stutter(2);
   const Story::Call& peer = stage.ask(kWitness, image_on(kA), 12s);
   stutter(5);
