@@ -1,6 +1,6 @@
 # K111. A plain release waits for no child
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 1
 - **Test:** `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py`
 - **Found by:** a reader of the journal, who wrote none of the code
@@ -39,6 +39,10 @@ A program takes `vm`, starts a child that reads a pipe, and calls `release`. Bot
 They are `test_a_child_keeps_the_lease_after_a_plain_release` and `test_a_child_may_wait_for_its_parents_lease`. No refusal separates them either, as it would fall on both.
 
 So it is for a network disk: the kernel sees only a socket, and not which of a server's disks it writes. So it is, too, for a child that a thread starts inside its own scope: it may serve that scope or another's.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs are the same up to the release, and any bound on the wait fails the first. Asking every program to say which it means would break those that follow the released manual. It stands for bare names and network disks only.
 
 ## Cost
 

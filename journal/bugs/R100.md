@@ -1,6 +1,6 @@
 # R100. A service that writes for a holder outlasts its lease
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 1
 - **Test:** `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
@@ -34,6 +34,10 @@ Run 2 must free the lease, so run 1 does too. The late open could be refused onl
 Linux has no such flag for a file on NFS, and a program may rightly write either under a bare name.
 
 A script that calls `virsh start` is such a holder. Nothing shows who asked libvirtd for a guest, so its keeper can only guess, and SIGKILL of the keeper ends that.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. It holds however long the host waits, as the service can always wait longer. The third row is forced only because the device is not protected, which the operator can change.
 
 ## Cost
 

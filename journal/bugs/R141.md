@@ -1,6 +1,6 @@
 # R141. A mark that is copied before the record of forks has its holder keeps the lease
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py`
 - **Found by:** the work on [G6j](G6j.md)
@@ -30,6 +30,10 @@ The daemon is paused. A holder connects and forks, and has not been tagged. When
 
 They are the two tests above. Linux keeps no ancestry of an orphan, and no cgroup or tag had been given. So the host keeps the lease, since two writers are worse than a wait.
 This rests on `connect()` returning without the daemon, which programs rely on while it restarts. Root and the holder's user could as well stop the holder itself.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs read the same while `connect()` may return before the daemon has seen its caller, which a restart in place needs. The answer that was chosen costs a wait, and never two writers.
 
 ## Cost
 
