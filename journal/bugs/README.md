@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-914 fixed, 107 open, 15 no fix possible.
+957 fixed, 84 open, 22 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -34,7 +34,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K2](K2.md) | 1 | fixed | A command is granted a running guest's LUN | `test_a_running_guest_keeps_a_command_out`, `test_a_command_keeps_a_guest_out_until_it_ends`, `test_a_file_on_a_server_has_one_lease_too`, `test_an_offer_keeps_the_image_for_its_taker` in `tests/test_images.py` |
 | [K3](K3.md) | 1 | fixed | A revert deletes an overlay that another host is using | `test_every_call_that_harms_a_file_asks_first`, `test_the_snapshots_of_a_guest_that_runs_elsewhere_stay` in `tests/test_libvirt_writes.py`; `test_a_revert_deletes_no_overlay_that_another_host_uses` in `tests/libvirt/write_stories.py` |
 | [K4](K4.md) | 1 | fixed | An undefine or a refused create deletes a running guest's TPM state | `test_a_tpms_state_goes_only_with_its_guests_lease`, `test_so_does_any_shared_file_that_a_guests_job_removes` in `tests/test_libvirt_writes.py`; `test_so_does_its_tpms_state` in `tests/libvirt/write_stories.py` |
-| [K111](K111.md) | 1 | open | A plain release waits for no child | `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py` |
+| [K111](K111.md) | 1 | no fix possible | A plain release waits for no child | `test_a_child_keeps_the_lease_after_a_plain_release` in `tests/test_uncovered_writers.py`; `test_so_does_one_from_a_pooled_thread_that_now_has_a_scope_of_its_own` in `tests/test_scopes.py` |
 | [K201](K201.md) | 1 | fixed | A call that has one name twice frees another holder's lease | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py`; `test_no_sequence_of_requests_harms_roots_leases_or_leaks_one` in `tests/test_request_sequences.py` |
 | [K202](K202.md) | 1 | fixed | `tenure run --shared F --shared-image F` ends another reader's share | `test_a_call_may_not_know_two_leases_by_one_name` in `tests/test_bundles.py` |
 | [K203](K203.md) | 1 | fixed | Two hosts share one ID after two fences of that ID | `EarlyVerdicts.LetNoOldClaimantReopenADoor`, `EarlyVerdicts.DoNotFollowASlowClaimUnderShortTimers` in `tools/sim/stories/order_outcomes_test.cc` |
@@ -45,6 +45,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K215](K215.md) | 1 | fixed | After `--add-disks`, a restore of one disk lets in a host with the old list | `test_running_hosts_close_a_disk_from_before_others_were_added`, `test_a_host_that_was_refused_for_its_list_joins_no_restored_disk`, `test_no_host_joins_beside_one_that_runs_on_the_old_list` in `tests/test_restored_backups.py` |
 | [K216](K216.md) | 1 | fixed | One offer is won twice, the second time after another host has rewritten the image | `test_an_offer_whose_image_has_moved_on_is_outdated` in `tests/test_bundles.py` |
 | [K217](K217.md) | 1 | fixed | A presenter is granted another process's offered image | `test_a_presenter_takes_no_image_that_was_offered_apart` in `tests/test_bundles.py` |
+| [K601](K601.md) | 1 | fixed | An image moves under a writer that `/proc/PID/fd` does not list | `test_so_does_one_whose_process_lists_no_descriptor`, `test_and_one_that_only_the_kernels_count_shows`, `test_and_a_loop_device_unless_it_is_read_only`, `test_or_hides_a_device` in `tests/test_image_writers.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
@@ -55,16 +56,18 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [N5](N5.md) | 1 | fixed | A guest's network disk has no identity, and a LUN's is not linked with its parts' | `test_a_network_disk_has_one_writer_whatever_its_key_and_server`, `test_a_network_disk_that_is_unplugged_is_free` in `tests/test_libvirt_guards.py`; `test_a_lun_has_one_writer_or_the_users_of_its_volumes` in `tests/libvirt/image_stories.py`; `test_a_network_disk_is_guarded_from_its_plug_to_its_unplug` in `tests/libvirt/plug_stories.py`; `StorageTest.APartOrAVolumeKnowsEachWholeThatItLiesIn` in `src/images/storage_test.cc` |
 | [P1](P1.md) | 1 | fixed | A silent rollback gives a second grant, though the third disk would show the first | `EveryDisk.ABallotReadsTheDiskThatStillHasTheGrant`, `EveryDisk.AGrantWaitsForEachDiskThatAnswers`, `EveryDisk.ADiskThatFallsSilentCostsAHostOneWait` in `tools/sim/stories/every_disk_test.cc` |
 | [P2](P2.md) | 1 | fixed | A host on fresh snapshots grants a lease that a peer holds | `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` in `tools/sim/stories/every_disk_test.cc` |
-| [R100](R100.md) | 1 | open | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R100](R100.md) | 1 | no fix possible | A service that writes for a holder outlasts its lease | `test_a_service_that_writes_for_the_holder_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R101](R101.md) | 1 | fixed | A descendant that sheds every link outlasts its lease | `test_a_descendant_with_no_socket_mark_or_cgroup_keeps_the_lease` in `tests/test_fork_record.py` |
 | [R107](R107.md) | 1 | fixed | A lease with a name guards no image that is spelt as in `rbd:pool/vm` | `test_a_name_does_not_guard_an_image_in_qemus_old_spelling` in `tests/test_aliases.py` |
 | [R123](R123.md) | 1 | fixed | A guest that is adopted without `CAP_SYS_RESOURCE` has no mark for its children | `test_an_adopted_guests_child_keeps_its_lease` in `tests/test_proxies.py` |
-| [R140](R140.md) | 1 | open | With no record of forks, a descendant that sheds every link outlasts its lease | `test_a_daemon_without_bpf_follows_such_a_descendant_too` in `tests/test_fork_record.py` |
+| [R140](R140.md) | 1 | fixed | With no record of forks, a descendant that sheds every link outlasts its lease | `test_a_holder_that_cannot_be_tagged_is_refused` in `tests/test_fork_record.py`; `test_one_that_resumes_so_after_a_crash_grants_nothing_and_frees_no_dead_holders_lease` in `tests/test_set_up.py` |
 | [R143](R143.md) | 1 | fixed | Hosts with different `[image_names]` both hold one image | `test_a_host_with_another_name_for_a_held_image_is_refused`, `test_a_guest_is_refused_too_though_no_daemon_has_read_the_names` in `tests/test_differing_names.py`; `ImageNames.OfTwoHostsThatDifferAndBeginAtOnceAtMostOneGoesOn` in `tools/sim/stories/image_names_test.cc` |
-| [R144](R144.md) | 1 | open | Hosts that give one image different names are not always caught | `test_and_so_is_a_host_that_has_swapped_two_names` in `tests/test_differing_names.py` |
-| [R160](R160.md) | 1 | open | An older service does not keep an image whose opens are not recorded | `test_even_after_a_restart` in `tests/test_image_writers.py` |
+| [R144](R144.md) | 1 | fixed | Hosts that give one image different names are not always caught | `test_a_host_that_has_swapped_two_names_is_refused`, `test_outside_a_lab_a_drive_with_no_identity_is_refused`, `test_a_drive_that_is_called_local_keeps_its_identity`, `test_the_reload_from_the_last_release_refuses_such_a_drive_first` in `tests/test_carried_names.py` |
+| [R160](R160.md) | 1 | fixed | An older service does not keep an image whose opens are not recorded | `test_even_after_a_restart`, `test_and_after_a_program_that_ends_well` in `tests/test_image_writers.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
-| [R821](R821.md) | 1 | fixed | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `test_and_from_one_that_kept_no_copy_of_its_settings_either` in `tests/test_renamed_images.py` |
+| [R821](R821.md) | 1 | fixed | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc` |
+| [S141](S141.md) | 1 | fixed | A run that starts or resumes a guest with another run's mark frees its own lease | `test_so_does_one_whose_guest_has_another_runs_mark` in `tests/test_started_guests.py` |
+| [S142](S142.md) | 1 | fixed | A failed run whose lease is a transient guest's UUID frees it during the start | `test_and_one_whose_lease_is_the_uuid_of_a_transient_guest` in `tests/test_started_guests.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -114,7 +117,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T785](T785.md) | 1 | fixed | A daemon that resumes drops all of `[image_names]` for one refused line | `Config.ASuccessorKeepsEveryImagesName` in `src/config/config_test.cc` |
 | [T820](T820.md) | 1 | fixed | `tenure run --offer` hands an image over under a service's worker | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
 | [T821](T821.md) | 1 | fixed | The search for an image's writers misses a renamed file, and a process whose first thread has ended | `test_so_it_does_after_a_command_that_succeeded` in `tests/test_image_writers.py` |
-| [T840](T840.md) | 1 | fixed | The reload that upgrades from 0.4.0 takes an edit of `[image_names]` | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
+| [T840](T840.md) | 1 | fixed | The reload that upgrades from 0.4.0 takes an edit of `[image_names]` | `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc` |
 | [T889](T889.md) | 1 | fixed | A worker that has only a mapping of an image does not keep it | `test_so_does_one_that_has_only_a_mapping` in `tests/test_image_writers.py` |
 | [T895](T895.md) | 1 | fixed | A reload just after a command frees its image under a worker | `test_a_restart_forgets_no_command` in `tests/test_image_writers.py` |
 | [T896](T896.md) | 1 | fixed | A container that has an image under another name does not keep it | `test_so_does_a_container_that_has_it_under_another_name` in `tests/test_image_writers.py` |
@@ -173,7 +176,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
 | [H15](H15.md) | 2 | fixed | A disk that is restored while another is down lets an epoch be won twice | `RepeatedEpochs.BringBackNoRecordThatHidesALiveHostsLeases`, `RepeatedEpochs.BringBackNoVerdictThatFreesALiveHostsLeases`, `RepeatedEpochs.BringBackNoLaterEpochThatFreesThem`, `RepeatedEpochs.BringBackNoPulsesThatMakeALiveHostSeemSilent`, `RepeatedEpochs.LetNobodyTakeALiveHostsId` in `tools/sim/stories/repeated_epochs_test.cc` |
-| [H19](H19.md) | 2 | no fix possible | Generations can fall if two disks fail and the wall clock is no guide | `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc` |
+| [H19](H19.md) | 2 | no fix possible | Generations can fall if two disks fail and the wall clock is no guide | `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `HiddenLeaps.AreOutdoneByAMaintenanceHoweverFarAhead` in `tools/sim/open_bugs/hidden_leaps_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc` |
 | [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -208,7 +211,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K112](K112.md) | 2 | fixed | A file with no identity is guarded only by a key | `test_no_key_stands_in_for_a_files_identity` in `tests/test_image_spellings.py`; `test_one_with_no_identity_needs_a_lease_that_names_its_array` in `tests/test_libvirt_overwrites.py` |
 | [K113](K113.md) | 2 | fixed | A guest gets the second device of a mounted F2FS | `test_nor_that_of_an_f2fs_which_only_its_superblock_lists` in `tests/test_libvirt_mounted_devices.py` |
 | [K114](K114.md) | 2 | fixed | Writes that are sent twice are not watched on a host whose lock disks are all NBD | `NbdDiskTest.TellsOfABreakInAConnectionThatOnlyImagesUse` in `src/platform/disks/nbd_disk_test.cc` |
-| [K123](K123.md) | 2 | open | With one array down and another restored, a dead holder's last write is not waited for | `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease` in `tools/sim/open_bugs/missing_arrays_test.cc`; `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc` |
+| [K123](K123.md) | 2 | fixed | With one array down and another restored, a dead holder's last write is not waited for | `MissingArrays.AreDrainedForAForgottenHolderOfAnUnmappedLease`, `MissingArrays.AreDrainedForADeadHostThatNeededThem`, `MissingArrays.KeepABlindFleetFromGrantingWhatNamesThem`, `MissingArrays.AreDrainedForAForgottenHolderIfTheLeaseNamesThem` in `tools/sim/stories/missing_arrays_test.cc` |
 | [K204](K204.md) | 2 | fixed | `tenure::Guard` skips the drain on a cancelled thread or an early return | `test_a_guard_drains_unless_it_is_told_that_the_writes_have_ended` in `tests/test_scopes.py` |
 | [K209](K209.md) | 2 | fixed | `lvmlockctl --drop` frees a running command's lock | `test_a_command_keeps_the_locks_of_a_group_that_is_dropped`, `test_and_one_that_lvmlockd_releases_under_it` in `tests/test_lvm_changes.py` |
 | [K210](K210.md) | 2 | fixed | A cordoned host accepts a migration, and then refuses its leases | `test_a_migration_is_refused_as_it_begins`, `test_a_migration_that_has_begun_arrives` in `tests/test_libvirt_cordons.py` |
@@ -234,6 +237,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K356](K356.md) | 2 | fixed | A guest whose host dies just after it resumes is never listed | `test_a_guest_whose_host_dies_as_it_resumes_is_listed` in `tests/test_rescues.py`; `TakeBacks.OneThatIsRelistedOutlastsItsHostThoughTheDaemonDiedAtAnyStep` in `tools/sim/stories/starts_test.cc` |
 | [K361](K361.md) | 2 | fixed | A fenced host's guest with a long `--notice` is not listed as lost | `OrderOutcomes.AGuestThatStopsAsItsHostObeysIsListed` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K417](K417.md) | 2 | fixed | A guest with local NVRAM is restarted on another host's copy | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
+| [K602](K602.md) | 2 | fixed | A guest with `virsh autostart --once` boots on the image that it had left | `test_nor_does_an_autostart_that_is_only_for_once`, `test_nor_the_service_that_resumes_guests_at_boot`, `test_nor_any_start_that_no_client_has_asked_for` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py` |
+| [K603](K603.md) | 2 | fixed | `env -S`, `runuser` and `setpriv` get a service's command past its refusal | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -244,35 +249,36 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [L34](L34.md) | 2 | fixed | A reload takes a copy of a disk at a new address for that disk | `test_a_reload_takes_a_renamed_disk_and_refuses_a_copy` in `tests/test_restart_hazards.py` |
 | [L37](L37.md) | 2 | fixed | A reload takes a copy that has the last renewal, or does not answer yet, for its disk | `test_a_copy_that_has_the_last_renewal_is_refused`, `test_so_is_one_that_has_just_been_made_of_a_disk_that_works`, `test_so_is_an_address_that_does_not_answer_yet`, `test_a_host_is_led_back_from_a_blank_disk_and_leaves_it_blank` in `tests/test_reload_moves.py` |
 | [N4](N4.md) | 2 | fixed | `tenure run` is given a command that only asks a service | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
-| [Q1](Q1.md) | 2 | open | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut` in `tools/sim/open_bugs/restored_majorities_test.cc`; `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/stories/restore_signs_test.cc`; `OldCopies.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `HeadStarts.AreNotHiddenFromAWaitingHostByABriefBreak` in `tools/sim/stories/first_hosts_test.cc` |
+| [Q1](Q1.md) | 2 | fixed | Three or five disks are restored together under running hosts, and a rival does not wait for them | `RestoredMajority.ABriefBreakHidesNoRenewalThatEndsALongCut`, `RestoredMajority.ARivalWaitsThoughTheDisksAreBackAtOnce`, `RestoredMajority.ARivalThatHasJustStartedWaitsForTheHostsThatTheCopiesShow`, `RestoredMajority.GenerationsRiseThoughTheCopiesShowHostsThatRan` in `tools/sim/stories/probation_test.cc`; `RestoreSigns.IncludeABriefBreakThatHidesPulses`, `BriefBreaks.OfEveryDiskBeginAFailoversWaitAgain`, `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc`; `OldCopies.AnIdThatTheCopiesShowAsFreeIsNotTakenTwice`, `HeadStarts.AreNotHiddenFromAWaitingHostByABriefBreak` in `tools/sim/stories/first_hosts_test.cc` |
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
-| [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
-| [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
+| [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py` |
 | [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
 | [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
 | [R271](R271.md) | 2 | fixed | A ballot or a verdict whose host is frozen passes over a disk that answers | `FrozenBallot.StillReadsTheOnlyDiskThatHasAGrant`, `FrozenBallot.ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes` in `tools/sim/stories/frozen_ballots_test.cc`; `SilentLosses.AVerdictHearsThatDiskThoughItsJudgeIsFrozenWhileItWaits` in `tools/sim/stories/silent_losses_test.cc` |
-| [R272](R272.md) | 2 | open | A short freeze ends the wait of a host on young snapshots, where the watchdog is a stand-in | `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids` in `tools/sim/open_bugs/frozen_strays_test.cc`; `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc` |
+| [R272](R272.md) | 2 | fixed | A short freeze ends the wait of a host on young snapshots, where the watchdog is a stand-in | `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids`, `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc` |
 | [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerThatHasNotHeardOfThemVotes` in `tools/sim/stories/longer_timers_test.cc` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
 | [R443](R443.md) | 2 | open | After a power loss, a restored disk and a disk that is away can give an old list | `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
-| [R500](R500.md) | 2 | open | Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died | `SteppedFloors.AreOutdoneAfterARestoreThoughTheHostsHadDied`, `SteppedFloors.OutdoAWrongClockThatRanOnlyAfterAnOrderlyStop` in `tools/sim/open_bugs/stepped_floors_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
+| [R500](R500.md) | 2 | fixed | Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died | `RestoredBackups.LetNoneFallThoughTheyUndoAMaintenanceThatCouldNotSeeAll`, `RestoredBackups.GetNoMaintenanceFromAClockThatIsBehindWhileADiskIsLeftOut`, `RestoredBackups.LetNoneFallThoughTheWallClockIsUnset` in `tools/sim/stories/restored_backups_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
 | [R502](R502.md) | 2 | fixed | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py` |
-| [R520](R520.md) | 2 | fixed | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.OfRunningHostsNeedAMachineThatRanWithThem`, `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
+| [R520](R520.md) | 2 | fixed | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
 | [R521](R521.md) | 2 | fixed | With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address | `RestoredBackups.AreToldFromRetiredLunsThatSawEachOthersRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
 | [R522](R522.md) | 2 | fixed | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do`, `test_or_dies_before_the_others_have_a_path_to_it` in `tests/test_lvm_changes.py` |
 | [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [R540](R540.md) | 2 | fixed | A new LUN loses its guard if no host with an active volume learns of it | `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py` |
-| [R560](R560.md) | 2 | open | A young backup that looks like a stop still gives its guests for lost | `RestoredGuests.AreNotKeptIfTheirHostLackedTheLastDiskOnlyAtTheEnd` in `tools/sim/open_bugs/restored_guests_test.cc` |
-| [R561](R561.md) | 2 | open | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RetiredLuns.GetNoMaintenanceThoughTheyHaveNoWwids` in `tools/sim/open_bugs/retired_luns_test.cc` |
-| [R563](R563.md) | 2 | open | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_and_its_adder_shuts_down` in `tests/test_lvm_changes.py` |
+| [R560](R560.md) | 2 | fixed | A young backup that looks like a stop still gives its guests for lost | `RestoredBackups.KeepNoGuestUnaskedThoughItsHostLackedTheLastDiskOnlyAtTheEnd`, `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
+| [R561](R561.md) | 2 | fixed | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RestoredBackups.AreNotTakenForRetiredLunsThatHaveGoneBackToThem` in `tools/sim/stories/restored_backups_test.cc` |
+| [R563](R563.md) | 2 | fixed | A new LUN loses its guard if its adder ends before any host with a volume learns of it | `test_a_lun_with_a_shared_groups_label_is_refused`, `test_even_if_the_group_gained_it_during_the_wait` in `tests/test_lvm_labels.py` |
 | [R820](R820.md) | 2 | fixed | An old copy of a guest that ends just as its host wins the rescue takes the guest off the list | `test_nor_over_one_that_is_won_just_as_it_ends` in `tests/test_rescues.py` |
 | [R951](R951.md) | 2 | fixed | A far array, a short freeze and a silent rollback can hide a grant | `FarArray.IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow` in `tools/sim/stories/laggards_test.cc`; `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
-| [R956](R956.md) | 2 | open | A guest with no mark outlasts its lease if the keeper is killed | `test_a_guest_that_has_no_mark_keeps_the_lease_of_a_killed_keeper` in `tests/test_started_guests.py` |
+| [R956](R956.md) | 2 | fixed | A guest with no mark outlasts its lease if the keeper is killed | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
+| [S140](S140.md) | 2 | open | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -418,8 +424,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D24](D24.md) | 3 | fixed | A flood of connections shuts root out | `test_a_full_backlog_does_not_shut_root_out` in `tests/test_floods.py` |
 | [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
-| [D31](D31.md) | 3 | open | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py` |
-| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py` |
+| [D31](D31.md) | 3 | open | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
+| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
@@ -500,6 +506,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K431](K431.md) | 3 | fixed | After most disks are restored to before their repairs, a maintenance's advice goes in a circle | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.AreToldFromRetiredLunsByTheirWwids` in `tools/sim/stories/restored_backups_test.cc` |
 | [K432](K432.md) | 3 | fixed | A list of disks with an invisible character is accepted | `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
 | [K433](K433.md) | 3 | fixed | Numbers are misread, a long question gets no reply, an upgrade can hang, and two WWIDs are missed | `test_a_flag_that_is_false_is_off_and_numbers_are_decimal` in `tests/test_misread_words.py`; `test_a_question_with_many_names_gets_an_answer` in `tests/test_serve.py`; `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py`; `Designators.EveryKindTellsALunFromItsNeighbour` in `src/platform/disks/designators_test.cc` |
+| [K611](K611.md) | 3 | fixed | Power cuts count against a guest that autostart brings back | `Starts.OneWithNoRescuerTellsAPowerCutFromTheDeathOfItsHost` in `tools/sim/stories/starts_test.cc` |
+| [K612](K612.md) | 3 | fixed | After a power cut, lesser guests take the room of those whose host stays down | `Fleet.AfterAPowerLossImportantGuestsOfAHostThatStaysDownGetRoomFirst`, `Fleet.RoomIsKeptForAHostWhoseVerdictComesAMomentLater` in `src/ha/fleet_test.cc` |
+| [K613](K613.md) | 3 | fixed | A guest that only its own host can start waits 17 minutes after that host is back | `Fleet.TheOnlyHostThatCanStartAGuestTriesAsSoonAsItBoots`, `Fleet.AHostThatHasNeverFailedAtAGuestGetsItsTurnWithinOnePause` in `src/ha/fleet_test.cc` |
+| [K614](K614.md) | 3 | fixed | Under libvirt 9.0, a host-model guest never comes back on an older processor | `test_a_guest_has_the_processor_that_was_asked_for` in `tests/test_libvirt_definitions.py`; `test_a_host_model_guest_comes_back_on_an_older_processor` in `tests/libvirt/comeback_stories.py` |
+| [K615](K615.md) | 3 | fixed | `--memory 4096` means bytes, and `--memory 4 GiB` takes a lease named `GiB` | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
+| [K616](K616.md) | 3 | fixed | A pasted long dash turns an option into a lease | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
+| [K617](K617.md) | 3 | fixed | The fanotify marks of released images stay | `test_the_daemon_keeps_no_mark_on_an_image` in `tests/test_image_writers.py` |
+| [K618](K618.md) | 3 | fixed | Beside one slow array, healthy hosts were refused free leases | `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc` |
+| [K619](K619.md) | 3 | fixed | Under overload, a wait of 5 s was answered after two minutes | `KeptWaits.OfAWriter`, `KeptWaits.OfACallForAllOrNone` in `tools/sim/stories/kept_waits_test.cc`; `OverloadedCache.GoesOnGrantingWhileMostRequestsGiveUp` in `tools/sim/stories/large_formats_test.cc` |
+| [K620](K620.md) | 3 | fixed | Quiet hosts were told that a busy one was taking a new name | `BusyNeighbour.HoldsUpNoQuietHost`, `BusyNeighbour.IsNotSaidToBeTakingANameThatItsFilterOnlyMatches` in `tools/sim/stories/busy_neighbours_test.cc` |
+| [K621](K621.md) | 3 | fixed | The preloaded library crashes libvirtd 7.0.0, even with the lock manager off | `test_no_private_function_is_disturbed`, `test_no_pool_is_mounted_without_its_lease` in `tests/test_libvirt_releases.py` |
+| [K622](K622.md) | 3 | fixed | Status says `healthy` while guests stay down, and the doctor passes a guest that can never be restarted | `test_a_cluster_is_not_healthy_while_a_guest_is_down`, `test_the_doctor_names_a_guest_that_could_not_be_restarted` in `tests/test_guests_down.py` |
+| [K623](K623.md) | 3 | fixed | `tenure fence` gives one answer for a dead host, one that left, and a misspelt name | `test_fence_tells_a_dead_host_from_one_that_left_and_from_a_wrong_name` in `tests/test_timers.py` |
+| [K624](K624.md) | 3 | fixed | `tenure lost` shows a hash for a name, the log blames a healthy host, and status gives two times to one expiry | `test_a_libvirt_guest_with_no_definition_is_down_under_its_name` in `tests/test_guests_down.py`; `Fleet.AHostThatFailsToStartAGuestIsNotSaidToHaveLostIt` in `src/ha/fleet_test.cc`; `StatusView.ThisHostHasOneTimeToItsExpiry` in `src/cli/status/status_view_test.cc` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
@@ -532,12 +552,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py` |
 | [R121](R121.md) | 3 | fixed | A path on a hung file server blocks every thread of its client | `test_a_lookup_holds_up_no_other_thread` in `tests/test_slow_paths.py` |
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
-| [R141](R141.md) | 3 | open | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
-| [R162](R162.md) | 3 | open | A guest that has shut down is restarted if its script left its own mount | `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py` |
+| [R141](R141.md) | 3 | no fix possible | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
+| [R162](R162.md) | 3 | no fix possible | A guest that has shut down is restarted if its script left its own mount | `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py` |
 | [R240](R240.md) | 3 | fixed | A host on probation calls a held lease free | `StatusOnProbation.OfARunningHostCallsNoHeldLeaseFree`, `StatusOnProbation.OfANewcomerCallsNoHeldLeaseFree` in `tools/sim/stories/status_on_probation_test.cc` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
-| [R401](R401.md) | 3 | open | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
+| [R401](R401.md) | 3 | no fix possible | A lease with no definition is not listed if its host dies just after the grant | `UntoldGrant.IsListedThoughTheDisksAreSlow` in `tools/sim/open_bugs/untold_changes_test.cc` |
 | [R402](R402.md) | 3 | fixed | A guest whose TPM is set up at each start is never rescued | `test_a_rescue_outlasts_a_helper_that_takes_it_before_qemu` in `tests/test_rescues.py`; `test_a_guest_whose_tpm_is_set_up_at_each_start_comes_back` in `tests/libvirt/write_stories.py` |
 | [R420](R420.md) | 3 | fixed | A lost guest that is started by hand loses its definition if that start is cut short | `test_a_start_by_hand_keeps_the_old_definition_until_it_has_saved_its_own` in `tests/test_rescues.py`; `Starts.OneWhoseHostDiesAtAnyStepLeavesTheDefinition` in `tools/sim/stories/starts_test.cc` |
 | [R421](R421.md) | 3 | fixed | A rescue that is given back late can write over another lease's receipt | `FullWill.ThatLendsTheSlotOfAnOpenRescueLosesNoReceipt` in `tools/sim/stories/full_wills_test.cc` |
@@ -546,19 +566,19 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R426](R426.md) | 3 | fixed | Free huge pages count as room for a guest without libvirt that uses none | `test_but_not_for_a_guest_that_used_none` in `tests/test_ha_room.py` |
 | [R428](R428.md) | 3 | fixed | A guest whose host dies at the switch of a migration, or during a snapshot, is not listed | `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py`; `Migrations.ButNotIfItHasArrivedAndBeenStopped`, `Migrations.OneThatIsTakenBackIsListedAtEveryStep` in `tools/sim/stories/migrations_test.cc` |
 | [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
-| [R440](R440.md) | 3 | open | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
+| [R440](R440.md) | 3 | no fix possible | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
 | [R444](R444.md) | 3 | fixed | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
 | [R445](R445.md) | 3 | fixed | A revert lets its guest's leases go if the daemon restarts, or if the disks have no wills | `test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon`, `test_it_needs_no_wills` in `tests/test_libvirt_reservations.py` |
 | [R446](R446.md) | 3 | fixed | A guest that is suspended while its image disk is away is restarted if its host dies within 12 s | `test_a_suspend_that_cannot_drain_counts_at_once`, `test_and_its_resume_brings_the_definition_back` in `tests/test_libvirt_reservations.py`; `test_a_suspend_counts_once_it_has_returned` in `tests/libvirt/comeback_stories.py` |
-| [R447](R447.md) | 3 | open | Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running | `test_even_if_its_own_host_runs_no_service` in `tests/test_ha_room.py` |
-| [R448](R448.md) | 3 | open | While a 0.4.0 daemon is a member, a guest whose host dies at a migration's switch is not listed | `OlderPeers.LeaveAMigratingGuestListed` in `tools/sim/open_bugs/older_peers_test.cc` |
-| [R471](R471.md) | 3 | open | A guest whose host dies just after it has ejected a disk comes back with that disk | `test_it_does_so_at_once` in `tests/test_libvirt_definitions.py` |
-| [R472](R472.md) | 3 | open | A call of libvirt's that writes a file over a guest's image is let in between the two QEMUs of a revert | `test_nor_one_that_writes_a_file_over_it` in `tests/test_libvirt_reservations.py` |
+| [R447](R447.md) | 3 | fixed | Free huge pages count as room for a guest without libvirt that `tenure-ha` never saw running | `test_even_if_its_own_host_runs_no_service` in `tests/test_ha_room.py` |
+| [R448](R448.md) | 3 | fixed | While a 0.4.0 daemon is a member, a guest whose host dies at a migration's switch is not listed | `Levels.KeepOlderHostsFromJoiningThisRelease`, `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc` |
+| [R471](R471.md) | 3 | no fix possible | A guest whose host dies just after it has ejected a disk comes back with that disk | `test_it_does_so_at_once` in `tests/test_libvirt_definitions.py` |
+| [R472](R472.md) | 3 | fixed | A call of libvirt's that writes a file over a guest's image is let in between the two QEMUs of a revert | `test_nor_one_that_writes_a_file_over_it`, `test_nor_a_start_whose_console_would_log_to_it` in `tests/test_libvirt_reservations.py`; `test_a_revert_survives_a_fault_between_its_two_qemus` in `tests/libvirt/offline_stories.py` |
 | [R503](R503.md) | 3 | fixed | `can-stop` does not see a path that is slow only for another host | `test_a_path_that_is_too_slow_for_another_host_is_noticed` in `tests/test_can_stop.py` |
 | [R523](R523.md) | 3 | fixed | A maintenance ignores `--ids` or drops the wills, and a pattern can hide a character | `test_more_ids_are_taken_for_as_many_hosts`, `test_more_hosts_are_refused_if_they_would_fit_only_without_wills` in `tests/test_maintained_sizes.py`; `Remains.GiveNoFloorThatWrapsRound` in `src/protocol/admin/remains_test.cc`; `Config.RefusesAPathWithACharacterThatCannotBeSeen` in `src/config/config_test.cc` |
-| [R570](R570.md) | 3 | open | A file that is on offer, draining or replaced can show its alias's generation | `test_and_the_status_of_a_file_that_is_on_offer` in `tests/test_image_paths.py` |
-| [R824](R824.md) | 3 | open | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode` in `tests/test_reused_inodes.py` |
+| [R570](R570.md) | 3 | fixed | A file that is on offer, draining or replaced can show its alias's generation | `test_and_the_status_of_a_file_that_is_on_offer`, `test_or_is_draining`, `test_a_file_that_has_taken_a_held_ones_path_shows_no_generation` in `tests/test_image_paths.py` |
+| [R824](R824.md) | 3 | fixed | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode`, `test_that_costs_a_program_neither_its_own_locks_nor_the_file_after_a_release` in `tests/test_reused_inodes.py` |
 | [R952](R952.md) | 3 | fixed | A dead host's leases never move if the one disk with its newest will dies | `LostLeases.AVersionThatOnlyADeadDiskHadHoldsUpNoGrant` in `tools/sim/stories/lost_leases_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
@@ -648,7 +668,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T789](T789.md) | 3 | fixed | A status shows old cordons | `Cordons.ShowInAStatusThoughTheyAreReadLast` in `tools/sim/stories/cordons_test.cc` |
 | [T791](T791.md) | 3 | fixed | Status from the disks calls a held image's path free, and `lost` misses it | `test_status_from_the_disks_shows_a_paths_holder`, `test_a_lost_image_is_listed_and_forgotten_by_its_path` in `tests/test_paths_in_commands.py` |
 | [T792](T792.md) | 3 | fixed | Disks that were only replaced pass for a backup | `RestoredWills.AreNotSuspectedOfDisksThatWereOnlyReplaced` in `tools/sim/stories/restored_wills_test.cc` |
-| [T822](T822.md) | 3 | fixed | A waiter's shell that has the image open keeps the last holder's lease | `test_no_older_process_reader_or_waiter_does` in `tests/test_image_writers.py` |
+| [T822](T822.md) | 3 | fixed | A waiter's shell that has the image open keeps the last holder's lease | `test_no_reader_or_writer_of_another_file_does` in `tests/test_image_writers.py` |
 | [T841](T841.md) | 3 | fixed | After a refused edit of `[image_names]`, status from the disks calls a held image free | `test_a_folder_keeps_its_name_until_its_host_leaves` in `tests/test_renamed_images.py` |
 | [T844](T844.md) | 3 | fixed | While a snapshot of a group's LUN is held, no volume can be activated | `test_nor_hide_another_that_lvm_uses` in `tests/test_lvm_luns.py` |
 | [T862](T862.md) | 3 | fixed | A restored disk catches up without the cordons | `Cordons.ReachADiskThatIsRestoredWhileTheirHostIsDown` in `tools/sim/stories/cordons_test.cc` |
@@ -672,12 +692,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T922](T922.md) | 3 | fixed | Once an offer has been relayed, any user can take its image | `test_of_other_presenters_only_the_givers_user_can` in `tests/test_relays.py` |
 | [T924](T924.md) | 3 | fixed | A new file with a replaced image's inode keeps its lease | `test_a_writer_of_a_later_file_with_the_images_inode_keeps_nothing` in `tests/test_image_writers.py` |
 | [T942](T942.md) | 3 | fixed | After `vgcfgrestore`, a LUN that has left its group stays on the list | `test_or_that_a_restore_of_the_metadata_takes_out` in `tests/test_lvm_luns.py` |
-| [T943](T943.md) | 3 | open | A disk that a new daemon repaired in place needs `--restored` | `RetiredLuns.AreNotSuspectedOfDisksThatANewDaemonRepairedInPlace` in `tools/sim/open_bugs/retired_luns_test.cc` |
+| [T943](T943.md) | 3 | fixed | A disk that a new daemon repaired in place needs `--restored` | `RestoredBackups.AreTakenThoughMostAreFromBeforeTheirRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
 | [T944](T944.md) | 3 | fixed | An upgrade stops shared LVM on a host that has activated no volume | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T960](T960.md) | 3 | fixed | A job that waits on a guest's own host is given its lease in the middle of a revert | `test_a_job_that_waits_on_the_same_host_gets_no_lease_in_a_revert`, `test_nor_does_another_guest`, `test_nor_a_command_that_wipes_its_volume`, `test_nor_one_that_adds_a_partition_to_it` in `tests/test_libvirt_reservations.py`; `ReservedGrants.PassOnlyToTheInvited` in `tools/sim/stories/reserved_grants_test.cc` |
 | [T961](T961.md) | 3 | fixed | A guest that a revert started is listed as lost with no image disks | `test_a_guest_that_a_revert_started_is_lost_with_its_image_disks` in `tests/test_libvirt_reservations.py`; `ReservedGrants.AreLostWithTheirTakersImageDisks` in `tools/sim/stories/reserved_grants_test.cc` |
 | [T962](T962.md) | 3 | fixed | A guest that ends after its `tenure run`, beside a new mount, is restarted when its host dies | `test_a_guest_that_ends_after_its_run_beside_a_mount_is_not_lost` in `tests/test_unreported_ends.py` |
-| [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `test_a_daemon_that_knows_no_reservations_stops_no_call` in `tests/test_libvirt_reservations.py` |
+| [T964](T964.md) | 3 | fixed | Reverts fail while the released daemon still runs under the new programs | `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc` |
 | [T965](T965.md) | 3 | fixed | A file system that a script mounted under `tenure run` is not listed when its host dies | `test_a_mount_that_is_the_guest_is_lost_with_its_host` in `tests/test_unreported_ends.py` |
 | [T966](T966.md) | 3 | fixed | A rescued libvirt guest that is destroyed while the daemon is away keeps its lease | `test_a_qemu_that_ends_as_a_new_daemon_settles_it_frees_its_lease`, `test_so_does_one_whose_rescue_is_settled_by_the_hook_at_its_end` in `tests/test_rescue_remainders.py` |
 | [T980](T980.md) | 3 | fixed | While an array is down, a command that used any service on one of Ceph's ports keeps its lease | `test_so_does_that_of_a_command_that_used_a_service_on_one_of_cephs_ports` in `tests/test_uncovered_writers.py` |
@@ -687,7 +707,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1024](T1024.md) | 3 | fixed | A dump or a live snapshot that ends while the daemon restarts leaves its guest paused | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py` |
 | [T1025](T1025.md) | 3 | fixed | A withdrawal that times out leaves the resumed guest with no definition | `test_even_if_the_withdrawal_is_answered_too_late` in `tests/test_libvirt_definitions.py` |
 | [T1027](T1027.md) | 3 | fixed | After a block commit, `tenure status --guest` omits the image's leases | `test_the_base_of_a_commit_has_its_guests_name` in `tests/test_libvirt_changes.py` |
-| [T1028](T1028.md) | 3 | open | A guest whose destination dies just as it arrives is not restarted | `test_and_one_whose_destination_dies_as_it_arrives` in `tests/test_libvirt_pauses.py` |
+| [T1028](T1028.md) | 3 | fixed | A guest whose destination dies just as it arrives is not restarted | `test_one_whose_destination_dies_as_it_arrives_is_lost_there` in `tests/test_libvirt_arrivals.py`; `test_even_if_its_destination_dies_as_soon_as_it_runs` in `tests/libvirt/comeback_stories.py` |
 | [T1029](T1029.md) | 3 | fixed | A guest never gets a definition if libvirtd hangs for 100 s after its start | `test_it_is_published_however_often_libvirtd_fails_to_answer` in `tests/test_libvirt_definitions.py` |
 | [T1040](T1040.md) | 3 | fixed | Status and refusals show a generation that a file's holder was never granted | `test_status_and_refusals_show_the_generation_that_a_files_holder_has` in `tests/test_image_paths.py` |
 | [T1041](T1041.md) | 3 | fixed | Status leaves out an image if its host holds another by the same path | `test_status_has_a_row_for_each_image_behind_a_link` in `tests/test_relinked_status.py` |
@@ -704,7 +724,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1140](T1140.md) | 3 | fixed | A failed `tenure run` whose lease ends in a running guest's UUID hangs | `test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start` in `tests/test_started_guests.py` |
 | [T1160](T1160.md) | 3 | fixed | A failed job whose lease is named for a running guest's UUID never ends | `test_libvirtd_is_asked_only_after_a_failure_that_may_have_left_a_start` in `tests/test_started_guests.py` |
 | [T1162](T1162.md) | 3 | fixed | The revert of a suspended guest kills it, and is refused its own leases | `test_the_revert_of_a_suspended_guest_outwaits_a_long_drain` in `tests/test_libvirt_reservations.py` |
-| [T1163](T1163.md) | 3 | open | A revert kills its guest if the daemon is away just as the new QEMU starts | `test_the_second_qemu_waits_for_the_daemon` in `tests/test_libvirt_reservations.py` |
+| [T1163](T1163.md) | 3 | fixed | A revert kills its guest if the daemon is away just as the new QEMU starts | `test_the_second_qemu_waits_for_the_daemon`, `test_any_other_start_is_refused_at_once` in `tests/test_libvirt_reservations.py`; `test_a_revert_survives_a_fault_between_its_two_qemus` in `tests/libvirt/offline_stories.py` |
 | [U7](U7.md) | 3 | fixed | `tenure doctor` finds no problem on a host that cannot join | `test_settings_that_the_daemon_refuses`, `test_the_address_of_a_disk_that_has_been_replaced` in `tests/test_doctor_settings.py` |
 | [U8](U8.md) | 3 | fixed | A disk that holds ext4 is called blank | `test_no_command_calls_a_file_system_blank` in `tests/test_reused_luns.py` |
 | [U10](U10.md) | 3 | fixed | Two alerts stay silent | `test_a_host_that_has_no_room_for_long_names_is_at_its_limit`, `test_the_alerts_pass_their_unit_tests` in `tests/test_monitoring.py`; `Ledger.KnowsHowManyEntriesLikeItsOwnWillFit` in `src/protocol/core/ledger_test.cc` |
@@ -739,7 +759,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
 | [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
-| [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py` |
+| [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [F1](F1.md) | 4 | fixed | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/stories/restored_joins_test.cc` |
@@ -783,6 +803,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K510](K510.md) | 4 | fixed | When many holders end together, their leases move late | `SharedWait.ServesAllThatAskedBeforeItBeganAndNoOthers` in `src/daemon/holders/shared_wait_test.cc` |
 | [K511](K511.md) | 4 | fixed | After many holders have ended together, the idle daemon keeps up to 187 MiB | `test_holders_that_end_together_leave_no_heaps_behind` in `tests/test_user_limits.py` |
 | [K512](K512.md) | 4 | fixed | A rescued lease that is named for its image sits out its whole wait | `test_a_rescue_that_is_named_for_its_image_is_taken_at_once` in `tests/test_rescues.py` |
+| [K631](K631.md) | 4 | fixed | With the cache, a slow array and a lost path made a failover take a minute | `NeededFarDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/stories/large_formats_test.cc` |
+| [K633](K633.md) | 4 | fixed | Small guests spread over every host, and a large one stays off though all would fit | `Fleet.SmallGuestsLeaveRoomForLargeOnes` in `src/ha/fleet_test.cc` |
+| [K634](K634.md) | 4 | fixed | A guest that is still listed from an earlier death delays the next restart by 10 s | `Fleet.WhatIsLeftOfAnEarlierDeathDelaysNoRestart`, `Placer.AnEstateThatIsBackAfterAFailedStartIsNoNewDeath` in `src/ha/fleet_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
@@ -894,6 +917,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
 | [R954](R954.md) | 4 | fixed | On overloaded arrays, a takeover's losers keep its drain check from ending | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
 | [R955](R955.md) | 4 | open | With the cache, a storm on narrow arrays often takes over 42 s | `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
+| [S160](S160.md) | 4 | open | With one array down, a restart of a second stops every unmapped lease until the first is back | `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc` |
+| [S161](S161.md) | 4 | open | No dead host's lease moves while most arrays keep breaking their connections together | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/open_bugs/brief_breaks_test.cc`; `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc` |
+| [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -962,7 +988,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T805](T805.md) | 4 | fixed | With a cache, a few hosts that reboot beside a running one take up to 38 s to join | `ForcedWaits.EndSoonBesideItWithACacheToo` in `tools/sim/stories/forced_waits_test.cc` |
 | [T823](T823.md) | 4 | fixed | A reload that names a drive which is not attached yet is refused | `test_a_drive_that_is_not_attached_yet_can_have_any_name` in `tests/test_renamed_images.py` |
 | [T824](T824.md) | 4 | fixed | A writer of another file system's file can keep an image's lease | `test_a_writer_of_another_file_systems_file_keeps_nothing` in `tests/test_image_writers.py` |
-| [T842](T842.md) | 4 | fixed | Reloads are refused for `[image_names]` with no way out but to leave | `test_and_across_the_upgrade_from_a_daemon_that_noted_no_names` in `tests/test_renamed_images.py` |
+| [T842](T842.md) | 4 | fixed | Reloads are refused for `[image_names]` with no way out but to leave | `test_a_reload_renames_no_folder_nor_the_files_of_its_mount` in `tests/test_renamed_images.py` |
 | [T860](T860.md) | 4 | fixed | A daemon that starts while answers are being lost gets its host reset within the 30 s | `LateReturns.AreInTimeForADaemonThatStartedWhileAnswersWereLost` in `tools/sim/stories/late_returns_test.cc` |
 | [T863](T863.md) | 4 | fixed | Of many hosts that are fenced at once, the last few get no order | `ManyOrders.AreAllGivenAndObeyed` in `tools/sim/stories/order_outcomes_test.cc` |
 | [T885](T885.md) | 4 | fixed | At its limit of places, a user cannot take its own offer back | `test_a_user_at_its_limit_can_take_its_offer_back` in `tests/test_user_limits.py` |
@@ -1030,6 +1056,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
+| [K642](K642.md) | 5 | fixed | A story waits for an offer that is taken back within a second | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` in `tests/libvirt/migration_stories.py` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |
