@@ -14,7 +14,7 @@ include_directories(tools)
 add_components(tools)
 
 tell_version(src/cli/main.cc src/client/c_api/calls.cc src/daemon/main.cc src/monitor/metrics.cc
-  src/base/release.cc src/ha/main.cc src/watchdog/main.cc
+  src/base/release.cc src/ha/main.cc src/protect/main.cc src/watchdog/main.cc
   tools/disk/main.cc tools/lab/machines/messages.cc tools/lab/main.cc)
 if(TENURE_PRECOMPILE)
   include(cmake/precompiled.cmake)

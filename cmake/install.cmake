@@ -32,21 +32,24 @@ function(install_programs component)
   endforeach()
 endfunction()
 
-# A unit names its program by the prefix, which is known only while installing.
-function(install_unit name)
+# Such a file names its program by the prefix, which is known only while installing.
+function(install_template source destination)
   string(CONFIGURE [[
     cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_PREFIX NORMALIZE OUTPUT_VARIABLE prefix)
     cmake_path(APPEND prefix "@CMAKE_INSTALL_BINDIR@" OUTPUT_VARIABLE bindir)
-    set(unit "${prefix}/lib/systemd/system/@name@")
-    configure_file("@PROJECT_SOURCE_DIR@/packaging/systemd/@name@.in" "$ENV{DESTDIR}${unit}"
+    configure_file("@PROJECT_SOURCE_DIR@/packaging/@source@.in" "$ENV{DESTDIR}${prefix}/@destination@"
       NO_SOURCE_PERMISSIONS @ONLY)
-    list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${unit}")
+    list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${prefix}/@destination@")
   ]] code @ONLY)
   install(CODE "${code}")
 endfunction()
 
+function(install_unit name)
+  install_template(systemd/${name} lib/systemd/system/${name})
+endfunction()
+
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME tenure)
-install_programs(tenure tenure tenured tenure-ha tenure-watchdog
+install_programs(tenure tenure tenured tenure-ha tenure-protect tenure-watchdog
   SETTINGS ${PROJECT_SOURCE_DIR}/packaging/tenure.toml)
 install_unit(tenured.service)
 install_unit(tenure-watchdog.service)
@@ -54,6 +57,7 @@ install_unit(tenure-ha.service)
 install_unit(tenure-metrics.service)
 install_unit(tenure-serve.service)
 install_unit(tenure-mounts.service)
+install_template(udev/94-tenure.rules lib/udev/rules.d/94-tenure.rules)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon
   packaging/systemd/stop-daemon
   DESTINATION lib/tenure)

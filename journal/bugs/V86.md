@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_a_mount_is_guarded_before_its_host_has_joined` in `tests/alone/test_shared_mounts.py`
 - **Found by:** a second reading of the fixes
-- **Known issue:** A shared device that `/etc/fstab` or an administrator mounts keeps no other host out until its lease has followed: for a moment, or until its host has joined. Mount a shared device only as a pool or under `tenure run`, and give it `noauto` in `/etc/fstab`, which `tenure doctor` checks.
+- **Known issue:** A shared device that `protected_devices` does not list, and that `/etc/fstab` or an administrator mounts, keeps no other host out until its lease has followed: for a moment, or until its host has joined. List it there, or mount it only as a pool or under `tenure run`, and give it `noauto` in `/etc/fstab`, which `tenure doctor` checks.
 
 ## How it showed
 
@@ -22,6 +22,9 @@ ext4's journal and XFS's log. If the lease is held elsewhere it says so, and sto
 What is left cannot be closed with reads and writes. Take two runs. In one, host A has not joined, mounts the LUN and is idle. In the other, A did the same and then lost its power.
 A has written no lock disk in either, and the LUN has the same bytes, so host B reads the same in both. It must start the guest in the second, or no crashed guest could ever start again. So it starts it in the first.
 The failing test is that first run. Marks that a mount keeps rewriting, as ext4's `mmp`, are the file system's own choice, and look like a guest's.
+
+A [protected device](../protected-devices.md) escapes those two runs, as the mount is read-only or refused: `test_it_is_read_only_before_any_daemon_runs` in `tests/test_protected_devices.py`, and `protected_lun` in `scripts/test-san`.
+They stand for any other device, since only the settings can say, before a host has joined, that a device is shared.
 
 | Also considered | Why not |
 | --- | --- |

@@ -65,7 +65,7 @@ int adopt_all(const std::string& socket) {
     if (!now) return report(now.error());
     // The hook puts its definition on the disks, and the doctor says if there is no hook.
     if (now->kind == Protection::Kind::kAdopted)
-      (void)libvirt::output_of({libvirtd.hook(), qemus[i].guest, "adopted", "begin", "-"});
+      (void)output_of({libvirtd.hook(), qemus[i].guest, "adopted", "begin", "-"});
     if (!print(line_for(qemus[i].guest, *now, "guest")) || !now->is_sound()) exit_code = kFailed;
   }
   for (const libvirt::Pool& pool : libvirt::mounted_pools(libvirtd)) {

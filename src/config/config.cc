@@ -132,13 +132,36 @@ Result<> read_image_map(const toml::node& node, Config& config) {
 
 Result<> read_image_names(const toml::node& node, Config& config) {
   if (!node.is_table())
-    return failure(
-        R"(is a section: write [image_names], and below it lines like "/dev/vdb" = "a")");
+    return failure(R"(is a section: write [image_names], and below it lines like "/mnt/a" = "a")");
   return read_lines(*node.as_table(), [&](const std::string& path, const toml::node& value) {
     const std::string name = value.value_or(std::string());
     if (!name.empty()) config.image_disks.names[path] = name;
     return check_image_name(path, name);
   });
+}
+
+// A host whose own disks were read-only could not boot.
+Result<> check_protected(const std::string& pattern) {
+  if (!pattern.starts_with("/dev/")) return failure("does not start with /dev/");
+  for (const char* const everyones :
+       {"/dev/sda", "/dev/nvme0n1", "/dev/dm-0", "/dev/mapper/\t", "/dev/disk/by-id/\t",
+        "/dev/disk/by-path/\t", "/dev/disk/by-uuid/\t"}) {
+    if (pattern != everyones && ImageMap::covers(pattern, everyones))
+      return failure(
+          R"(would cover this host's own disks too: list only guests', as in "/dev/guests/*")");
+  }
+  return {};
+}
+
+Result<> read_protected_devices(const toml::node& node, Config& config) {
+  if (Result<> read = read_value(node, config.protected_devices); !read) return read;
+  for (const std::string& pattern : config.protected_devices) {
+    const Result<> sound = ImageMap::check_pattern(pattern)
+                               .and_then([&] { return check_visible(pattern); })
+                               .and_then([&] { return check_protected(pattern); });
+    if (!sound) return failure(R"(has "{}", which {})", pattern, sound.error());
+  }
+  return {};
 }
 
 Result<> read_start(const toml::node& node, Config& config) {
@@ -183,6 +206,7 @@ constexpr std::array kKeys = {
     Key{"uncounted_queue", into<&Config::uncounted_queue>},
     Key{"image_disks", read_image_map},
     Key{"image_names", read_image_names},
+    Key{"protected_devices", read_protected_devices},
     Key{"watchdog.device", path_into<&Config::watchdog_device>},
     Key{"watchdog.allow_softdog", into<&Config::allow_softdog>},
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},

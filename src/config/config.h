@@ -37,6 +37,7 @@ struct Config {
   // The most requests in flight to one array, on connections that Linux does not show.
   std::optional<uint32_t> uncounted_queue;
   ImageMap image_disks;
+  std::vector<std::string> protected_devices;  // Patterns, as in ImageMap.
 
   std::optional<std::string> watchdog_device;
   // Lets a host with no watchdog chip join; there is no other gain, and none was measured. Off,

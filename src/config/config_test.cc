@@ -195,6 +195,14 @@ TEST(Config, TheSampleNamesNoDisks) {
   EXPECT_TRUE(config->disks.empty());
 }
 
+TEST(Config, RefusesToProtectTheHostsOwnDisks) {
+  for (const char* const pattern : {"/dev/*", "/dev/mapper", "/dev/sd*", "/dev/disk/by-id/*"})
+    EXPECT_THAT(error_in(fmt::format("protected_devices = ['{}']", pattern)),
+                HasSubstr("own disks"));
+  EXPECT_THAT(error_in("protected_devices = ['vm-*']"), HasSubstr("/dev/"));
+  EXPECT_EQ(error_in("protected_devices = ['/dev/guests', '/dev/mapper/vm-*']"), "no error");
+}
+
 TEST(Config, TheSampleShowsEveryKeyWithAValidValue) {
   const std::string text = std::regex_replace(sample(), std::regex("\n#([a-z])"), "\n$1");
   EXPECT_EQ(error_in(text), "no error");

@@ -62,12 +62,6 @@ bool matches(const std::string& pattern, const std::string& text) {
   return result == 0;
 }
 
-// A folder stands for all that is in it, whether or not it is written with its last slash.
-bool covers(const std::string& pattern, const std::string& text) {
-  if (pattern.ends_with('/')) return matches(pattern + '*', text) || matches(pattern, text + '/');
-  return matches(pattern, text) || (pattern.starts_with('/') && matches(pattern + "/*", text));
-}
-
 bool looks_like_a_regex(std::string_view pattern) {
   return pattern.starts_with('^') || (pattern.ends_with('$') && !pattern.ends_with("\\$")) ||
          pattern.ends_with("/.*") || pattern.ends_with("-.*");
@@ -79,6 +73,12 @@ bool has_several_patterns(std::string_view pattern) {
 }
 
 }  // namespace
+
+// A folder stands for all that is in it, whether or not it is written with its last slash.
+bool ImageMap::covers(const std::string& pattern, const std::string& text) {
+  if (pattern.ends_with('/')) return matches(pattern + '*', text) || matches(pattern, text + '/');
+  return matches(pattern, text) || (pattern.starts_with('/') && matches(pattern + "/*", text));
+}
 
 Result<> ImageMap::check_pattern(const std::string& pattern) {
   if (pattern.empty() || pattern.find('\0') != std::string::npos)

@@ -17,6 +17,7 @@ struct ImageMap {
   // order does not matter. Unset if none does.
   std::optional<DiskSet> find(const std::string& lease, const std::string& path) const;
 
+  static bool covers(const std::string& pattern, const std::string& text);
   // Fails for one that would not match what its writer meant. The reason can follow "which".
   static Result<> check_pattern(const std::string& pattern);
 

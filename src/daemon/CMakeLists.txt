@@ -21,7 +21,7 @@ target_link_libraries(clients PUBLIC config holder_ledger images platform protoc
 
 add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   images/bundle_taker.cc images/bundles.cc images/image_finder.cc
-  images/hidden_aliases.cc images/relays.cc
+  images/hidden_aliases.cc images/protector.cc images/relays.cc
   main.cc rescuers.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
   restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
@@ -32,7 +32,8 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   sessions/watched_names.cc sessions/watching.cc set_up.cc wards/ward.cc wards/ward_drains.cc
   wards/ward_hold.cc wards/ward_images.cc wards/ward_notes.cc wards/wards.cc
   wards/departure.cc wards/reservations.cc)
-target_link_libraries(tenured PRIVATE image_question clients config disk_list libtenure monitor watchdog)
+target_link_libraries(tenured PRIVATE image_question clients config disk_list libtenure monitor protect watchdog)
+add_dependencies(tenured tenure-protect)
 
 tenure_test(clients_test SOURCES clients_test.cc holders/array_sessions_test.cc
   holders/open_count_test.cc

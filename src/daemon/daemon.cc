@@ -43,6 +43,7 @@ void Daemon::note_pulses(const std::string& state_dir) {
 
 Result<> Daemon::run() {
   if (Result<> restored = server_.restore(); !restored) return restored;
+  if (protector_) protector_->start();
   tasks_.spawn(hold_clients_until_fit());
   await_signal();
   hold_back_signals(false);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "daemon/images/protector.h"
 #include "daemon/pulse_noter.h"
 #include "daemon/restart/notebook_file.h"
 #include "daemon/restart/successor.h"
@@ -36,6 +37,9 @@ class Daemon {
     host_.set_image_map(map);
     server_.set_image_map(map);
   }
+  void protect(protect::Rules rules) {
+    protector_.emplace(loop_, server_.image_flags(), restarting_.heritage.socket, std::move(rules));
+  }
   // Keeps a note of what would explain a reset, and reads those of earlier boots.
   void explain_resets(const std::string& state_dir);
   void note_pulses(const std::string& state_dir);
@@ -65,6 +69,7 @@ class Daemon {
   const int listener_;
   Host host_;
   Server server_;
+  std::optional<Protector> protector_;
   std::optional<Witness> witness_;
   std::optional<PulseNoter> pulse_noter_;
   asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};

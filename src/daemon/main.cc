@@ -36,7 +36,7 @@ struct Options : Config {
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
   Candidate as_candidate() const {
-    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names};
+    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names, protected_devices};
   }
 };
 
@@ -182,6 +182,7 @@ Result<std::vector<std::string>> apply_settings(EventLoop& loop, const Options& 
   for (const Result<>& setting :
        {options.events.empty() ? Result<>() : events.open(options.events),
         give_to_group(options.socket, options.socket_group), check_host_name(node.host_name),
+        check_can_protect(options.protected_devices),
         node.succeeds ? undo_renames(options.socket, images.names, system_root()) : Result<>(),
         note_names_in_use(options.socket, images.names)}) {
     // A daemon that takes over has leases to keep, so it carries on.
@@ -254,6 +255,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
                  **watchdog});
   if (!(*watchdog)->is_stand_in()) daemon.demand_a_record_of_forks();
   daemon.set_image_map(images);
+  daemon.protect({options.protected_devices, options.disks});
   daemon.set_unapplied(std::move(*unapplied));
   if (options.state_dir) {
     daemon.explain_resets(*options.state_dir);

@@ -2,13 +2,14 @@ add_library(sanlock_text STATIC resource.cc state.cc)
 target_link_libraries(sanlock_text PUBLIC fmt::fmt tl::expected PRIVATE images)
 
 find_package(pugixml REQUIRED)
-add_library(guests STATIC adoption.cc arrays.cc caches.cc devices.cc gates.cc guest_leases.cc
+add_library(guests STATIC adoption.cc arrays.cc early_opens.cc
+  caches.cc devices.cc gates.cc guest_leases.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc own_lease.cc
   patience.cc plugs.cc qcow2.cc releases.cc rewrites.cc save_file.cc saved_guests.cc shared_mounts.cc
   comeback/arrivals.cc comeback/changes.cc comeback/definitions.cc comeback/power_offs.cc
   comeback/processors.cc comeback/xml.cc programs.cc superblocks.cc uses.cc)
 target_link_libraries(guests PUBLIC config images libtenure sanlock_text
-  PRIVATE platform PkgConfig::xxhash pugixml::pugixml wire)
+  PRIVATE platform protect PkgConfig::xxhash pugixml::pugixml wire)
 
 add_library(libvirt_calls OBJECT acquire.cc failure.cc leases.cc lockspaces.cc registration.cc)
 target_link_libraries(libvirt_calls PUBLIC guests wire)

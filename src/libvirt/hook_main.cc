@@ -25,6 +25,7 @@
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/comeback/power_offs.h"
 #include "libvirt/comeback/processors.h"
+#include "libvirt/early_opens.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/images.h"
 #include "libvirt/outputs.h"
@@ -159,6 +160,8 @@ int on_started(const std::string& name) {
     std::cerr << kDriversRefusal << "Tenure: " << follows.error() << '\n';
     return 1;
   }
+  if (const Result<> shut = protect_again(*guest); !shut)
+    report(name, "has a device that is writable while it arrives", shut.error());
   in_the_background(name, "arrived paused, and cannot take its leases",
                     [&] { return follow_migration(libvirtd, name, guest->pid); });
   publish(libvirtd, name);

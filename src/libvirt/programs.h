@@ -2,15 +2,11 @@
 
 #include <functional>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
-#include "base/time.h"
+#include "platform/programs.h"
 
 namespace tenure::libvirt {
-
-// Runs a program for up to that long. The first line of its errors becomes the failure.
-Result<std::string> output_of(std::vector<std::string> words, Duration patience = 30s);
 
 // Tells syslog, as in: guest "vm" TROUBLE: WHY
 void report(const std::string& guest, std::string_view trouble, const std::string& why);

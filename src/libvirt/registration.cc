@@ -18,6 +18,7 @@
 #include "libvirt/calls.h"
 #include "libvirt/comeback/definitions.h"
 #include "libvirt/devices.h"
+#include "libvirt/early_opens.h"
 #include "libvirt/failure.h"
 #include "libvirt/gates.h"
 #include "libvirt/guest_leases.h"
@@ -117,6 +118,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
     const Result<> unused = check_not_mounted(*guest, settings);
     return unused ? 0 : cannot_start(unused.error());
   };
+  if (const Result<> open = guest->is_arriving() ? let_qemu_open(*guest) : Result<>(); !open)
+    return cannot_start(open.error());
   if (guest->is_arriving() && !guest->arrives_with_storage()) return unless_mounted();
   if (const Result<> sound = check_definition(*guest, settings); !sound)
     return cannot_start(sound.error());

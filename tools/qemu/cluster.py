@@ -184,8 +184,12 @@ class Rig:
             expect(new.generation > old.generation or
                    (new.host, new.generation) == (old.host, old.generation), f"{new} follows {old}")
 
-    def stop(self) -> None:
+    def stop_watching(self) -> None:
+        """For a story that writes other things to the image."""
         self._stopped.set()
+
+    def stop(self) -> None:
+        self.stop_watching()
         for guest in self.guests():
             guest.stop()
 

@@ -6,8 +6,8 @@ import sys
 
 from qemu.suite import run_suite
 from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, hidden_writers,
-                 main_job, migrations, open_images, orphans, outliving_writes, paths, queues,
-                 resent_writes, wrong_luns)
+                 main_job, migrations, open_images, orphans, outliving_writes, paths,
+                 protected_devices, queues, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
@@ -26,6 +26,7 @@ STORIES = [
     *cut_off_holder.STORIES,
     *guests_images.STORIES,
     *migrations.STORIES,
+    *protected_devices.STORIES,
 ]
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import shutil
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from qemu.cluster import FENCE, FENCE_ON_ISCSI, I6300ESB, Host, Rig, needed_by, writer
@@ -107,6 +107,7 @@ class San(Rig):
     def __init__(self, image: Image, deb: Path, folder: Path) -> None:
         super().__init__(image, deb, folder)
         self._arrays: list[Array] = []
+        self._others: list[Guest] = []
         self.transport = ISCSI
         shutil.copytree(Path(__file__).with_name("guest"), self._share, dirs_exist_ok=True)
         self.share("writer", writer(IMAGE))
@@ -123,7 +124,7 @@ class San(Rig):
         return self._folder / lun
 
     def guests(self) -> Sequence[Guest]:
-        return [*self._arrays, *self.hosts]
+        return [*self._arrays, *self.hosts, *self._others]
 
     def boot(self, transport: Transport = ISCSI, nfs: bool = False, hosts: int = 2,
              options: Sequence[str] = tuple(I6300ESB), formatting: str = "",
@@ -159,6 +160,13 @@ class San(Rig):
         for host in self.hosts:
             host.run(f"sed -i 's|^disks = .*|disks = {json.dumps(FILES_ON_NFS)}|' {SETTINGS}")
         return self.hosts
+
+    def boot_bare_host(self, initrd: Path, options: Sequence[str]) -> Guest:
+        """It has that initramfs, and neither the package nor a link to the array."""
+        self._others.append(Guest("bare", replace(self._image, initrd=initrd), self._folder,
+                                  self._share, options))
+        self._others[-1].wait_until_up()
+        return self._others[-1]
 
     def join_all(self) -> None:
         with ThreadPoolExecutor() as pool:

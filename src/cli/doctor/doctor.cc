@@ -30,6 +30,7 @@ Findings examine(const Machine& machine, const Config& config, const std::string
   check_programs(machine, config, findings);
   check_guests(config, findings);
   check_mounts(config, findings);
+  check_protection(machine, config, findings);
   const Cluster cluster = check_labels(config.disks, state_dir, findings);
   if (found != nullptr) *found = cluster;
   check_settings(config, cluster.layout.host_ids, findings);

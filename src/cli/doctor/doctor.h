@@ -69,6 +69,8 @@ void check_programs(const Machine& machine, const Config& config, Findings& find
 void check_guests(const Config& config, Findings& findings);
 // Whether shared devices are mounted only under their leases.
 void check_mounts(const Config& config, Findings& findings);
+// Whether guests' devices are read-only while this host lacks their leases.
+void check_protection(const Machine& machine, const Config& config, Findings& findings);
 // What tenured would refuse. `host_ids` is the cluster's number, or 0 if that is unknown.
 void check_settings(const Config& config, HostId host_ids, Findings& findings);
 // What the disks say that they are. Returns the newest cluster, which has no disks if none does.

@@ -50,7 +50,7 @@ bool descends_from_any(const std::vector<pid_t>& processes) {
 bool may_be_active(const std::string& guest) {
   constexpr Duration kPatience = 10s;
   const Time deadline = host_now() + kPatience;
-  const Result<std::string> id = libvirt::output_of(
+  const Result<std::string> id = output_of(
       {system_root() / "usr/bin/virsh", "-rc", "qemu:///system", "domid", "--domain", guest},
       kPatience);
   // Its settings may add other lines.

@@ -61,7 +61,12 @@ std::string ImageFlags::medium_of(const BlockDevice& image) {
 ImageFlags::Use ImageFlags::use(const BlockDevice& image, bool is_new) {
   auto writer = std::make_shared<Writer>(Writer{image, host_now()});
   const auto place = writers_.emplace(image.number, writer.get());
-  const auto forget = lifetime_.guard([this, place] { writers_.erase(place); });
+  const auto forget = lifetime_.guard([this, place, image] {
+    writers_.erase(place);
+    const auto [first, end] = writers_.equal_range(image.number);
+    if (std::none_of(first, end, [&](const auto& other) { return other.second->image == image; }))
+      protection_.closed(image);
+  });
   Use use(writer.get(), [writer, forget = forget](Writer*) mutable { forget(); });
   tasks_.spawn(prepare(use, is_new));
   return use;
@@ -70,9 +75,10 @@ ImageFlags::Use ImageFlags::use(const BlockDevice& image, bool is_new) {
 Task<> ImageFlags::prepare(Use use, bool is_new) {
   const auto start = std::make_shared<Start>();
   const std::set<dev_t> devices{use->image.number};
-  const auto work = [start, is_new, image = use->image, is_protected = is_protected_] {
+  const auto work = [start, is_new, image = use->image, protection = protection_] {
     *start = start_of(image, is_new);
-    return make_writable(image, is_protected(image));
+    Result<> opened = protection.open(image);
+    return make_writable(image, protection.is_protected(image)).and_then([&] { return opened; });
   };
   co_await change(devices, work);
   std::exchange(use, {})->start = std::move(*start);
@@ -86,6 +92,12 @@ Task<> ImageFlags::await_writable(Use use) {
 bool ImageFlags::is_in_use(dev_t device) const {
   const auto [first, end] = writers_.equal_range(device);
   return std::any_of(first, end, [](const auto& writer) { return writer.second->closings == 0; });
+}
+
+std::set<BlockDevice> ImageFlags::devices_of_grants() const {
+  std::set<BlockDevice> devices;
+  for (const auto& [number, writer] : writers_) devices.insert(writer->image);
+  return devices;
 }
 
 // A grant that comes after the check queues its change behind this one.
@@ -104,7 +116,7 @@ Task<ImageFlags::Flag> ImageFlags::set(std::vector<BlockDevice> devices, std::se
   }
   flagged->devices.insert(flagged->devices.end(), devices.begin(), devices.end());
   flagged->around.insert(around.begin(), around.end());
-  tasks_.spawn(change(around, [devices, is_protected = is_protected_] {
+  tasks_.spawn(change(around, [devices, is_protected = protection_.is_protected] {
     return make_read_only(devices, is_protected(devices.front()));
   }));
   co_await await_changes(around);

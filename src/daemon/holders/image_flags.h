@@ -43,18 +43,26 @@ class ImageFlags {
   using Use = std::shared_ptr<Writer>;
   // It is cleared once all copies have gone, unless the device is protected.
   using Flag = std::shared_ptr<void>;
-  // Whether a device is to stay read-only while no grant uses it. It runs off the loop.
-  using IsProtected = std::function<bool(const BlockDevice&)>;
+  // For devices that are to stay read-only while no grant uses them.
+  struct Protection {
+    // These two run off the loop. A grant is answered only after its `open`.
+    std::function<bool(const BlockDevice&)> is_protected = [](const auto&) { return false; };
+    std::function<Result<>(const BlockDevice&)> open = [](const auto&) { return Result<>(); };
+    // The device's last grant has ended.
+    std::function<void(const BlockDevice&)> closed = [](const auto&) {};
+  };
 
   // It clears the flags that an earlier daemon left. A release that was cut short sets them again.
   explicit ImageFlags(EventLoop& loop);
-  void set_protection(IsProtected is_protected) { is_protected_ = std::move(is_protected); }
+  void set_protection(Protection protection) { protection_ = std::move(protection); }
 
   // `is_new` is false for an earlier daemon's grant.
   Use use(const BlockDevice& image, bool is_new);
   Task<> await_writable(Use use);
   // Whether a grant whose holder has not let go may write it.
   bool is_in_use(dev_t device) const;
+  // Those of every grant, whether or not its holder has let go.
+  std::set<BlockDevice> devices_of_grants() const;
 
   // Flags the image, which is the first of `devices`. The result is null if one of those `around`
   // it is in use. A failure is only logged.
@@ -79,7 +87,7 @@ class ImageFlags {
 
   EventLoop& loop_;
   IoThreads threads_{loop_.io(), {.threads = 32, .later = 32}};
-  IsProtected is_protected_ = [](const BlockDevice&) { return false; };
+  Protection protection_;
   std::multimap<dev_t, const Writer*> writers_;
   std::map<dev_t, std::weak_ptr<void>> flags_;  // By image.
   std::list<std::set<dev_t>> changing_;         // In order. Each waits for those that it overlaps.

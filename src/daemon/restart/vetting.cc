@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "daemon/images/protector.h"
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/moves.h"
 #include "daemon/set_up.h"
@@ -220,6 +221,7 @@ bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& 
             return check_no_renames(names_in_use(own.heritage.socket), own.image_names,
                                     system_root());
           })
+          .and_then([&] { return check_can_protect(own.protected_devices); })
           .and_then([&] { return check_names_are_carried(own); })
           .and_then([&] { return check_fit(loop, asked, own.heritage, own.disks); });
   fmt::print("{}", fit ? fmt::format("{}{}{}", describe(own), *fit, kFit) : fit.error() + "\n");

@@ -40,6 +40,7 @@ struct Candidate {
   std::string host_name;
   std::vector<std::string> disks;
   std::map<std::string, std::string> image_names;
+  std::vector<std::string> protected_devices;
 
   // Whether these are the settings of which a program said `words`.
   bool was_vetted_as(const std::string& words) const;

@@ -19,6 +19,7 @@ class Server {
 
   void demand_a_record_of_forks() { peers_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) { peers_.set_image_map(map); }
+  ImageFlags& image_flags() { return peers_.image_flags(); }
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();
   void stop_holders();

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenure {
+
+// Runs a program for up to that long. The first line of its errors becomes the failure.
+Result<std::string> output_of(std::vector<std::string> words, Duration patience = 30s);
+
+}  // namespace tenure
