@@ -300,8 +300,34 @@ void Search::mend(Generation orphaned_before) {
   }
 }
 
+// A disk can lose a dead holder's page with no sign but this host's own memory:
+//
+//   The holder                              This host
+//   is granted, on disks A and B            reads its record from B, and waits
+//   dies with a write in flight
+//               B is rolled back, and breaks no connection
+//                                           searches B and C, where no page has the lease
+//
+// It must still wait for that write. So whoever the roster shows to have had it is a suspect.
+void Search::recall_dead_holders() {
+  constexpr std::array kHoldings{EntryState::kHeld, EntryState::kClaiming, EntryState::kSharing,
+                                 EntryState::kClaimingShare};
+  for (HostId id = 1; id <= roster_.size(); ++id) {
+    const Record& record = roster_.record(id);
+    if (record.stamp.epoch == 0 || roster_.in_use(id) || roster_.drained(id) == disks_.all())
+      continue;
+    for (size_t i = 0; i < sought_.size(); ++i) {
+      const auto shows = [&](EntryState state) {
+        return record.filter.matches(Filter::positions(sought_[i].key, state));
+      };
+      if (std::ranges::any_of(kHoldings, shows)) sights_[i].suspects->push_back(id);
+    }
+  }
+}
+
 // No page speaks for an ID that is unpaged, or whose pages or record too few disks have.
 Task<> Search::read_suspects() {
+  if (scheduler_.defends("search-recalls-the-dead")) recall_dead_holders();
   std::vector<HostId> proved;
   for (;;) {
     // The notices that are read can tell of more of those.

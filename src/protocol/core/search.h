@@ -42,6 +42,7 @@ class Search {
   void take_pages(Reading reading);
   Task<> rest(int looks);
   void mend(Generation orphaned_before);
+  void recall_dead_holders();
   Task<> read_suspects();
   Task<> read_records(std::span<const HostId> ids);
   Task<Time> read_table();

@@ -68,6 +68,8 @@ Task<bool> Queues::join(Bid& bid, Manner& manner, const Outcome& rival) {
   if (waiter.ticket != 0 && waiter.ticket < rival.ticket) pass(waiter);
   // A writer's ballot seeks no waiters, as it would have to read most groups' pages at each turn.
   if (bid.sight.is_proof() && bid.sight.suspects && !bid.shared) co_await scout_.glance(bid);
+  // A bid that met the holder with no ballot has seen no line either.
+  if (!bid.has_read_table && bid.stage == Bid::Stage::kIdle) co_await scout_.look_at_line(bid);
   if (const auto ahead = co_await find_place(bid)) {
     co_await wait_behind(bid, manner, *ahead);
     co_return true;

@@ -23,10 +23,22 @@ AcquireResult unavailable(std::string reason, DiskSet disks) {
 
 namespace {
 
-// A filter may match any name, so only an entry shows that its host wants the lease. Each entry
-// that is in a bid's way has a generation.
-bool is_only_suspected(const Outcome& rival) {
-  return rival.host.id != 0 && rival.host.generation == 0;
+// For a refusal that names no holder.
+AcquireResult describe_rival(const Outcome& refusal, Answer taken) {
+  const Holder& host = refusal.host;
+  if (host.id == 0 && refusal.unconfirmed) {
+    return {taken, 0, std::nullopt,
+            "it was in use when this host last looked, and the disks are too slow to look again"};
+  }
+  if (host.id == 0) return {taken, 0, std::nullopt, "it was changing hands as the wait ended"};
+  // A filter may match any name, so only an entry shows that its host wants the lease. Each entry
+  // that is in a bid's way has a generation.
+  if (host.generation == 0) {
+    return unavailable(fmt::format("the disks did not show in time whether host {} (ID {}) has it",
+                                   host.host_name, host.id));
+  }
+  return {taken, 0, std::nullopt,
+          fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};
 }
 
 AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& request) {
@@ -79,11 +91,6 @@ AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& reque
       return {taken, 0, std::nullopt,
               fmt::format("an earlier request on host {} (ID {}) is waiting for it", host.host_name,
                           host.id)};
-    case Kind::kContended:
-      if (!is_only_suspected(refusal)) break;
-      return unavailable(
-          fmt::format("the disks did not show in time whether host {} (ID {}) has it",
-                      host.host_name, host.id));
     case Kind::kForbidden:
       return refused("only root and the user that made an offer may take it");
     case Kind::kFull:
@@ -94,13 +101,7 @@ AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& reque
     default:
       break;
   }
-  if (host.id == 0 && refusal.unconfirmed) {
-    return {taken, 0, std::nullopt,
-            "it was in use when this host last looked, and the disks are too slow to look again"};
-  }
-  if (host.id == 0) return {taken, 0, std::nullopt, "it was changing hands as the wait ended"};
-  return {taken, 0, std::nullopt,
-          fmt::format("host {} (ID {}) is taking it", host.host_name, host.id)};
+  return describe_rival(refusal, taken);
 }
 
 }  // namespace

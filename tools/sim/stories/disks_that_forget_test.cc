@@ -71,10 +71,12 @@ TEST_F(GrantOnAAndB, SurvivesARollbackThatBreaksNoConnection) {
 
 // Only the rival reaches B and lives, and its own pulse covers up the loss. The holder's last pulse
 // shows it all the same, and must not be forgotten at the holder's verdict.
-TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
+void expect_a_drain_after_an_unseen_rollback(Grouping grouping, bool rival_has_looked) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
-    Stage cluster({.seed = seed, .timers = kRareRenewals, .hostility = kHostile});
+    Stage cluster(
+        {.seed = seed, .timers = kRareRenewals, .hostility = kHostile, .grouping = grouping});
+    if (cluster.layout().has_cache()) cluster.wait(2min);  // For the audit of the pages.
     const Storage old_b = cluster.contents(kB);
     cluster.wait(35s);
     cluster.wait_for_renewal(kRival);
@@ -84,6 +86,7 @@ TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
     cluster.hide(kRival, {kA});
     cluster.hide(kHolder, {kC});
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    if (rival_has_looked) cluster.clients(kRival).status({}, [](const ClusterStatus&) {});
     cluster.cut({kHolder}, {kB}, Cut::kHoldRequests, 1s);
     cluster.wait(600ms);
     cluster.kill_host(kHolder);
@@ -95,6 +98,15 @@ TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
 
     EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 3min), granted());
   }
+}
+
+TEST(UnseenRollback, ThatOnlyADeadPeersPulseShowedStillHidesItsRecord) {
+  expect_a_drain_after_an_unseen_rollback({}, false);
+}
+
+// S201
+TEST(UnseenRollback, OfAPageDoesNotHideADeadHolderThatTheRivalHasSeen) {
+  expect_a_drain_after_an_unseen_rollback(kTinyGroups, true);
 }
 
 TEST(UnseenRollback, IsNoticedThoughAPulseIsAboutToCoverItUp) {
