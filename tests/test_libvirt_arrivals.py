@@ -4,9 +4,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from libvirtd_files import Guard, Libvirtd, definitions_at, disk, guest_lease, lease
-from sanlock_driver import Guest, resource
-from small_cluster import WRONG_RELEASE_SHOWS
+from sanlock_driver import Guest, Refused, resource
+from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_definitions import published_on
+from test_libvirt_handovers import image_array_stalled
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_lost import lost
 
@@ -28,8 +29,9 @@ class Migration:
         self._library = library
         qemu = source.start("vm", lease("vm"))
         qemu.save("paused", "migration out", reason="migration")
-        (guest := Guest(library, self.alpha.socket, qemu.process, [resource("vm")])).pause()
-        self._state = guest.state
+        self.source = Guest(library, self.alpha.socket, qemu.process, [resource("vm")])
+        self.source.pause()
+        self._state = self.source.state
 
     def prepare(self, *noted, given=None):
         """Another hook may have changed what ours has `noted`."""
@@ -110,3 +112,23 @@ def test_a_change_that_begins_in_the_switch_is_marked_after_it(migration, monkey
         migration.qemu.save()
         assert change.result().refusal is None
     assert migration.definition() == "changing"
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="S220")
+def test_its_source_resumes_it_if_the_destination_dies_before_it_ran(cluster, migration,
+                                                                     monkeypatch):
+    def own_lease():
+        return migration.alpha.status(guest_lease("vm"))["leases"][0]
+
+    (cluster.folder / "witness").touch()
+    migration.beta.hold("witness", "--definition", cluster.folder / "witness", "--wait", "30")
+    migration.prepare()
+    eventually(lambda: own_lease()["state"] == "offered")
+    with ThreadPoolExecutor() as threads, image_array_stalled(cluster):
+        switch = threads.submit(migration.switch, monkeypatch)
+        eventually(lambda: own_lease()["state"] == "claimed")
+        migration.beta.daemon.kill()
+        assert switch.exception()
+    assert migration.alpha.start_tenure("lost", "--watch").stdout.readline()
+    monkeypatch.delenv("TENURE_LIBVIRT_ROOT")
+    migration.source.resume()

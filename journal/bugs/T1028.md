@@ -17,7 +17,7 @@ The source lists the guest only until its offer is taken. The destination listed
 
 The destination lists the guest, with its own definition, before it lets it run or writes the source's receipt. So a guest that has left its source is always listed. [The decision](../arrivals.md) has the options.
 
-If the destination dies before that, in the switch itself, the migration fails and the guest is still at its source, paused and with its memory. It is not lost, but it needs an operator to [resume it](../../docs/reference/libvirt.md#a-guest-that-arrives-paused), as it did.
+If the destination dies before that, in the switch itself, the migration fails and the guest is still at its source, paused and with its memory. It is not lost, but it needs an operator to resume it, as it did. That is [S220](S220.md).
 
 ## Cost
 
