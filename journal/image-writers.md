@@ -16,7 +16,10 @@ Everything that has the image open for writing counts, the holder too. A program
 | A read lease (`F_SETLEASE`), which Linux refuses while a file has a writer | Kept, where it works. It is exact, sees a socket's queue, and spares the walk on a file system that has a block device. NFS, CephFS, SMB and GFS2 refuse it anyway. |
 | Waiting for every socket that has descriptors in its queue | Dropped unbuilt. Each command of `tenure run` has such a socket for good. |
 | Peeking into such a queue | Dropped unbuilt. It reads other programs' messages, and shows only the first with descriptors. |
-| `LOOP_GET_STATUS64`, for a loop device's inode | Dropped unbuilt. It can wait for a hung FUSE server, where a path from sysfs is looked up only in the cache. |
+| Looking a loop device's or a ring's path up only in the cache, and going by its last name otherwise | Built first, so as never to wait for a server. Shared file systems are rarely cached, which gave [S300](bugs/S300.md) and [S301](bugs/S301.md). |
+| `LOOP_GET_STATUS64` for a loop device, and a full lookup for a ring, through a deputy | Kept. One that has no answer after 5 s counts as a writer. |
+| Asking for the count by the image's path | Built first. It failed after a rename, and the daemon follows no user's path. It now opens the file by its handle. |
+| Holding the file by `O_PATH` from the grant | Dropped unbuilt. It ends at a crash, and takes a path too. |
 | Reading `i_writecount` with BPF | Linux allows it only under the GPL. |
 
 ## Cost
@@ -26,6 +29,6 @@ Medians of 40 rounds by a Python program, in three runs of each daemon by turns.
 | A plain release of a file | 0.4.1 | Now |
 | --- | --- | --- |
 | With a count, as on ext4 | 0.9 to 1.5 ms | 1.4 to 1.8 ms |
-| With none, as on NFS, or a renamed one as here | 0.9 to 1.5 ms | 270 to 390 ms, for two walks |
+| With none, as on NFS | 0.9 to 1.5 ms | 270 to 390 ms, for two walks |
 
 Releases that are under way together share their walks. A grant no longer waits for the file's server in the daemon.

@@ -3,7 +3,8 @@
 import os
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager
+import time
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import hidden_writers
@@ -15,7 +16,7 @@ from test_escapes import DROP_MARK, needs_cgroups, scope  # noqa: F401
 from test_image_paths import hosts, pool  # noqa: F401
 from test_strangers import kill
 from test_uncovered_writers import TwoWriters, open_bug
-from test_users import ALICE, needs_root
+from test_users import ALICE, needs_root, paused
 
 # flake8: noqa: F811
 
@@ -250,7 +251,6 @@ def start_hider(cluster, image, way):
 
 @pytest.mark.parametrize("way", ["ring", "thread"])
 def test_so_does_one_whose_process_lists_no_descriptor(cluster, hosts, pool, way):
-    """The rename leaves only the search of /proc."""
     holder = hosts[0].hold("--image", pool / "old")
     worker = start_hider(cluster, pool / "old", way)
     image = (pool / "old").rename(pool / "re named")
@@ -258,23 +258,86 @@ def test_so_does_one_whose_process_lists_no_descriptor(cluster, hosts, pool, way
     check_kept_until(worker.kill, hosts, image, f"process {worker.pid}")
 
 
+@needs_root
 @pytest.mark.parametrize("way", ["queue", "bare_ring"])
 def test_and_one_that_only_the_kernels_count_shows(cluster, hosts, pool, way):
     holder = hosts[0].hold("--image", pool / "old")
     worker = start_hider(cluster, pool / "old", way)
+    image = (pool / "old").rename(pool / "renamed")
     assert hosts[0].tenure("restart").returncode == 0
     kill(holder)
-    check_kept_until(worker.kill, hosts, pool / "old", "/proc does not show")
+    check_kept_until(worker.kill, hosts, image, "/proc does not show")
+
+
+@needs_root
+def test_even_for_a_user_whose_file_system_only_a_container_has(cluster, hosts, pool, python):
+    cluster.folder.chmod(0o755)
+    holder = python(hosts[0], f"""
+        import ctypes, subprocess
+        assert ctypes.CDLL(None).unshare(0x20000) == 0  # CLONE_NEWNS
+        subprocess.check_call(["sh", "-c", 'mount --make-rprivate / && mount -t tmpfs none "$0" && '
+                               'touch "$0/old"', sys.argv[1]])
+        os.setuid({ALICE})
+        lease = client.acquire(image=sys.argv[1] + "/old", wait=60)
+        print(); input()
+        lease.release()
+        print(); input()
+        """, pool)
+    assert holder.stdout.readline()
+    start_hider(cluster, f"/proc/{holder.pid}/root{pool}/old", "queue")
+    ask(holder)
+    assert "/proc does not show keeps its image open" in hosts[0].log()
+
+
+def is_kept_with_no_count(host, image):
+    """As on NFS. This client gives the daemon no handle by which to ask for one."""
+    client = RawClient(host.socket)
+    take_with_no_time_of_birth(client, image, image.stat().st_ino)
+    client.send("release", 2, [str(image)], True)
+    assert client.receive() == ["done", 2, None]
+    eventually(lambda: "keeps its image open" in host.log() or "released" in host.log())
+    return "keeps its image open" in host.log()
 
 
 @open_bug("S140: Linux does not show which descriptors a socket's queue has")
 def test_even_if_linux_shows_no_count(cluster, hosts, pool):
-    """A file that has been renamed stands in for one on NFS."""
-    holder = hosts[0].hold("--image", pool / "old")
     start_hider(cluster, pool / "old", "queue")
-    image = (pool / "old").rename(pool / "renamed")
-    kill(holder)
-    expect_kept_after_a_death(hosts, image)
+    if not is_kept_with_no_count(hosts[0], pool / "old"):
+        raise TwoWriters
+
+
+@needs_root
+@pytest.mark.parametrize("is_the_image", [True, False])
+def test_a_loop_device_goes_by_its_files_inode_and_not_its_name(hosts, pool, is_the_image):
+    """Its path leads nowhere, as if it were a container's, or a server's that is not cached."""
+    (image := pool / "old").write_bytes(bytes(4096))
+    (pool / "other").mkdir()
+    if is_the_image:
+        os.link(image, behind := pool / "link")
+    else:
+        (behind := pool / "other/old").write_bytes(bytes(4096))
+    with loop_on(behind):
+        behind.unlink()
+        assert is_kept_with_no_count(hosts[0], image) == is_the_image
+
+
+@needs_root
+@pytest.mark.parametrize("server_hangs", [False, True])
+def test_so_does_a_ring_once_its_server_has_answered(cluster, hosts, pool, server_hangs):
+    (mount := cluster.folder / "mount").mkdir()
+    (image := pool / cluster.folder.name).touch()
+    server = cluster.start("nbdfuse", mount / image.name, "--command", "nbdkit", "-s", "null", "1M")
+    eventually((mount / image.name).exists)
+    worker = start_hider(cluster, mount / image.name, "ring")
+    try:
+        time.sleep(1.5)  # FUSE trusts a name for a second.
+        with paused(server) if server_hangs else nullcontext():
+            assert is_kept_with_no_count(hosts[0], image) == server_hangs
+        assert is_free(hosts[1], image)
+    finally:
+        worker.kill()
+        server.terminate()
+        server.wait(PATIENCE)
 
 
 @needs_root

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py`
 - **Found by:** the work on [K601](K601.md)
-- **Known issue:** A file on NFS, CephFS, SMB or GFS2 does not wait for a writer that has it only in a socket's queue, in a ring with no descriptor, or in the kernel's own iSCSI target. Nor does a renamed file, or one whose holder is not root. Keep the holder's own descriptor open until that writer is done, or use a logical volume.
+- **Known issue:** A file on NFS, CephFS, SMB or GFS2 does not wait for a writer that has it only in a socket's queue, in a ring with no descriptor, or in the kernel's own iSCSI target. Keep the holder's own descriptor open until that writer is done, or use a logical volume.
 
 ## How it showed
 
@@ -26,12 +26,9 @@ A process that is no descendant of the holder has a socket with one descriptor i
 All that Linux shows of the process and the file is the same. To peek into the queue would read other programs' messages, can move their own place in it, and shows only the first with descriptors.
 A BPF program could read the count, but Linux allows that only under the GPL, and the project has no licence.
 
-A ring with no descriptor is alike: its mapping shows, and its files do not. So is a ring on Linux 6.1 whose file has a name of 32 bytes or more, which that kernel does not show.
+A ring with no descriptor is alike: its mapping shows, and its files do not. So is a ring on Linux 6.1 whose file has a name of 32 bytes or more, which that kernel does not show, or has been renamed.
 
-## What is not forced
-
-FUSE and OCFS2 have the count, but the daemon needs a path to ask for it. It follows none of a user's, which would show the user what it may not see, and has none for a file that has been renamed.
-A descriptor that the daemon held from the grant would cover the rename until its next restart. None was built.
+FUSE and OCFS2 have the count, and the daemon asks for it by the file's handle, so a rename, a restart or the holder's user changes nothing.
 
 ## Cost
 

@@ -10,7 +10,6 @@
 #include <cstdlib>
 #include <fstream>
 #include <memory>
-#include <span>
 #include <sstream>
 
 #include "base/unescaped.h"
@@ -42,13 +41,18 @@ std::string source_of_bound_part(const Mount& mount, const fs::path& root) {
   return mount.source + part;
 }
 
-// The server's own handle has its file system's ID, and the inode's number and generation.
-std::string handle_on_nfs(const std::string& file) {
-  alignas(file_handle) std::array<unsigned char, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
+std::string local_handle_of(const std::string& file) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
   auto* const handle = reinterpret_cast<file_handle*>(room.data());
   handle->handle_bytes = MAX_HANDLE_SZ;
   if (int mount = 0; name_to_handle_at(AT_FDCWD, file.c_str(), handle, &mount, 0) != 0) return "";
-  const auto bytes = std::span(room).subspan(sizeof(file_handle), handle->handle_bytes);
+  return {room.data(), sizeof(file_handle) + handle->handle_bytes};
+}
+
+// The server's own handle has its file system's ID, and the inode's number and generation.
+std::string handle_on_nfs(const std::string& local) {
+  if (local.empty()) return "";
+  const std::vector<unsigned char> bytes(local.begin() + sizeof(file_handle), local.end());
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
@@ -132,7 +136,8 @@ Location locate(const std::string& path, const fs::path& root) {
   if (missing) found.file = path;
   found.mount = mount_of(found.file, root);
   found.mount.source = source_of_bound_part(found.mount, root);
-  if (found.mount.kind.starts_with("nfs")) found.handle = handle_on_nfs(found.file);
+  found.local_handle = local_handle_of(found.file);
+  if (found.mount.kind.starts_with("nfs")) found.handle = handle_on_nfs(found.local_handle);
   if (found.mount.kind == "ceph") found.handle = handle_on_ceph(found.file);
   // FUSE may give another time at each look, as from another replica.
   if (struct statx file{}; !found.mount.kind.starts_with("fuse") &&

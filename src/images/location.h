@@ -50,6 +50,7 @@ struct Location {
   uint64_t file_system = 0;  // A file's st_dev.
   int32_t error = 0;         // For kOther: the errno, if an image may be there all the same.
   bool nested_lvm = false;   // From the LeaseRequest.
+  std::string local_handle;  // The file_handle by which this host's kernel finds a file, if any.
 };
 
 uint64_t birth_in(const struct statx& file);

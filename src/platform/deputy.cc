@@ -28,9 +28,9 @@ namespace {
 struct Call {
   long number;
   long arguments[4];
-  aio_context_t context;       // If it is set, the call is a pwrite that goes through it.
-  long (*calls)(const void*);  // If it is set, it runs instead.
-  const void* argument;
+  aio_context_t context;  // If it is set, the call is a pwrite that goes through it.
+  long (*calls)(void*);   // If it is set, it runs instead.
+  void* argument;
 };
 
 // The call's file and its token, as a control message.
@@ -188,7 +188,7 @@ long call_by_deputy(long number, int file, std::array<long, 4> arguments) {
       ask_deputy({number, {arguments[0], arguments[1], arguments[2], arguments[3]}}, file, file));
 }
 
-long run_by_deputy(long (*calls)(const void*), const void* argument) {
+long run_by_deputy(long (*calls)(void*), void* argument) {
   const FileDescriptor any(eventfd(0, EFD_CLOEXEC));  // Each message has descriptors.
   if (!any) return -1;
   return ask_deputy({.calls = calls, .argument = argument}, any.get(), any.get()).value_or(-1);

@@ -20,7 +20,7 @@ long call_by_deputy(long number, int file, std::array<long, 4> arguments);
 // Runs `calls` in the same way, and returns its result, or -1 if the deputy was killed. It may make
 // only bare system calls, must close what it opens, and must not be built with a sanitizer's
 // checks.
-long run_by_deputy(long (*calls)(const void*), const void* argument);
+long run_by_deputy(long (*calls)(void*), void* argument);
 
 // Whether a kill can end a pwrite's wait while the write goes on, as it can on NFS.
 enum class WriteWait : uint8_t { kUnkillable, kKillable };

@@ -52,7 +52,7 @@ auto fields(OneOf<Located> auto& v) {
   auto& at = v.location;
   return std::tie(v.index, at.kind, at.path, at.device.number, at.device.serial, at.file, at.inode,
                   at.mount.source, at.mount.folder, at.mount.kind, at.mount.address, at.handle,
-                  at.born, at.file_system, at.error, at.nested_lvm);
+                  at.born, at.file_system, at.error, at.nested_lvm, at.local_handle);
 }
 auto fields(OneOf<Acquire> auto& v) {
   return std::tie(v.id, v.leases, v.wait_us, v.together, v.decided, v.images, v.guest,
@@ -145,7 +145,7 @@ constexpr size_t kOptionalFields = OneOf<T, Release> ? 5 : 0;
 template <>
 constexpr size_t kOptionalFields<Flush> = 6;
 template <>
-constexpr size_t kOptionalFields<Located> = 5;
+constexpr size_t kOptionalFields<Located> = 6;
 template <>
 constexpr size_t kOptionalFields<Offer> = 2;
 template <>

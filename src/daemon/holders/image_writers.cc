@@ -4,8 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/image_devices.h"
@@ -51,7 +49,7 @@ struct Search {
   bool is_open() const { return writer.empty() && (devices || file.with_name != 0); }
 
   bool is_for(const OpenImage& open) const {
-    if (!devices) return is_same_file(open, file);
+    if (!devices) return open.is_unanswered || is_same_file(open, file);
     if (open.inode != 0) return devices->all().contains(open.device);
     return std::ranges::any_of(devices->all(),
                                std::bind_front(is_called, fs::path(open.path).filename()));
@@ -70,31 +68,15 @@ void look_at_process(pid_t pid, std::vector<Search>& searches) {
   }
 }
 
-// A loop device's path may be a container's, so it is looked up in each mount namespace. One that
-// leads nowhere in any of them goes by its name.
-std::vector<OpenImage> files_at(const std::string& path, const std::map<fs::path, pid_t>& viewers) {
-  std::vector<OpenImage> files;
-  files.reserve(viewers.size());
-  for (const auto& [space, pid] : viewers) files.push_back(open_files::seen_by(pid, path));
-  if (std::ranges::any_of(files, &OpenImage::inode))
-    std::erase_if(files, [](const OpenImage& file) { return file.inode == 0; });
-  return files;
-}
-
 // Those on a device count among its ImageDevices instead.
 void look_at_loops(std::vector<Search>& searches) {
-  const std::vector<open_files::Loop> loops = open_files::writable_loops();
-  if (loops.empty()) return;
-  std::map<fs::path, pid_t> viewers;
-  std::error_code gone;
-  for (const pid_t pid : procfs::other_processes())
-    viewers.emplace(fs::read_symlink(fmt::format("/proc/{}/ns/mnt", pid), gone), pid);
-  viewers[fs::read_symlink("/proc/self/ns/mnt", gone)] = getpid();
-  for (const auto& [device, path] : loops) {
-    for (const OpenImage& file : files_at(path, viewers)) {
-      for (Search& search : searches) {
-        if (search.is_open() && !search.devices && search.is_for(file)) search.writer = device;
-      }
+  const auto is_for_a_file = [](const Search& search) {
+    return search.is_open() && !search.devices;
+  };
+  if (std::ranges::none_of(searches, is_for_a_file)) return;
+  for (const auto& [device, file] : open_files::writable_loops()) {
+    for (Search& search : searches) {
+      if (is_for_a_file(search) && search.is_for(file)) search.writer = device;
     }
   }
 }
@@ -115,7 +97,7 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
       if (!is_over()) look_at_process(pid, searches);
     }
   }
-  if (!is_over()) look_at_loops(searches);
+  look_at_loops(searches);
   std::vector<std::string> writers;
   std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
   return writers;
@@ -139,7 +121,7 @@ void ImageWriters::await(Query query, std::weak_ptr<void> owner, Report report) 
 // Each count has a thread of its own, so that a hung file server holds up no other's images.
 void ImageWriters::look(Waiter waiter) {
   if (waiter.owner.expired()) return;
-  if (waiter.query.counted.path.empty()) return search_for(std::move(waiter));
+  if (waiter.query.counted.handle.empty()) return search_for(std::move(waiter));
   const CountedFile file = waiter.query.counted;
   // What its report keeps alive must not be destroyed on a thread, so only the loop empties this.
   const auto kept = std::make_shared<Waiter>(std::move(waiter));

@@ -34,7 +34,7 @@ class ImageWriters {
   struct Query {
     BlockDevice device;
     File file;
-    CountedFile counted;  // Its path may be empty.
+    CountedFile counted;  // Its handle may be empty.
   };
   // Hears of each writer that is waited for, such as "process 7", and then of an empty one.
   using Report = std::function<void(const std::string&)>;

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/kcmp.h>
-#include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <sstream>
@@ -14,8 +14,8 @@
 
 #include "base/time.h"
 #include "base/unescaped.h"
+#include "daemon/holders/files_by_path.h"
 #include "daemon/holders/procfs.h"
-#include "platform/file_descriptor.h"
 
 namespace tenure {
 
@@ -83,7 +83,8 @@ void add_descriptors(pid_t thread, std::vector<OpenImage>& images) {
   }
   // These come last, as the descriptor may just have been registered and closed.
   for (const fs::path& ring : rings) {
-    for (const std::string& file : files_of_ring(ring)) images.push_back(seen_by(thread, file));
+    for (const std::string& file : files_of_ring(ring))
+      images.push_back(files_by_path::seen_by(thread, file));
   }
 }
 
@@ -126,7 +127,6 @@ std::vector<OpenImage> writable_in(pid_t pid) {
   return images;
 }
 
-// Only an ioctl gives the inode, and that can wait for the file's server.
 std::vector<Loop> writable_loops() {
   std::vector<Loop> loops;
   for (const fs::path& folder : procfs::listing_of("/sys/block")) {
@@ -134,20 +134,10 @@ std::vector<Loop> writable_loops() {
     std::string file = procfs::text_of(folder / "loop/backing_file");
     if (file.empty() || procfs::text_of(folder / "ro") == "1\n") continue;
     file.pop_back();
-    loops.push_back({"/dev" / folder.filename(), std::move(file)});
+    const std::string device = "/dev" / folder.filename();
+    loops.push_back({device, files_by_path::behind_loop(device, file)});
   }
   return loops;
-}
-
-OpenImage seen_by(pid_t pid, const std::string& path) {
-  constexpr std::string_view kDeleted = " (deleted)";
-  if (path.ends_with(kDeleted)) return {.path = path.substr(0, path.size() - kDeleted.size())};
-  if (!path.starts_with('/')) return {.path = path};
-  const FileDescriptor root(open(fmt::format("/proc/{}/root", pid).c_str(), O_PATH | O_CLOEXEC));
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT | RESOLVE_CACHED};
-  const FileDescriptor file(
-      static_cast<int>(syscall(SYS_openat2, root.get(), path.c_str(), &how, sizeof how)));
-  return behind(fmt::format("/proc/self/fd/{}", file.get())).value_or(OpenImage{.path = path});
 }
 
 }  // namespace open_files

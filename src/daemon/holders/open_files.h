@@ -5,8 +5,8 @@
 // They do not show what is in a socket's queue, the files of a ring that has no descriptor, or what
 // the kernel serves to others, as nfsd does. See write_count.h for those.
 //
-// These calls ask nothing of a file server. They block all the same, and throw as procfs::text_of
-// does.
+// These calls block, and throw as procfs::text_of does. They ask a file server only as in
+// files_by_path.h.
 
 #include <sys/types.h>
 
@@ -21,13 +21,14 @@ namespace tenure {
 
 struct OpenImage {
   std::string path;
-  dev_t device = 0;          // 0 for a file.
-  uint64_t inode = 0;        // 0 if only the path is known, or only its last part.
-  uint64_t mount = 0;        // Its ID.
-  bool may_write = false;    // By QEMU's lock: see wards/open_images.h.
-  bool is_writable = false;  // By how it was opened.
-  uint64_t born = 0;         // As in Location.
-  uint64_t file_system = 0;  // The same.
+  dev_t device = 0;            // 0 for a file.
+  uint64_t inode = 0;          // 0 if only the path is known, or only its last part.
+  uint64_t mount = 0;          // Its ID.
+  bool may_write = false;      // By QEMU's lock: see wards/open_images.h.
+  bool is_writable = false;    // By how it was opened.
+  uint64_t born = 0;           // As in Location.
+  uint64_t file_system = 0;    // The same.
+  bool is_unanswered = false;  // Its server does not say which file it is, so it may be any.
 
   bool is_at(const Location& image) const;
 };
@@ -43,12 +44,9 @@ std::vector<OpenImage> writable_in(pid_t pid);
 
 struct Loop {
   std::string device;  // Its path.
-  std::string file;    // In the mount namespace in which it was set up.
+  OpenImage file;
 };
 std::vector<Loop> writable_loops();
-
-// What that process would find at the path. If Linux has not cached that, only the path is known.
-OpenImage seen_by(pid_t pid, const std::string& path);
 
 }  // namespace open_files
 }  // namespace tenure

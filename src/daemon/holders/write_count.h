@@ -14,15 +14,15 @@ namespace tenure {
 struct CountedFile {
   enum class Writers : uint8_t { kUnknown, kNone, kSome };
 
-  // Its path is empty unless that kind of file system has the count.
+  // Its handle is empty unless that kind of file system has the count.
   static CountedFile at(const Location& location);
 
-  // Unknown if the path no longer leads to it. This waits for the file's server, through a deputy.
+  // It needs root. It waits for the file's server, through a deputy.
   Writers writers() const;
   // Otherwise a second mount may have a count of its own for the same file, as on FUSE.
   bool has_one_count() const;
 
-  std::string path;
+  std::string handle;  // As Location::local_handle. It outlasts a rename, and is no user's path.
   uint64_t file_system = 0;
   uint64_t inode = 0;
 };

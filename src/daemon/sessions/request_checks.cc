@@ -16,7 +16,8 @@ constexpr size_t kCopies = 4;
 size_t size_of(const Location& location) {
   const auto& [source, folder, kind, address, writable, options] = location.mount;
   return sizeof location + location.path.size() + location.file.size() + source.size() +
-         folder.size() + kind.size() + address.size() + options.size() + location.handle.size();
+         folder.size() + kind.size() + address.size() + options.size() + location.handle.size() +
+         location.local_handle.size();
 }
 
 Result<> check_location(const Location& location) {

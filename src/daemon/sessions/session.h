@@ -85,7 +85,7 @@ class Session {
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;  // The same.
-    CountedFile counted;      // The same, if its holder is privileged.
+    CountedFile counted;      // The same.
     ImageFlags::Use use;      // Null unless its name or its image is a block device.
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.

@@ -245,8 +245,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
       image.kind == Location::Kind::kFile &&
       (won.lease.naming != WantedLease::Naming::kLease || bundles_.has(lease))) {
     made.file = ImageWriters::File::at(image);
-    // The daemon follows no user's path.
-    if (peer_->privileged()) made.counted = CountedFile::at(image);
+    made.counted = CountedFile::at(image);
   }
   if (const Location& image = won.lease.location;
       image.kind == Location::Kind::kDevice && reads_any_device(made))

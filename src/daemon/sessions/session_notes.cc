@@ -52,7 +52,7 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
       grant.has_value, grant.image_disks, claim.since, claim.device, grant.offspring.granted.ticks,
       grant.offspring.granted.pid, grant.offspring.given_up.ticks, grant.offspring.given_up.pid,
       grant.image, grant.file.with_name, /*unused=*/false, grant.file.with_mount, grant.file.born,
-      grant.file.with_file_system, grant.file.only_name, grant.counted.path,
+      grant.file.with_file_system, grant.file.only_name, grant.counted.handle,
       grant.counted.file_system, grant.counted.inode);
   if (!noted_) note_client();
 }
@@ -101,7 +101,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
              grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image,
              grant.file.with_name, unused, grant.file.with_mount, grant.file.born,
-             grant.file.with_file_system, grant.file.only_name, grant.counted.path,
+             grant.file.with_file_system, grant.file.only_name, grant.counted.handle,
              grant.counted.file_system, grant.counted.inode);
     claim_mounts(lease, grant, claim.since, claim.device);
     BlockDevice device = grant.image;
