@@ -322,8 +322,11 @@ def test_a_loop_device_goes_by_its_files_inode_and_not_its_name(hosts, pool, is_
 
 
 @needs_root
-@pytest.mark.parametrize("server_hangs", [False, True])
-def test_so_does_a_ring_once_its_server_has_answered(cluster, hosts, pool, server_hangs):
+def test_so_does_a_ring_once_its_server_has_answered(cluster, hosts, pool):
+    check_ring_on_another_file_of_that_name(cluster, hosts, pool, server_hangs=False)
+
+
+def check_ring_on_another_file_of_that_name(cluster, hosts, pool, server_hangs):
     (mount := cluster.folder / "mount").mkdir()
     (image := pool / cluster.folder.name).touch()
     server = cluster.start("nbdfuse", mount / image.name, "--command", "nbdkit", "-s", "null", "1M")
