@@ -1,9 +1,11 @@
 """A process that waits for an image which it has open would keep the lease from ending."""
 
 import pytest
+from small_cluster import eventually
 from test_image_paths import hosts, pool  # noqa: F401
 from test_image_writers import host_with_a_device  # noqa: F401
-from test_users import needs_root
+from test_restart import crash_and_resume
+from test_users import needs_root, paused
 
 # flake8: noqa: F811
 
@@ -63,3 +65,21 @@ def test_a_name_that_is_a_path_is_an_image_only_on_shared_storage(cluster, hosts
     hosts[0].hold(path)
     waiter = python(hosts[0], WAIT.format(call="client.acquire(sys.argv[1], wait=10)"), path)
     assert waiter.stdout.readline().startswith("Refused" if is_shared else "Timeout")
+
+
+def test_a_release_that_is_outlived_is_answered_after_a_crash(cluster, hosts, pool, python):
+    """The other lease's drain keeps the call open until then."""
+    program = python(hosts[0], """
+        leases = client.acquire_all([tenure.Request(image=sys.argv[1], image_disks=[0]),
+                                     tenure.Request("other", image_disks=[2])], wait=60)
+        image = open(sys.argv[1], "r+b")
+        print(); input()
+        leases.release(aborted=True)
+        print("released"); input()
+        """, pool / "old")
+    assert program.stdout.readline()
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=program.stdin, flush=True)
+        eventually(lambda: "keeps its image open" in hosts[0].log())
+        crash_and_resume(hosts[0])
+    assert program.stdout.readline() == "released\n"

@@ -90,9 +90,11 @@ class Session {
     MountWaits::Claim claim;  // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
-    bool offering = false;                        // It is then to be offered, and not released.
-    Offspring offspring;                          // Its `given_up` is set once they are waited for.
-    std::vector<std::function<void()>> closings;  // Run when it has ended.
+    bool offering = false;  // It is then to be offered, and not released.
+    Offspring offspring;    // Its `given_up` is set once they are waited for.
+    bool is_outlived =
+        false;  // A process keeps it, perhaps for days, so no call waits for its end.
+    std::vector<std::function<void()>> closings;  // Run when it has ended, or is outlived.
 
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
     bool names_a_device() const { return use && image.serial != 0; }
@@ -235,6 +237,8 @@ class Session {
                          const std::optional<LateWrites::Scope>& scope, ImageWrites writes,
                          const std::shared_ptr<wire::Done>& reply,
                          const std::function<void()>& done);
+  static Error no_offer_error();
+  static void note_outlived(Grant& grant);
   void answer_before_the_end(const Numbered& which, wire::Done& reply,
                              const std::function<void()>& done);
   void after_kernel(const std::string& lease, const Grant& grant,

@@ -241,7 +241,8 @@ bool Session::is_new(wire::Id id, const std::vector<std::string>& leases,
   }
   const auto once_ended = [&](const std::string& lease, const auto& await) {
     const auto newest = ending.find(lease);
-    newest != ending.end() ? newest->second->closings.push_back(lifetime_.guard(await)) : await();
+    if (newest == ending.end() || newest->second->is_outlived) return await();
+    newest->second->closings.push_back(lifetime_.guard(await));
   };
   for (const std::string& lease : leases) {
     once_ended(lease, [this, lease, reply, check, step_done] {

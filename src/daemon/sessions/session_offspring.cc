@@ -73,6 +73,7 @@ void Session::end_after_offspring(const std::vector<Numbered>& grants, const Off
                           "client {} has let go, and process {} keeps its leases held",
                           peer_->pid(), pid);
     host_.notebook().commit();
+    each([](const std::string&, Grant& grant) { note_outlived(grant); });
     done();
   };
   const auto ended = [each, outlived, end, done, count = grants.size()] {

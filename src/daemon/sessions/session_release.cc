@@ -133,7 +133,11 @@ void Session::offer_now(const std::string& lease, const Grant& grant, wire::Done
 
 void Session::check_offer(const std::string& lease, wire::Done& reply) const {
   const auto offer = offered_.find(lease);
-  if (offer == offered_.end()) {
+  const auto [first, end] = held_.equal_range(lease);
+  const auto is_outlived = [](const auto& held) { return held.second.is_outlived; };
+  if (offer == offered_.end() && std::any_of(first, end, is_outlived)) {
+    reply.error = no_offer_error();
+  } else if (offer == offered_.end()) {
     reply.error = Error{ErrorCode::kUnavailable,
                         "the offer is not open, and the daemon that knew why has restarted: a "
                         "write from this host's page cache may have failed"};

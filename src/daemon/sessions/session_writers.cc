@@ -72,16 +72,25 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
   peer_->await_image_writers({grant.image, grant.file, grant.counted}, lifetime_.watch(), report);
 }
 
+Error Session::no_offer_error() {
+  return {ErrorCode::kBusy,
+          "no offer is made, since a process still has the image open: see `tenure status`"};
+}
+
+void Session::note_outlived(Grant& grant) {
+  grant.is_outlived = true;
+  for (const auto& closed : std::exchange(grant.closings, {})) closed();
+}
+
 void Session::answer_before_the_end(const Numbered& which, wire::Done& reply,
                                     const std::function<void()>& done) {
-  if (const auto held = find_grant(which.first, which.second);
-      held != held_.end() && std::exchange(held->second.offering, false)) {
+  const auto held = find_grant(which.first, which.second);
+  if (held != held_.end() && std::exchange(held->second.offering, false)) {
     note_grant(which.first, held->second);
-    reply.error = Error{ErrorCode::kBusy,
-                        "no offer is made, since a process still has the image open: see "
-                        "`tenure status`"};
+    reply.error = no_offer_error();
   }
   host_.notebook().commit();
+  if (held != held_.end()) note_outlived(held->second);
   done();
 }
 
