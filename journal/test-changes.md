@@ -715,7 +715,7 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | --- | --- |
 | Stories and tests that maintain disks with a lost guest give `--keep-lost`, and those that expect a backup to be refused do too. | [R560](bugs/R560.md). The story of R520's rule about machines that ran has gone with that rule. |
 | `AreTakenThoughMostAreFromBeforeTheirRepairs` gives `--restored` for disks with no WWID. | [R561](bugs/R561.md). T943's expected failure, which wanted no such option, has gone. |
-| The two stories with an unset clock, and the seeds, give `--date-is-right`. | [R500](bugs/R500.md). The first also demands the refusal without it, and both demand a longer leap. |
+| The two stories with an unset clock, the tests of adding disks, which have no date, and the seeds give `--date-is-right`. | [R500](bugs/R500.md). The first also demands the refusal without it, and both demand a longer leap. |
 | `AreOutdoneByAMaintenanceHoweverFarAhead` is an expected failure of H19. A twin passes 18 days later. | The price of R500's fix. |
 | Three tests of running beside 0.4.0 have gone, and T842's no longer starts from that release. | [R448](bugs/R448.md) refuses the set-up. |
 | `test_a_host_joins_no_revision_that_starts_below_one_that_it_has_seen` gets its high floor from a clock that is a day ahead. | No maintenance steps ahead of the date any more. |

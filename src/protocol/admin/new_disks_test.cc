@@ -87,6 +87,7 @@ class Shelf {
   Chore<Maintained> run(std::vector<Disk*> list, MaintenanceOptions options,
                         int writes = kUnlimited) {
     writes_left_ = writes;
+    options.date_is_right = true;  // A TestEnv has no date.
     return complete(maintain(env_.scheduler(), std::move(list), std::move(options)));
   }
 
