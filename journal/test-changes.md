@@ -767,3 +767,4 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | `RestoredMajority.ANewcomerOutlastsAHoldersLastWrites` waits 28 s, not 20. | [K619](bugs/K619.md). It was granted 7 s after its wait had ended. It gave up 32 s after the call then, and does so now. |
 | The simulator fails a call that is 30 s late on slow disks. | Stricter: it excused any lateness there. |
 | In the expected failure of [R273](bugs/R273.md), the frozen host waits a minute, not 3 s. | With 3 s it now gives up and withdraws its claim, so the story passed. The bug remains for longer waits. |
+`test_even_for_a_user_whose_file_system_only_a_container_has` failed 8 times in 40. Of the four that were read, three read the log before its line was written, so it now waits for that. One named a process: by reading, another test's ring on a file of the same name, whose process had just ended. The daemon no longer counts that, and these tests' images have names of their own.

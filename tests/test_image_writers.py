@@ -272,20 +272,22 @@ def test_and_one_that_only_the_kernels_count_shows(cluster, hosts, pool, way):
 @needs_root
 def test_even_for_a_user_whose_file_system_only_a_container_has(cluster, hosts, pool, python):
     cluster.folder.chmod(0o755)
+    image = pool / cluster.folder.name
     holder = python(hosts[0], f"""
         import ctypes, subprocess
         assert ctypes.CDLL(None).unshare(0x20000) == 0  # CLONE_NEWNS
         subprocess.check_call(["sh", "-c", 'mount --make-rprivate / && mount -t tmpfs none "$0" && '
-                               'touch "$0/old"', sys.argv[1]])
+                               'touch "$1"', *sys.argv[1:]])
         os.setuid({ALICE})
-        lease = client.acquire(image=sys.argv[1] + "/old", wait=60)
+        lease = client.acquire(image=sys.argv[2], wait=60)
         print(); input()
         lease.release()
         print(); input()
-        """, pool)
+        """, pool, image)
     assert holder.stdout.readline()
-    start_hider(cluster, f"/proc/{holder.pid}/root{pool}/old", "queue")
+    start_hider(cluster, f"/proc/{holder.pid}/root{image}", "queue")
     ask(holder)
+    eventually(lambda: "keeps its image open" in hosts[0].log())
     assert "/proc does not show keeps its image open" in hosts[0].log()
 
 
@@ -301,8 +303,9 @@ def is_kept_with_no_count(host, image):
 
 @open_bug("S140: Linux does not show which descriptors a socket's queue has")
 def test_even_if_linux_shows_no_count(cluster, hosts, pool):
-    start_hider(cluster, pool / "old", "queue")
-    if not is_kept_with_no_count(hosts[0], pool / "old"):
+    (image := pool / cluster.folder.name).touch()
+    start_hider(cluster, image, "queue")
+    if not is_kept_with_no_count(hosts[0], image):
         raise TwoWriters
 
 
@@ -310,12 +313,12 @@ def test_even_if_linux_shows_no_count(cluster, hosts, pool):
 @pytest.mark.parametrize("is_the_image", [True, False])
 def test_a_loop_device_goes_by_its_files_inode_and_not_its_name(hosts, pool, is_the_image):
     """Its path leads nowhere, as if it were a container's, or a server's that is not cached."""
-    (image := pool / "old").write_bytes(bytes(4096))
+    (image := pool / pool.parent.name).write_bytes(bytes(4096))
     (pool / "other").mkdir()
     if is_the_image:
         os.link(image, behind := pool / "link")
     else:
-        (behind := pool / "other/old").write_bytes(bytes(4096))
+        (behind := pool / "other" / image.name).write_bytes(bytes(4096))
     with loop_on(behind):
         behind.unlink()
         assert is_kept_with_no_count(hosts[0], image) == is_the_image

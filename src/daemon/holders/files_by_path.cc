@@ -111,7 +111,10 @@ OpenImage seen_by(pid_t pid, const std::string& path) {
     return found(cached);
   return with_patience(root + path, [=] {
     Question question{root.c_str(), path.c_str()};
-    return run_by_deputy(look_up, &question) == 0 ? found(question) : named;
+    if (run_by_deputy(look_up, &question) == 0) return found(question);
+    // If the process has ended meanwhile, its file must not pass for another of that name.
+    std::error_code ended;
+    return std::filesystem::read_symlink(root, ended).empty() ? OpenImage() : named;
   });
 }
 
