@@ -731,7 +731,7 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 | Change | Why |
 | --- | --- |
 | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` is now the expected failure of [S161](bugs/S161.md), unchanged. | [Q1](bugs/Q1.md)'s fix. Two new stories demand the wait, and a grant within 39 s of the last break. |
-| Four stories of `OneArrayDown`, `BlindGrants.ComeAFenceTime…` and the last step of `MissingArrays.MakeNoHostBlindThatHasThreeOfFive` ask for a lease that is mapped to a working array. It was unmapped. Their times are the same. | [K123](bugs/K123.md)'s fix. The old request is the expected failure of [S160](bugs/S160.md), and a new story demands that it waits until the array is back. |
+| Four stories of `OneArrayDown`, `BlindGrants.ComeAFenceTime…` and the steps after the stall in `MissingArrays.MakeNoHostBlindThatHasThreeOfFive` ask for a lease that is mapped to a working array. It was unmapped. Their times are the same. | [K123](bugs/K123.md)'s fix. The old request is the expected failure of [S160](bugs/S160.md), and a new story demands that it waits until the array is back. |
 | Five mutations are deleted. | So are their defences. |
 
 `test_nor_is_its_daemon_replaced_by_such_a_one` now ends its tracer before it checks that the lease is still held: while BPF fails, a new holder is [refused](bugs/R140.md).
@@ -768,3 +768,19 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | The simulator fails a call that is 30 s late on slow disks. | Stricter: it excused any lateness there. |
 | In the expected failure of [R273](bugs/R273.md), the frozen host waits a minute, not 3 s. | With 3 s it now gives up and withdraws its claim, so the story passed. The bug remains for longer waits. |
 `test_even_for_a_user_whose_file_system_only_a_container_has` failed 8 times in 40. Of the four that were read, three read the log before its line was written, so it now waits for that. One named a process: by reading, another test's ring on a file of the same name, whose process had just ended. The daemon no longer counts that, and these tests' images have names of their own.
+
+## The price of T800, and the shipped wait to join
+
+| Change | Why |
+| --- | --- |
+| Stories that time a cold start allow the limit of 57 s where they allowed the fence time of 36 s, with the same slack: `BootingCrowd.WaitsOutOnlyOneFenceTime…` and `.JoinsAndTakesItsLeasesBack…`, `CutClaims.CostTheNextBoot…`, `FirstHosts.WaitOneFenceTime…`, `FullCluster.OpensNone…`, `HeadStarts.EndOnce…`, `Newcomer.SaysWhyItWaits…` and `Verdicts.ANewcomerNeitherShows…` | [T800](bugs/T800.md)'s fix |
+| So do the crossed faults' oracle. `PATIENCE_TO_JOIN` and the timeout of `tenure maintain` grow by 61 s, for disks of earlier releases. | The same |
+| Tests that set longer timers format with a limit that allows them. `test_maintained_sizes.py` changes to `fast`, not `patient`. | The same |
+| The stories and the test of a machine that remembers the timers now have one that does not. | That note is deleted. They are stricter. |
+| `TestCluster` and replays boot with the shipped wait, so the second host joins two renewals after the first. | K643 |
+| `MainJob.AHostCutOffFromTwoArrays…` has disks with WWIDs, and cuts just after a renewal. Its limit is the same. | It had cut its host at the join, and so missed [R920](bugs/R920.md), which failed it on one seed in twelve. It now has the worst phase. |
+| `QueueCosts.AWaiterSeldomReads…` first waits a minute, and has each host take a lease. Its limit is the same. | Hosts that join at different times have clocks over 20 ms apart, so its waiters stood in the other order. |
+| `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` allows the fence time, 18 s and two renewals, from the worst phase. It allowed 62 s. That is 56 s under the default timers, and **82 s** with renewals 10 s apart. | **Eased.** Its hosts used to renew in step. Out of step it takes 52 to 73 s, which is [R220](bugs/R220.md). |
+| `Starvation.OneHostCompares…` slows its disks 30 s later. Its limits are the same. | It counted the first sweep's writes too. |
+| The seeds repair a disk that a frozen maintenance has given an old header. | Hosts that wait longer to join more often meet that disk, and are then blind. |
+| The seeds' restores of several disks can be as brief as 1 ms, with a rival that starts then, and three in ten follow longer timers. Retiming seeds also lower the limit. | Stricter |

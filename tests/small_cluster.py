@@ -18,8 +18,9 @@ import pytest
 # With more threads, nbdkit 1.32 aborts when a client hangs up with requests in flight.
 NBDKIT = ["nbdkit", "--threads=1"]
 PATIENCE = 30
-# A host with no running peer waits a fence time, unless the disks have just been formatted.
-PATIENCE_TO_JOIN = PATIENCE + 40
+# A host with no running peer waits 59 s, or 99 s on an earlier release's disks, unless they have
+# just been formatted.
+PATIENCE_TO_JOIN = PATIENCE + 101
 # With no spare IDs, so that tests can tell where a sector lies.
 SIZE = ["--hosts", "4", "--ids", "6"]
 # Longer than a drain check, which is all that delays the release of a dead client's lease.
@@ -180,8 +181,10 @@ class Cluster:
         return blocks
 
     def tenure(self, *arguments, **options):
+        # A maintenance waits for the longest fence time: 97 s on an earlier release's disks.
+        timeout = 2 * PATIENCE + (61 if "maintain" in arguments[:1] else 0)
         return subprocess.run([self.bin_dir / "tenure", *arguments], capture_output=True, text=True,
-                              timeout=2 * PATIENCE, **options)
+                              timeout=timeout, **options)
 
     def format(self, *options, disks=None):
         done = self.tenure("format", *(disks or self.disks), *SIZE, *options)

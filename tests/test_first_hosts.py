@@ -1,10 +1,9 @@
-"""A host with no running peer waits a fence time, but for one that has the head start."""
+"""A host with no running peer waits out the limit, but for one that has the head start."""
 
 import re
 import signal
 
 from small_cluster import Host, eventually
-from test_status import stop
 
 
 def test_disks_that_go_back_to_their_format_give_no_second_holder(cluster):
@@ -27,31 +26,16 @@ def test_disks_that_go_back_to_their_format_give_no_second_holder(cluster):
         assert rival.tenure(question, "vm").returncode == 69
 
 
-def test_a_machine_remembers_longer_timers_that_the_disks_forget(cluster):
+def test_a_new_machine_outlasts_longer_timers_that_the_disks_forget(cluster):
     """T800."""
-    state = cluster.folder / "state"
-    state.mkdir()
-
-    def boot():
-        host = Host(cluster, "alpha")
-        host.start_daemon("--state-dir", state)
-        host.await_event("listening")
-        return host
-
-    def note():
-        return [file.read_bytes() for file in state.glob("*.pulse")]
-
-    cluster.format()
+    cluster.format("--timers-limit", "600")
     copies = [cluster.start_of(f"disk{number}") for number in range(3)]
-    last_boot = boot()
-    last_boot.await_event()
-    assert last_boot.tenure("timers", "set", "--ride-out", "600").returncode == 0
-    for _ in range(2):
-        eventually(lambda before=note(): note() != before)
-    stop([last_boot])
+    [holder] = cluster.join("holder")
+    assert holder.tenure("timers", "set", "--ride-out", "600").returncode == 0
+    holder.daemon.send_signal(signal.SIGSTOP)
     for number, copy in enumerate(copies):
         cluster.swap_disk(number, start=copy)
 
-    host = boot()
+    [host] = cluster.join("rival", until="listening")
     left = eventually(lambda: re.search(r"about (\d+) s are left", host.tenure("who", "vm").stderr))
     assert int(left[1]) > 500

@@ -29,5 +29,5 @@ def test_more_hosts_are_refused_if_they_would_fit_only_without_wills(cluster):
 
 def test_new_timers_keep_the_renewal_interval(cluster):
     cluster.format("--ride-out", "5", "--renew", "2", disks=cluster.disks[:1])
-    maintain(cluster, cluster.disks[0], "--timers", "patient")
+    maintain(cluster, cluster.disks[0], "--timers", "fast")
     assert header(cluster, cluster.disks[0])["renew"] == 2

@@ -54,7 +54,9 @@ def test_it_is_refused_while_a_host_runs(cluster, hosts):
     assert not newcomer.gets("vm")
 
 
-def test_a_host_waits_for_it_and_joins_with_the_new_settings(cluster, hosts):
+def test_a_host_waits_for_it_and_joins_with_the_new_settings(cluster):
+    cluster.format(*QUICK, "--timers-limit", "quick")
+    hosts = cluster.join("alpha", "beta")
     before = generation(hosts[0])
     leave(*hosts)
     run = start_maintenance(cluster, "--timers", "fast", "--hosts", "30")

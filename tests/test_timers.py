@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from small_cluster import PATIENCE, eventually
 
 
@@ -27,6 +28,45 @@ def test_timers_change_while_leases_are_held(cluster):
     eventually(lambda: fence_and_ride_out(gamma) == (74.5, 68.5))
     assert holder.poll() is None and not alpha.gets("vm")
     assert "cannot extend" not in beta.log()
+
+
+def fence_limit(host):
+    return host.status()["timers"]["fence_limit"]
+
+
+@pytest.mark.parametrize("options, limit", [
+    ([], 57), (["--timers", "quick"], 24), (["--renew", "1", "--fence", "12"], 12),
+    (["--timers-limit", "patient"], 97), (["--timers", "quick", "--timers-limit", "6.5"], 33.5)])
+def test_a_format_fixes_the_limit(cluster, options, limit):
+    cluster.format(*options)
+    [host] = cluster.join("alpha")
+    assert fence_limit(host) == limit
+    done = host.tenure("timers", "set", "--ride-out", "92")
+    assert done.returncode == 2 and f"limit is {limit} s" in done.stderr
+
+
+def test_bad_limits_are_refused_before_a_format(cluster):
+    for limit, why in [("fast", "shorter than the timers"), ("slow", "unknown timer profile"),
+                       ("1801", "half an hour"), ("9x", "seconds"), ("", "unknown timer profile")]:
+        done = cluster.tenure("format", *cluster.disks, "--timers-limit", limit)
+        assert done.returncode == 2 and why in done.stderr, (limit, done.stderr)
+    cluster.format()
+
+
+def test_the_limit_is_lowered_while_leases_are_held(cluster):
+    cluster.format("--timers-limit", "patient")
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = beta.hold("vm")
+
+    done = alpha.tenure("timers", "limit", "default")
+    assert done.returncode == 0, done.stderr
+    assert beta.tenure("restart").returncode == 0
+    eventually(lambda: fence_limit(alpha) == fence_limit(beta) == 57)
+    for words, why in [(["set", "patient"], "limit is 57 s"), (["limit", "fast"], "set` first"),
+                       (["limit", "patient"], "can only be lowered")]:
+        done = beta.tenure("timers", *words)
+        assert done.returncode == 2 and why in done.stderr, (words, done.stderr)
+    assert holder.poll() is None and not alpha.gets("vm")
 
 
 def test_renewals_every_ten_seconds_ride_out_as_much(cluster):

@@ -167,6 +167,7 @@ class AsyncClient {
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);
   Expected<> fence(std::string host, OnDone done);
   Expected<> set_timers(std::chrono::milliseconds ride_out, OnDone done);
+  Expected<> limit_timers(std::chrono::milliseconds ride_out, OnDone done);
 
  private:
   friend class SharedConnection;

@@ -132,6 +132,8 @@ class Client {
   // Has every host ride out that long without a majority of the disks. It returns once each live
   // host does, or names those that do not.
   Expected<> set_timers(std::chrono::milliseconds ride_out);
+  // Rules out, for good, timers that ride out longer. That shortens the wait after a power loss.
+  Expected<> limit_timers(std::chrono::milliseconds ride_out);
 
  private:
   friend class SharedConnection;

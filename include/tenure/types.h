@@ -199,6 +199,8 @@ struct Status {
     double drain_s = 0;
     double ride_out_s = 0;         // The longest loss of most disks that does not reset this host.
     double wanted_ride_out_s = 0;  // What the operator asked for, or 0 with a fixed fence time.
+    // The longest that a fence time can ever be, and the wait after a power loss. 0 if unknown.
+    double fence_limit_s = 0;
   };
 
   std::string host_name;

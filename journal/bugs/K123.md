@@ -16,8 +16,6 @@ Since [K17](K17.md), grants do not wait for an array that is down for every host
 ## Fix
 
 The shortcut is deleted: a blind host drains every image disk of a lease, whether or not the array is down for everyone.
-A host that fully trusts three of five disks no longer goes blind for a fourth, which that shortcut had made harmless.
-
 Release 0.4.1 had kept it for unmapped leases, unless a dead host's last pulse said that it had needed that array. That missed a holder which joined, or lost its third path, within the lost writes. The disks then read as after a plain restart beside a dead array.
 
 ## Cost

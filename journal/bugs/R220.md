@@ -9,7 +9,7 @@
 ## How it showed
 
 In 40 sweeps of the quick stories on other seeds, 15 failed with no breach of safety. `OneSlowDisk.LeavesAFailoverWithinItsPromise` fails on 5 of 38 other seeds, with failovers of up to 39.2 s where 39 are promised.
-`LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` has missed its limit on other draws too, and so has the story of [R955](R955.md).
+`LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` has missed its limit on other draws too, and so has the story of [R955](R955.md). With renewals 10 s apart, and hosts that did not join at one instant, it takes 52 to 73 s where 62 s were allowed.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `LongerTimers.AreAwaitedThoughAPeerThatHasNotHeardOfThemVotes` in `tools/sim/stories/longer_timers_test.cc`
+- **Test:** `LongerTimers.AreAwaitedThoughAPeerStartedSooner` in `tools/sim/stories/longer_timers_test.cc`
 - **Found by:** a tester of the fix of [T800](T800.md), who wrote none of the code
 
 ## How it showed
@@ -16,7 +16,7 @@ A peer that votes ended any probation, and excused the drain checks that follow 
 
 ## Fix
 
-A host whose disks lacked the timers that it had noted takes no peer's word, until it has waited and drained by itself. `model/recalled_span.pml` has the rule for the wait.
+A host whose disks lacked the timers that it had noted takes no peer's word, until it has waited and drained by itself. [T800](T800.md)'s limit has since replaced that: every such peer waits long enough.
 At first it only waited by itself, and the story showed it taking an ID with no drain check.
 
 The new machine can still take the lease itself. That is T800.

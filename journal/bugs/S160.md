@@ -20,6 +20,8 @@ B may have lost the claim of a holder that has died with a write queued at A. An
 
 None while A and B are still a majority: K123's story reads the same. It would end once a dead array could be voted out, so that every claim is on both of the others.
 
+With five disks, a host that fully trusts three could stay sighted by leaving a fourth unverified. That was tried. A restored disk then never showed as `ok` while another was down, which breaks promise A3.
+
 ## Cost
 
 None.

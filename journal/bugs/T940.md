@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc`
+- **Test:** `LongerTimers.AreAwaitedByAMaintenanceIfTheyWereSetWhileHostsRan`, `LongerTimers.AreAwaitedByAMaintenanceIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc`
 - **Found by:** a tester of the fix of [T800](T800.md), who wrote none of the code
 
 ## How it showed

@@ -99,34 +99,57 @@ void add_disk(CLI::App& app, Invocation& invocation) {
   add_gone(disk, invocation);
 }
 
-void add_set_timers(CLI::App& timers, Invocation& invocation) {
-  CLI::App& command =
-      *timers.add_subcommand("set", "Change every host's timers, with guests running");
+// Adds a profile or --ride-out to the command, and runs `chore` with the outage that they name.
+void with_outage(CLI::App& command, Invocation& invocation,
+                 Expected<std::string> (*chore)(Client&, std::chrono::milliseconds)) {
   const auto profile = std::make_shared<std::string>();
   const auto ride_out = std::make_shared<std::optional<std::string>>();
   auto* named = command.add_option("PROFILE", *profile, "default, fast, patient or quick");
   command.add_option("--ride-out", *ride_out, kRideOutHelp)
       ->option_text("SECONDS")
       ->excludes(named);
-  command.footer(
-      "It returns once every live host has adopted them. Longer timers need every disk.\n"
-      "Under quick, every host is reset if two arrays pause together for about 2 s.\n\n"
-      "Example:\n  tenure timers set patient\n\n"
-      "Exit status: 0 done, 2 bad timers or not permitted, 69 a disk is missing or some hosts\n"
-      "have not adopted them, 75 another command has set other timers.");
   with_chore(command, invocation, [=](const std::string& socket) -> Expected<std::string> {
     const Result<Timers> chosen = *ride_out
                                       ? Timers::riding_out(parse_seconds("--ride-out", **ride_out))
                                       : Timers::profile(*profile);
     if (!chosen) return tl::unexpected(Error{ErrorCode::kRefused, chosen.error()});
     const auto outage = std::chrono::ceil<std::chrono::milliseconds>(chosen->ride_out());
-    return Client::connect(socket)
-        .and_then([&](Client&& client) { return client.set_timers(outage); })
-        .map([&] {
-          return fmt::format(
-              "Every live host has adopted timers that ride out {} s.{}", to_seconds(outage),
-              outage < 2s ? " All are reset if two arrays pause together for about 2 s." : "");
-        });
+    return Client::connect(socket).and_then([&](Client&& client) { return chore(client, outage); });
+  });
+}
+
+void add_set_timers(CLI::App& timers, Invocation& invocation) {
+  CLI::App& command =
+      *timers.add_subcommand("set", "Change every host's timers, with guests running");
+  command.footer(
+      "It returns once every live host has adopted them. Longer timers need every disk, and must\n"
+      "be within the cluster's limit.\n"
+      "Under quick, every host is reset if two arrays pause together for about 2 s.\n\n"
+      "Example:\n  tenure timers set patient\n\n"
+      "Exit status: 0 done, 2 bad timers or not permitted, 69 a disk is missing or some hosts\n"
+      "have not adopted them, 75 another command has set other timers.");
+  with_outage(command, invocation, [](Client& client, std::chrono::milliseconds outage) {
+    return client.set_timers(outage).map([&] {
+      return fmt::format(
+          "Every live host has adopted timers that ride out {} s.{}", to_seconds(outage),
+          outage < 2s ? " All are reset if two arrays pause together for about 2 s." : "");
+    });
+  });
+}
+
+void add_limit_timers(CLI::App& timers, Invocation& invocation) {
+  CLI::App& command = *timers.add_subcommand(
+      "limit", "Rule out longer timers for good, to shorten the wait after a power loss");
+  command.footer(
+      "It cannot be undone. It needs every disk, and keeps release 0.4.1 from joining.\n\n"
+      "Example:\n  tenure timers limit default\n\n"
+      "Exit status: 0 done, 2 a bad limit, a host of 0.4.1 or not permitted, 69 a disk is missing\n"
+      "or some hosts have not adopted it.");
+  with_outage(command, invocation, [](Client& client, std::chrono::milliseconds outage) {
+    return client.limit_timers(outage).map([&] {
+      return fmt::format("The cluster is now limited to what timers that ride out {} s can need.",
+                         to_seconds(outage));
+    });
   });
 }
 
@@ -134,6 +157,7 @@ void add_timers(CLI::App& app, Invocation& invocation) {
   CLI::App& timers = *app.add_subcommand("timers", "Look after the cluster's timers");
   timers.require_subcommand(1);
   add_set_timers(timers, invocation);
+  add_limit_timers(timers, invocation);
 }
 
 // The last host to have had that name, or else that ID, unless a live one has it.

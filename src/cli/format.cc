@@ -19,6 +19,7 @@ struct Arguments {
   std::vector<std::string> disks;
   HostId hosts = 100;
   TimerOptions timers;
+  std::optional<std::string> timers_limit;
   std::optional<uint32_t> queue_bound;
   std::optional<uint32_t> will_sectors;
   HostId ids = kMaxHostIds;
@@ -52,12 +53,28 @@ void warn_of_missing_wwids(const std::vector<Disk*>& disks) {
   say(fmt::format("disk {} ({}) {}", nameless - disks.begin(), (*nameless)->address(), kHasNoWwid));
 }
 
+// `asked` is a profile, or the seconds to ride out.
+Result<Duration> fence_limit(const Timers& timers, const std::optional<std::string>& asked) {
+  if (!asked) return timers.longest_fence();
+  const Result<Duration> outage =
+      asked->find_first_of("0123456789") == 0
+          ? parse_seconds("--timers-limit", *asked)
+          : Timers::profile(*asked).map([](const Timers& named) { return named.ride_out(); });
+  const Result<Duration> limit =
+      outage.and_then([&](Duration longest) { return timers.longest_fence_for(longest); });
+  if (limit && *limit < timers.longest_fence())
+    return failure("--timers-limit is shorter than the timers");
+  return limit;
+}
+
 int format(const Arguments& arguments) {
   const Result<Timers> timers = arguments.timers.timers().and_then([&](Timers chosen) {
     chosen.drain = arguments.timers.drain().value_or(chosen.drain);
     return chosen.check().map([&] { return chosen; });
   });
   if (!timers) return report({ErrorCode::kRefused, timers.error()});
+  const Result<Duration> limit = fence_limit(*timers, arguments.timers_limit);
+  if (!limit) return report({ErrorCode::kRefused, limit.error()});
   FormatOptions options{.timers = *timers,
                         .hosts = arguments.hosts,
                         .floor = arguments.floor,
@@ -66,6 +83,7 @@ int format(const Arguments& arguments) {
                         .ids = arguments.ids,
                         .grouping = arguments.grouping,
                         .sector_bytes = arguments.sector_bytes,
+                        .fence_limit = *limit,
                         .give_head_start = give_head_start};
   if (arguments.size_only && arguments.disks.empty())
     return print_size(options, arguments.sector_bytes);
@@ -95,10 +113,12 @@ int format(const Arguments& arguments) {
           ? fmt::format("\nThe cluster can grow to {} hosts while it runs.", most_hosts)
           : "";
   return conclude(fmt::format(
-      "Formatted for {} hosts: renewals every {} s, fence time {} s.\nA host may have {} requests "
+      "Formatted for {} hosts: renewals every {} s, fence time {} s.\nNo fence time can ever be "
+      "over {} s, "
+      "and hosts wait that long after a power loss.\nA host may have {} requests "
       "in flight to one array.{}{}",
-      options.hosts, to_seconds(timers->renew), to_seconds(timers->fence), options.queue_bound,
-      describe_wills(layout), room));
+      options.hosts, to_seconds(timers->renew), to_seconds(timers->fence),
+      to_seconds(in_tenths(*limit)), options.queue_bound, describe_wills(layout), room));
 }
 
 // It lets a test of a few hosts use the cache: see docs/dev/testing.md.
@@ -124,6 +144,10 @@ void add_format(CLI::App& app, Invocation& invocation) {
   add_hosts_option(command, arguments->hosts, fmt::format("N={}", arguments->hosts));
   add_ids_option(command, arguments->ids);
   arguments->timers.add_to(command);
+  command
+      .add_option("--timers-limit", arguments->timers_limit,
+                  "The longest timers that may ever be set, if longer than these")
+      ->option_text("PROFILE|SECONDS");
   add_queue_option(command, arguments->queue_bound, " (default: as many as this host)");
   add_will_option(command, arguments->will_sectors);
   command.add_option("--sector-size", arguments->sector_bytes, "The largest that any host sees")

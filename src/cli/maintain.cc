@@ -111,7 +111,6 @@ int maintain_disks(const Arguments& arguments) {
   const SeenClusters seen(arguments.state_dir.value_or(kPackagedStateDir));
   options.newest_seen = std::bind_front(&SeenClusters::newest, seen);
   options.last_renewal = std::bind_front(&SeenClusters::last_renewal, seen);
-  options.last_setting = std::bind_front(&SeenClusters::last_setting, seen);
   for (const size_t disk : arguments.without) {
     if (disk >= listed) {
       return report(

@@ -184,9 +184,16 @@ Expected<> AsyncClient::fence(std::string host, OnDone done) {
   return impl_->call(wire::Fence{0, std::move(host)}, std::move(done));
 }
 
+static uint32_t on_the_wire(std::chrono::milliseconds time) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(time.count(), 0, UINT32_MAX));
+}
+
 Expected<> AsyncClient::set_timers(std::chrono::milliseconds ride_out, OnDone done) {
-  const auto count = static_cast<uint32_t>(std::clamp<int64_t>(ride_out.count(), 0, UINT32_MAX));
-  return impl_->call(wire::SetTimers{0, count}, std::move(done));
+  return impl_->call(wire::SetTimers{0, on_the_wire(ride_out)}, std::move(done));
+}
+
+Expected<> AsyncClient::limit_timers(std::chrono::milliseconds ride_out, OnDone done) {
+  return impl_->call(wire::LimitTimers{0, on_the_wire(ride_out)}, std::move(done));
 }
 
 Expected<> AsyncClient::declare_disk_gone(uint32_t disk, OnDone done) {

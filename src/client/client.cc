@@ -124,6 +124,13 @@ Expected<> Client::fence(const std::string& host) {
   });
 }
 
+Expected<> Client::limit_timers(std::chrono::milliseconds ride_out) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->limit_timers(ride_out, done); },
+                            kWaitForever);
+  });
+}
+
 Expected<> Client::set_timers(std::chrono::milliseconds ride_out) {
   return connection_->use(nullptr, [&](Turn& turn) {
     return turn.await<void>([&](auto done) { return turn->set_timers(ride_out, done); },

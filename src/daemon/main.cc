@@ -211,8 +211,6 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
     };
     node.last_renewal =
         std::bind_front(&SeenClusters::last_renewal, SeenClusters(*options.state_dir));
-    node.last_setting =
-        std::bind_front(&SeenClusters::last_setting, SeenClusters(*options.state_dir));
   }
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());

@@ -32,11 +32,10 @@ class PulseNoter {
     for (; !clocks_.empty() && clocks_.front().first < *vitals.renewed; clocks_.pop_front())
       reached = clocks_.front().second;
     if (reached == 0) return rest();
-    const TimerSetting setting = vitals.setting;
     threads_.run(IoThreads::Turn::kFirst, [=, this, files = files_, cluster = *vitals.cluster] {
       // A daemon that has taken over has had no join at which to do so.
       std::ignore = files.remember(cluster);
-      files.note_renewal(cluster, reached, setting);
+      files.note_renewal(cluster, reached);
       return [this] { rest(); };
     });
   }

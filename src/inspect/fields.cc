@@ -23,7 +23,7 @@ Json header(SectorView sector, SectorNo address) {
   const auto [kind, cluster, place, copy, state, keeper, wwid, seal, guests_as_of, kept_ids] =
       decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
-               queue_bound, level] = cluster;
+               queue_bound, level, stated_limit] = cluster;
   return {{"origin", cluster_name(origin)},
           {"revision", revision},
           {"state", name_of(state)},
@@ -32,6 +32,7 @@ Json header(SectorView sector, SectorNo address) {
           {"renew", to_seconds(timers.renew)},
           {"expiry", to_seconds(timers.expiry)},
           {"fence", to_seconds(timers.fence)},
+          {"fence_limit", to_seconds(cluster.fence_limit())},
           {"by_intent", timers.by_intent},
           {"drain", to_seconds(timers.drain)},
           {"watchdog_most", timers.watchdog_most.count()},
@@ -68,9 +69,17 @@ Json setting(const TimerSetting& setting) {
           {"allowed", to_seconds(allowed)}};
 }
 
+Json lowered(LoweredLimit limit) {
+  const auto seconds = [](Tenths time) {
+    return time == Tenths::max() ? Json() : Json(to_seconds(time));
+  };
+  if (limit == LoweredLimit()) return nullptr;
+  return {{"allowed", seconds(limit.allowed)}, {"awaited", seconds(limit.awaited)}};
+}
+
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, spare, pioneer, luns, timers, order, auditor] = marks;
+               checker, limit, spare, pioneer, luns, timers, order, auditor] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -88,6 +97,7 @@ Json marks(const Marks& marks) {
           {"takeover_until", takeover_until},
           {"summons", summons},
           {"timers", setting(timers)},
+          {"lowered_limit", lowered(limit)},
           {"ordered_to_reset", order.id},
           {"order_lapses", order.lapses},
           {"skipped", skipped},
@@ -139,7 +149,7 @@ Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_served, has_settled,
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
-               votes, owes_drains, open_ids, release, leases, slow, image_names] = pulse;
+               votes, owes_drains, open_ids, release, leases, slow, image_names, limit] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -178,6 +188,7 @@ Json pulse(const Pulse& pulse) {
           {"hosts_seen", sees.rests.size() - std::ranges::count(sees.rests, 0)},
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
+          {"lowered_limit", lowered(limit)},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},
           {"skips", places_in(skips)},

@@ -195,6 +195,8 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
     found.timers = group->marks().setting.applied_to(group->cluster.timers);
     found.ride_out = found.timers->ride_out();
     if (found.timers->by_intent) found.wanted_ride_out = found.ride_out;
+    found.fence_limit =
+        std::min<Duration>(group->cluster.fence_limit(), group->marks().limit.awaited);
     found.host_ids = group->cluster.layout.open_ids();
   }
   Status status = to_client(std::move(found));

@@ -225,6 +225,7 @@ struct ClusterStatus {
   std::optional<Timers> timers;
   Duration ride_out{};         // What this host rides out with those,
   Duration wanted_ride_out{};  // and what the operator asked for, or 0.
+  Duration fence_limit{};
   HostId host_ids = 0;
   size_t own_entries = 0;  // How much of its room for leases this host is using.
   std::vector<DiskStatus> disks;

@@ -97,7 +97,6 @@ class Node::Impl {
     Vitals vitals{.verdicts = roster_ ? roster_->verdicts() : 0};
     if (disks_.identified()) vitals.cluster = disks_.cluster();
     vitals.timers = own_timers();
-    vitals.setting = disks_.setting();
     for (size_t place = 0; place < disks_.size(); ++place) {
       vitals.disks.push_back({disk_status(place), disks_[place].delay(),
                               !disks_[place].has_stray_writes(), disks_[place].traffic(),
@@ -147,6 +146,10 @@ class Node::Impl {
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
     const auto set = [=, this] { return retimer_->set(ride_out, chronicle_); };
     errands_.spawn(as_a_member(set, std::move(wanted), std::move(done)));
+  }
+  void limit_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
+    const auto lower = [=, this] { return retimer_->lower_limit(ride_out, chronicle_); };
+    errands_.spawn(as_a_member(lower, std::move(wanted), std::move(done)));
   }
   void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done) {
     const auto order = [this, host = std::move(host)] {
@@ -241,7 +244,6 @@ class Node::Impl {
       co_return known;
     if (auto within = check_queue_bound(disks_); !within) co_return within;
     if (auto alike = co_await check_no_older_host_runs(disks_); !alike) co_return alike;
-    disks_.recall(config_.last_setting(disks_.cluster()));
     // With one disk, every host must check in before an ID is claimed.
     disks_.put_off_audit(disks_.layout().has_cache() && disks_.size() > 1);
     make_parts();
@@ -411,6 +413,7 @@ class Node::Impl {
     if (disks_.identified()) status.timers = own_timers();
     status.ride_out =
         own_timers().ride_out(member_ ? member_->span_choice().equipment() : Equipment());
+    status.fence_limit = disks_.awaited_limit();
     if (disks_.timers().by_intent) status.wanted_ride_out = disks_.timers().ride_out();
     status.host_ids = disks_.layout().open_ids();
     for (size_t place = 0; place < disks_.size(); ++place)
@@ -697,6 +700,10 @@ void Node::agree_on_names(NameSet names, Duration wait,
 void Node::set_cordon(std::string host, bool cordoned, Wanted wanted,
                       std::function<void(Chore<>)> done) {
   impl_->set_cordon(std::move(host), cordoned, std::move(wanted), std::move(done));
+}
+
+void Node::limit_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {
+  impl_->limit_timers(ride_out, std::move(wanted), std::move(done));
 }
 
 void Node::set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done) {

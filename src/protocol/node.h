@@ -36,7 +36,6 @@ struct NodeConfig {
   // These three may block, and are asked only before the watchdog is armed.
   ClusterMemory newest_seen = std::identity();
   LastRenewal last_renewal = never_renewed;
-  LastSetting last_setting = [](const Cluster&) { return TimerSetting(); };
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.
@@ -176,6 +175,8 @@ class Node {
   // Has every host ride that out. It succeeds once each live one does. Once posted, the change goes
   // on, even if it is no longer wanted.
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);
+  // Rules out, for good, timers that ride out longer. That shortens the wait after a power loss.
+  void limit_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);
   // Orders the host with that name or ID to reset itself. It succeeds at that host's verdict.
   void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done);
 

@@ -15,6 +15,8 @@ constexpr Duration kShortestCut = 5s;
 constexpr Duration kMostForEquipment = 21s;
 // Enough for a chip that counts a least timeout of 3 s twice.
 constexpr Duration kFenceForAnyChip = 24s;
+// That chip, on a transport that takes all the rest.
+constexpr Equipment kWorstEquipment{7500ms, kMostForEquipment};
 // A chip is allowed to run 1% slow. The feeder's last feed has a quarter of a second to spare.
 constexpr Duration kChipsError = 100ms;
 
@@ -82,6 +84,17 @@ Span Timers::span_for(Equipment equipment) const {
 Span Timers::claim_span() const {
   if (!by_intent || fence >= kFenceForAnyChip) return span();
   return {expiry_for(kFenceForAnyChip, watchdog_least), kFenceForAnyChip};
+}
+
+Duration Timers::longest_fence() const {
+  return std::max(span_for(kWorstEquipment).fence + rationed_pause(), claim_span().fence);
+}
+
+Result<Duration> Timers::longest_fence_for(Duration outage) const {
+  return riding_out(outage, renew).map([this](Timers changed) {
+    changed.drain = drain;
+    return changed.longest_fence();
+  });
 }
 
 Duration Timers::ride_out(Equipment equipment) const {

@@ -71,6 +71,13 @@ struct Timers {
   Span span_for(Equipment equipment) const;
   // A host's span from when it arms its watchdog, which is before it knows its equipment.
   Span claim_span() const;
+  // The most that a host can need under these, whatever its equipment: see Cluster::fence_limit.
+  Duration longest_fence() const;
+  // The same, if these were changed to ride that out.
+  Result<Duration> longest_fence_for(Duration outage) const;
+  // Between a host's pulses, once write errors have cost it slots of its ring: see Pulses.
+  static constexpr int kRationedPauses = 3;
+  Duration rationed_pause() const { return drain > kDrain ? ride_out() / kRationedPauses : 0s; }
   // The longest loss of a majority of the disks that does not reset such a host.
   Duration ride_out(Equipment equipment = {}) const;
 

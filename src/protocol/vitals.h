@@ -42,7 +42,6 @@ struct Vitals {
 
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.
   Timers timers{};                 // With that. They have this host's own span.
-  TimerSetting setting;
   std::vector<Disk> disks;
   // The date of the last renewal that a majority acknowledged. Unset until the host has joined.
   std::optional<Time> renewed;

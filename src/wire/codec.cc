@@ -38,7 +38,8 @@ auto fields(OneOf<Status::Lease> auto& v) {
                   v.last_holder, v.undrained, v.image_disks, v.image, v.guest);
 }
 auto fields(OneOf<Status::Timing> auto& v) {
-  return std::tie(v.renew_s, v.expiry_s, v.fence_s, v.drain_s, v.ride_out_s, v.wanted_ride_out_s);
+  return std::tie(v.renew_s, v.expiry_s, v.fence_s, v.drain_s, v.ride_out_s, v.wanted_ride_out_s,
+                  v.fence_limit_s);
 }
 auto fields(OneOf<Status> auto& v) {
   return std::tie(v.host_name, v.state, v.host_id, v.host_ids, v.timers, v.disks, v.hosts, v.leases,
@@ -86,7 +87,7 @@ auto fields(OneOf<EventBatch> auto& v) {
 auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
-auto fields(OneOf<SetTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
+auto fields(OneOf<SetTimers, LimitTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }
@@ -165,7 +166,7 @@ constexpr size_t kOptionalFields<Status::Disk> = 1;
 template <>
 constexpr size_t kOptionalFields<Status::Host> = 8;
 template <>
-constexpr size_t kOptionalFields<Status::Timing> = 2;
+constexpr size_t kOptionalFields<Status::Timing> = 3;
 template <>
 constexpr size_t kOptionalFields<Status::Lease> = 7;
 template <>

@@ -162,6 +162,10 @@ struct SetTimers {
   Id id = 0;
   uint32_t ride_out_ms = 0;
 };
+struct LimitTimers {
+  Id id = 0;
+  uint32_t ride_out_ms = 0;
+};
 struct DeclareDiskGone {
   Id id = 0;
   uint32_t disk = 0;
@@ -323,7 +327,7 @@ struct Goodbye {
 using Request =
     std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon,
                  Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush, DeclareDiskGone,
-                 Cordon, AboutLost, SetTimers, Fence, AskEvents, RecordRescue>;
+                 Cordon, AboutLost, SetTimers, Fence, AskEvents, RecordRescue, LimitTimers>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply, LostReply, EventBatch>;
 

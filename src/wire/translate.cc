@@ -162,9 +162,10 @@ Status::Lease to_client(LeaseStatus lease) {
 Status to_client(ClusterStatus cluster) {
   Status status{.host_id = cluster.own_id, .host_ids = cluster.host_ids};
   if (const auto& timers = cluster.timers) {
-    status.timers = {to_seconds(timers->renew),    to_seconds(timers->expiry),
-                     to_seconds(timers->fence),    to_seconds(timers->drain),
-                     to_seconds(cluster.ride_out), to_seconds(cluster.wanted_ride_out)};
+    status.timers = {to_seconds(timers->renew),      to_seconds(timers->expiry),
+                     to_seconds(timers->fence),      to_seconds(timers->drain),
+                     to_seconds(cluster.ride_out),   to_seconds(cluster.wanted_ride_out),
+                     to_seconds(cluster.fence_limit)};
   }
   for (DiskStatus& disk : cluster.disks) {
     status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});

@@ -9,8 +9,8 @@ from pathlib import Path
 INF = float("inf")
 GOOD = 100000  # A length that means for good.
 # Renew, fence, and what is ridden out: a stall or cut, a crash of disks, a hang, a dead daemon.
-TIMERS = {"default": dict(R=1, F=36, cut=30, crash=28, hang=10, daemon=30),
-          "fast": dict(R=1, F=22, cut=15, crash=14, hang=6, daemon=15)}
+TIMERS = {"default": dict(R=1, F=36, limit=57, cut=30, crash=28, hang=10, daemon=30),
+          "fast": dict(R=1, F=22, limit=43, cut=15, crash=14, hang=6, daemon=15)}
 
 
 def image_disk(lease, disks):

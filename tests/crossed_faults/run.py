@@ -145,7 +145,8 @@ class Run:
         have drained for them. It then grants no lease that names the disk."""
         return any(
             s["host"] == host and s["t"] < before and self.starts_among_the_dead(s["t"])
-            and o[0] == disk and host in o[1] and o[2] < s["t"] + self.F + 2.5 and o[3] == INF
+            and o[0] == disk and host in o[1] and o[3] == INF
+            and o[2] < s["t"] + self.T["limit"] + 2.5
             for s in self.records["started"]
             for o in self.outages
         )
@@ -205,7 +206,7 @@ class Run:
         times += [t + F + 2 + step + F * (not whole) for _, t in self.losses if t < before]
         # No peer can end such a host's probation.
         times += [
-            s["t"] + F + 2 + step
+            s["t"] + self.T["limit"] + 2 + step
             for s in self.records["started"]
             if s["host"] == host and s["t"] < before and self.starts_among_the_dead(s["t"])
         ]

@@ -99,8 +99,7 @@ class Replayer {
       return world_.members().size() == hosts.size() && std::ranges::all_of(hosts, votes);
     };
     const Duration limit = 20 * cluster.timers.fence;
-    if (world_.with_no_wait_to_join([&] { return world_.run_until(all_joined, limit, 100ms); }))
-      return {};
+    if (world_.run_until(all_joined, limit, 100ms)) return {};
     if (world_.halted()) return failure("before time 0, {}", context().failures.front());
     return failure("only {} of {} hosts joined in {} s", world_.members().size(), hosts.size(),
                    to_seconds(limit));

@@ -31,7 +31,7 @@ struct OwnsWorld {
 class TestCluster : public OwnsWorld, public Story {
  public:
   explicit TestCluster(Setup setup = {}) : OwnsWorld{World(with_environment(setup))}, Story(world) {
-    EXPECT_TRUE(world.with_no_wait_to_join([this] { return start_all(); }));
+    EXPECT_TRUE(start_all());
     if (is_given_a_cache(setup)) await_the_cache();
   }
   ~TestCluster() { EXPECT_THAT(failures(), testing::IsEmpty()); }

@@ -133,13 +133,15 @@ Json status_as_json(const Status& status, const Health& health) {
             {"host_ids", status.host_ids},
             {"timers", nullptr}};
   if (const auto& timers = status.timers) {
-    json["timers"] = {{"renew", timers->renew_s},
-                      {"expiry", timers->expiry_s},
-                      {"fence", timers->fence_s},
-                      {"drain", timers->drain_s},
-                      {"rides_out", timers->ride_out_s},
-                      {"should_ride_out",
-                       timers->wanted_ride_out_s > 0 ? Json(timers->wanted_ride_out_s) : Json()}};
+    json["timers"] = {
+        {"renew", timers->renew_s},
+        {"expiry", timers->expiry_s},
+        {"fence", timers->fence_s},
+        {"drain", timers->drain_s},
+        {"rides_out", timers->ride_out_s},
+        {"should_ride_out",
+         timers->wanted_ride_out_s > 0 ? Json(timers->wanted_ride_out_s) : Json()},
+        {"fence_limit", timers->fence_limit_s > 0 ? Json(timers->fence_limit_s) : Json()}};
   }
   json["disks"] = each(status.disks, disk_as_json);
   json["hosts"] = each(status.hosts, [&](const auto& host) { return host_as_json(status, host); });

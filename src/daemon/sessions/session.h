@@ -147,6 +147,7 @@ class Session {
   void handle(wire::Leave& request);
   void handle(wire::Fence& request);
   void handle(wire::SetTimers& request);
+  void handle(wire::LimitTimers& request);
   void handle(wire::RepairDisk& request);
   void handle(wire::Cordon& request);
   void handle(wire::AskEvents& request);

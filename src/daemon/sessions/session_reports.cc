@@ -127,6 +127,11 @@ void Session::handle(wire::Fence& request) {
   run_errand(request.id, errand(&Node::fence, request.host));
 }
 
+void Session::handle(wire::LimitTimers& request) {
+  const std::chrono::milliseconds ride_out(request.ride_out_ms);
+  run_errand(request.id, errand(&Node::limit_timers, ride_out));
+}
+
 void Session::handle(wire::SetTimers& request) {
   run_errand(request.id, errand(&Node::set_timers, std::chrono::milliseconds(request.ride_out_ms)));
 }

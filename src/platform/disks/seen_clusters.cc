@@ -41,30 +41,19 @@ Result<> SeenClusters::remember(const Cluster& seen) const {
   return failure("cannot write {}: {}", path.string(), std::strerror(errno));
 }
 
-SeenClusters::Note SeenClusters::last_note(const Cluster& cluster) const {
+Generation SeenClusters::last_renewal(const Cluster& cluster) const {
   const FileDescriptor file(open((file_of(cluster) += ".pulse").c_str(), O_RDONLY | O_CLOEXEC));
   Bytes bytes(kSectorBytes);
   const SectorView sector = sector_at(bytes, 0);
   if (!file || read(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
       !is_intact(sector, cluster.origin, 0))
-    return {};
-  FieldReader fields(sector);
-  return {fields.get<Generation>(), fields.get<ClusterId>(), decode_setting(fields)};
+    return 0;
+  return FieldReader(sector).get<Generation>();
 }
 
-Generation SeenClusters::last_renewal(const Cluster& cluster) const {
-  return last_note(cluster).reached;
-}
-
-TimerSetting SeenClusters::last_setting(const Cluster& cluster) const {
-  const Note note = last_note(cluster);
-  return note.revision == cluster.id ? note.setting : TimerSetting();
-}
-
-void SeenClusters::note_renewal(const Cluster& cluster, Generation reached,
-                                const TimerSetting& setting) const {
+void SeenClusters::note_renewal(const Cluster& cluster, Generation reached) const {
   ExtentBuilder out(cluster.origin, 0);
-  encode_setting(setting, out.begin_sector().put(reached).put(cluster.id));
+  out.begin_sector().put(reached);
   const Buffer sector = out.finish().data;
   const FileDescriptor file(
       open((file_of(cluster) += ".pulse").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));

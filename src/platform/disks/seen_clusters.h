@@ -18,18 +18,10 @@ class SeenClusters {
   Result<> remember(const Cluster& seen) const;
 
   Generation last_renewal(const Cluster& cluster) const;
-  TimerSetting last_setting(const Cluster& cluster) const;
   // It is not synced, and a failure is ignored: an older one is true too.
-  void note_renewal(const Cluster& cluster, Generation reached, const TimerSetting& setting) const;
+  void note_renewal(const Cluster& cluster, Generation reached) const;
 
  private:
-  struct Note {
-    Generation reached = 0;
-    ClusterId revision = 0;
-    TimerSetting setting;
-  };
-
-  Note last_note(const Cluster& cluster) const;
   std::filesystem::path file_of(const Cluster& cluster) const;
   Cluster recall(const Cluster& cluster) const;
 

@@ -168,14 +168,16 @@ Task<Result<>> format_disks(Scheduler& scheduler, std::vector<Disk*> disks, Form
   if (!result) co_return result;
   const ClusterId id = scheduler.random();
   const WallTime now = plausible(scheduler.wall_time());
-  Cluster cluster{.id = id,
-                  .disks = static_cast<uint8_t>(disks.size()),
-                  .timers = options.timers,
-                  .origin = id,
-                  .floor = std::max(options.floor, first_floor(now)),
-                  .dated = now,
-                  .allows_no_wwid = options.allows_no_wwid,
-                  .queue_bound = options.queue_bound};
+  Cluster cluster{
+      .id = id,
+      .disks = static_cast<uint8_t>(disks.size()),
+      .timers = options.timers,
+      .origin = id,
+      .floor = std::max(options.floor, first_floor(now)),
+      .dated = now,
+      .allows_no_wwid = options.allows_no_wwid,
+      .queue_bound = options.queue_bound,
+      .stated_limit = in_tenths(std::max(options.fence_limit, options.timers.longest_fence()))};
   std::vector<RawDisk> targets;
   for (Disk* disk : disks) {
     result = co_await check_blank(targets.emplace_back(scheduler, *disk, targets.size()), options);

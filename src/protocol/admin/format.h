@@ -22,6 +22,7 @@ struct FormatOptions {
   HostId ids = 0;  // The most in all, as far as they fit. Spare ones lie behind gates.
   Grouping grouping;
   size_t sector_bytes = kSectorBytes;  // The least, with which the disks were opened.
+  Duration fence_limit{};              // If it is to be more than the timers can need: see Cluster.
   GiveHeadStart give_head_start = [](ClusterId) {};
 };
 

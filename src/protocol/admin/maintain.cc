@@ -91,6 +91,7 @@ class Maintenance {
     if (done) done = co_await read_and_plan();
     if (done) warn_of_missing_wwids();
     if (done) done = co_await look_for_hosts();
+    if (done) done = plan_timers();
     if (done) done = check_no_open_id_is_lost();
     if (done) done = co_await check_lost_guests();
     // The seal is at least this far off, and asks again.
@@ -108,6 +109,7 @@ class Maintenance {
     if (done) done = co_await read_disks();
     if (done) done = co_await date_lost_guests();
     if (done) done = co_await count_open_ids();
+    if (done) done = plan_timers();
     if (done) done = co_await seal();
     // Daemons that were waiting to join see the seal meanwhile, and post on the board no more.
     if (done) done = co_await drain();
@@ -370,20 +372,40 @@ class Maintenance {
     return longest;
   }
 
-  // That any host may have.
+  // That any host may have. The disks may be copies from before the timers grew, so only the limit
+  // counts, unless a host of release 0.4.1 has gone beyond it.
   Duration longest_fence() const {
     Duration fence = longest([](const Timers& timers) { return timers.claim_span().fence; });
     for (const Remains& disk : remains_) {
       if (scheduler_.defends("maintenance-outlasts-the-longest-span"))
         fence = std::max<Duration>(fence, disk.marks.setting.awaited);
     }
-    const Cluster seen = newest_seen();
-    const TimerSetting noted = options_.last_setting(seen);
-    const bool is_forgotten =
-        seen.id != bench_.last_cluster().id || noted > newest_marks(remains_).setting;
-    if (is_forgotten && scheduler_.defends("maintenance-recalls-the-longest-span"))
-      fence = std::max<Duration>(fence, noted.awaited);
-    return fence;
+    if (!scheduler_.defends("maintenance-outlasts-the-limit")) return fence;
+    // The timers of an old format could not change, but it may have been upgraded since.
+    if (bench_.newest().is_old()) {
+      const Cluster seen = newest_seen();
+      return seen.stated_limit != 0s ? std::max(fence, seen.fence_limit()) : fence;
+    }
+    const Duration lowered = newest_marks(remains_).limit.awaited;
+    return std::max(fence, std::min(bench_.last_cluster().fence_limit(), lowered));
+  }
+
+  // The timers that were set while hosts ran become the header's, unless others are given, and so
+  // does a lowered limit. A higher one would not bind a host that starts on copies from before.
+  Chore<> plan_timers() {
+    Cluster& next = result_.cluster;
+    const Marks marks = newest_marks(remains_);
+    if (!options_.timers) next.timers = marks.setting.applied_to(next.timers);
+    const Duration limit =
+        std::min<Duration>(bench_.last_cluster().fence_limit(), marks.limit.allowed);
+    next.stated_limit = in_tenths(limit);
+    if (next.timers.claim_span().fence <= limit) return {};
+    return setback(
+        Setback::kRefused,
+        fmt::format("those timers need a fence time of {} s, and this cluster's limit is {} s. "
+                    "Give shorter ones. Only `tenure format --timers-limit` can give a "
+                    "cluster a higher limit",
+                    to_seconds(next.timers.claim_span().fence), to_seconds(limit)));
   }
 
   // This spares a running cluster from being closed, even for a moment.
@@ -486,6 +508,7 @@ class Maintenance {
     const Marks marks = carry_copies(remains_);
     label.seal = {marks.copies, marks.luns, newest_marks(remains_).setting, will_sectors,
                   is_behind(remains_of(label))};
+    label.cluster.stated_limit = result_.cluster.stated_limit;
     label.copy = marks.copies[label.place];
     label.cluster.dated = result_.cluster.dated;
     label.guests_as_of = guests_as_of_;
@@ -572,9 +595,6 @@ class Maintenance {
 
   Task<Chore<>> rebuild() {
     Cluster& cluster = result_.cluster;
-    // The timers that were set while hosts ran become the header's, unless others are given.
-    if (!options_.timers)
-      cluster.timers = newest_marks(remains_).setting.applied_to(cluster.timers);
     // The wills behind a gate must stay in sight.
     if (const HostId last = std::min(open_ids_, cluster.layout.host_ids);
         cluster.layout.has_gate(last) && scheduler_.defends("maintenance-keeps-gates-open"))

@@ -41,7 +41,6 @@ struct MaintenanceOptions {
   bool take_over = false;
   ClusterMemory newest_seen = std::identity();
   LastRenewal last_renewal = never_renewed;
-  LastSetting last_setting = [](const Cluster&) { return TimerSetting(); };
   std::function<void(const std::string&)> on_step = [](const std::string&) {};
   // Has the process killed after that long, even if it is suspended. Zero calls that off.
   std::function<void(Duration)> kill_after = [](Duration) {};

@@ -46,6 +46,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       const Pulse pulse = disk.intact(address) ? decode_pulse(disk.bytes(address)) : Pulse();
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
+      remains.marks.limit = remains.marks.limit.with(pulse.limit);
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
     }

@@ -52,6 +52,12 @@ void Retimer::propose(Tenths ride_out, Duration longest, uint64_t lead) {
        lead);
 }
 
+Task<Reading> Retimer::read_every_host(Lane lane) {
+  const Layout& layout = disks_.layout();
+  return roster_.read(Ranges(layout.table()).add({layout.pulse(1, 0), roster_.size()}),
+                      {From::kEvery, lane});
+}
+
 // Reads every host's pulse, and takes the step that they call for, if any.
 Task<> Retimer::take_census(Lane lane) {
   const TimerSetting proposal = setting();
@@ -63,15 +69,14 @@ Task<> Retimer::take_census(Lane lane) {
         [&] { return (every_disk & ~member_.mirror().holders(version)).none(); },
         scheduler_.now() + kStandInEvery);
   }
-  const Layout& layout = disks_.layout();
-  const Reading census = co_await roster_.read(
-      Ranges(layout.table()).add({layout.pulse(1, 0), roster_.size()}), {From::kEvery, lane});
+  const Reading census = co_await read_every_host(lane);
   if (setting() != proposal) co_return;
 
   Duration needed{};
   Duration in_use{};
-  bool is_adopted = census.proves(layout.table()) && roster_.hidden().ids().empty();
+  bool is_adopted = census.proves(disks_.layout().table()) && roster_.hidden().ids().empty();
   for (HostId id = 1; id <= roster_.size(); ++id) is_adopted &= !roster_.strays().may_run(id);
+  if (is_adopted && missing_disks().none()) confirm_limit();
   for (const HostId id : roster_.live_ids()) {
     const Pulse& pulse = roster_.pulse(id);
     const bool repeats_it =
@@ -80,6 +85,8 @@ Task<> Retimer::take_census(Lane lane) {
     in_use = std::max(in_use, pulse.span.fence);
     is_adopted &= repeats_it || !scheduler_.defends("every-host-adopts-a-proposal");
   }
+  // A host that joined as the limit was lowered may not have heard of that yet.
+  needed = std::min<Duration>(needed, disks_.lowered_limit().allowed);
   const Duration wanted = bound(proposal.wanted);
   // Without every disk, a bound that was lowered could not be raised again.
   if (needed > wanted || (is_adopted && bound(needed) < wanted && missing_disks().none())) {
@@ -89,6 +96,22 @@ Task<> Retimer::take_census(Lane lane) {
     scheduler_.log(LogLevel::kInfo, "no host's fence time may now be over {} s",
                    to_seconds(wanted));
     post({0, proposal.ride_out, proposal.wanted, proposal.wanted, proposal.wanted});
+  }
+}
+
+// Call it after a census that has missed no host. One that joins later can take a longer span only
+// after a census of its own or another's, which finds the limit in these pulses.
+void Retimer::confirm_limit() {
+  const auto [allowed, awaited] = disks_.lowered_limit();
+  const auto has_promised = [&, limit = allowed](HostId id) {
+    const Pulse& pulse = roster_.pulse(id);
+    return (pulse.limit.allowed <= limit && pulse.stamp.incarnation() == roster_.incarnation(id)) ||
+           !scheduler_.defends("every-host-promises-a-lower-limit");
+  };
+  if (allowed < awaited && setting().awaited <= allowed &&
+      std::ranges::all_of(roster_.live_ids(), has_promised)) {
+    scheduler_.reached("timers: lowered the limit");
+    roster_.board().post(Marks{.limit = {allowed, allowed}});
   }
 }
 
@@ -105,7 +128,11 @@ Task<> Retimer::keep_up() {
   for (TimerSetting seen;;) {
     co_await scheduler_.sleep(kLookEvery);
     const Duration needed = member_.span_choice().needed();
-    if (needed > bound({}) && setting().wanted > 0s && !roster_.is_enrolled())
+    // Until then a sign of a restore would cost this host the whole limit. With a cache the first
+    // hosts are enrolled by their audits, and the rest can take their word.
+    const bool should_enrol =
+        !disks_.layout().has_cache() || (needed > bound({}) && setting().wanted > 0s);
+    if (should_enrol && !roster_.is_enrolled())
       co_await roster_.read(disks_.layout().table(), {From::kMajority, Lane::kHint});
     if (needed > bound(setting().wanted) && missing_disks().none())
       propose(setting().ride_out, needed);
@@ -131,6 +158,14 @@ Task<Chore<>> Retimer::set(Duration ride_out, events::Chronicle& chronicle) {
     co_return setback(Setback::kUnavailable, "nothing was changed, as too few disks answer");
 
   const Duration needed = timers->span_for(member_.span_choice().equipment()).fence;
+  if (needed > disks_.fence_limit()) {
+    co_return setback(
+        Setback::kRefused,
+        fmt::format(
+            "those timers need a fence time of {} s here, and this cluster's limit is {} s. "
+            "Only `tenure format --timers-limit` can give a cluster a higher one",
+            to_seconds(needed), to_seconds(disks_.fence_limit())));
+  }
   if (needed > bound(setting().allowed) && missing_disks().any()) {
     co_return setback(
         Setback::kUnavailable,
@@ -171,22 +206,90 @@ Task<bool> Retimer::await_adoption(std::vector<HostId>& laggards) {
   co_return true;
 }
 
+Chore<> Retimer::check_limit(Duration limit) const {
+  const auto refuse = [](const std::string& why) { return setback(Setback::kRefused, why); };
+  if (limit > disks_.fence_limit()) {
+    return refuse(
+        fmt::format("the limit is {} s, and can only be lowered. Those timers can need {} s",
+                    to_seconds(disks_.fence_limit()), to_seconds(limit)));
+  }
+  if (limit < std::min(disks_.timers().longest_fence(), disks_.fence_limit()))
+    return refuse("the cluster's timers are longer than that: run `tenure timers set` first");
+  if (limit < disks_.claim_span().fence) {
+    return refuse(fmt::format(
+        "hosts join with the fence time of {} s that the disks were given: `tenure maintain` "
+        "shortens that to the present timers'",
+        to_seconds(disks_.claim_span().fence)));
+  }
+  std::vector<HostId> older = roster_.live_ids();
+  std::erase_if(older, [this](HostId id) {
+    const Pulse& pulse = roster_.pulse(id);
+    return pulse.level >= kFeatureLevel || pulse.stamp.incarnation() != roster_.incarnation(id);
+  });
+  if (!older.empty())
+    return refuse("these hosts would not keep to it, so upgrade them first: " + names_of(older));
+  if (missing_disks().none()) return {};
+  return setback(Setback::kUnavailable,
+                 fmt::format("nothing was changed: a lower limit needs every disk, and disk {} is "
+                             "not ok",
+                             places_in(missing_disks()).front()));
+}
+
+Task<Chore<>> Retimer::lower_limit(Duration ride_out, events::Chronicle& chronicle) {
+  const Result<Tenths> limit = disks_.timers().longest_fence_for(ride_out).map(in_tenths);
+  if (!limit) co_return setback(Setback::kRefused, limit.error());
+  if (!co_await with_deadline(scheduler_, scheduler_.now() + kPatience,
+                              read_every_host(Lane::kBallot)))
+    co_return setback(Setback::kUnavailable, "nothing was changed, as too few disks answer");
+  if (Chore<> fits = check_limit(*limit); !fits) co_return fits;
+
+  // The level keeps out a daemon that knows of no limit.
+  roster_.board().post(Marks{.level = kFeatureLevel, .limit = {.allowed = *limit}});
+  const std::string news = fmt::format("limited to a fence time of {} s", to_seconds(*limit));
+  scheduler_.log(LogLevel::kWarning, "the timers are {}", news);
+  chronicle.record({"timers", "", news});
+
+  // The outcome goes in the marks and in the next pulse, where a newcomer finds it.
+  const auto await_outcome = [&]() -> Task<bool> {
+    while (roster_.pulse(member_.id()).limit.awaited > *limit) {
+      co_await scheduler_.sleep(kLookEvery);
+      co_await take_census(Lane::kBallot);
+    }
+    co_return true;
+  };
+  const Duration patience = disks_.time_to_settle() + 4 * disks_.timers().renew + kPatience;
+  if (co_await with_deadline(scheduler_, scheduler_.now() + patience, await_outcome()))
+    co_return {};
+  std::vector<HostId> deaf = roster_.live_ids();
+  std::erase_if(deaf, [&](HostId id) { return roster_.pulse(id).limit.allowed <= *limit; });
+  co_return setback(
+      Setback::kUnavailable,
+      fmt::format("hosts still wait for the old limit after a power loss. Run this again once {}",
+                  deaf.empty() ? "every disk is ok" : "these renew: " + names_of(deaf)));
+}
+
+std::string Retimer::names_of(const std::vector<HostId>& ids) const {
+  std::vector<std::string> names;
+  for (const HostId id : std::span(ids).first(std::min(ids.size(), kMostNamed)))
+    names.push_back(in_quotes(roster_.record(id).host_name));
+  if (ids.size() > kMostNamed) names.push_back(fmt::format("and {} more", ids.size() - kMostNamed));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 // Hosts that have not heard of a change hold up the rest, so only they are named, if there are any.
 Setback Retimer::blame(const std::vector<HostId>& laggards) const {
-  const auto is_deaf = [this](HostId id) { return roster_.pulse(id).setting != setting(); };
-  const bool some_are_deaf = std::ranges::any_of(laggards, is_deaf);
-  std::vector<std::string> names;
-  for (const HostId id : laggards) {
-    if (is_deaf(id) || !some_are_deaf) names.push_back(in_quotes(roster_.record(id).host_name));
-  }
-  if (const size_t count = names.size(); count > kMostNamed) {
-    names.resize(kMostNamed);
-    names.push_back(fmt::format("and {} more", count - kMostNamed));
-  }
+  std::vector<HostId> deaf = laggards;
+  std::erase_if(deaf, [this](HostId id) { return roster_.pulse(id).setting == setting(); });
+  const auto is_at_the_limit = [this](HostId id) {
+    return roster_.pulse(id).needs >= disks_.fence_limit();
+  };
+  const char* cause = missing_disks().any() ? ". Longer timers need every disk"
+                      : deaf.empty() && std::ranges::any_of(laggards, is_at_the_limit)
+                          ? ". Their watchdogs or transports need a fence time over the limit"
+                          : "";
   return {Setback::kUnavailable,
           fmt::format("the timers are set, but these hosts have yet to adopt them: {}{}",
-                      fmt::join(names, ", "),
-                      missing_disks().any() ? ". Longer timers need every disk" : "")};
+                      names_of(deaf.empty() ? laggards : deaf), cause)};
 }
 
 }  // namespace tenure

@@ -21,6 +21,9 @@ class Retimer {
 
   // Returns once every live host has the span that rides this out, or names those that have not.
   Task<Chore<>> set(Duration ride_out, events::Chronicle& chronicle);
+  // Lowers the limit to what such timers can need. That has two steps too: hosts promise to keep
+  // to it, and only once every live one has do newcomers wait less. model/fence_limit.pml has why.
+  Task<Chore<>> lower_limit(Duration ride_out, events::Chronicle& chronicle);
 
  private:
   const TimerSetting& setting() const { return disks_.setting(); }
@@ -28,10 +31,14 @@ class Retimer {
   DiskSet missing_disks() const;
   void post(TimerSetting next, uint64_t lead = 0);
   void propose(Tenths ride_out, Duration longest, uint64_t lead = 0);
+  Task<Reading> read_every_host(Lane lane);
   Task<> take_census(Lane lane);
+  void confirm_limit();
+  Chore<> check_limit(Duration limit) const;
   Duration rest_before_a_census() const;
   Task<> keep_up();
   Task<bool> await_adoption(std::vector<HostId>& laggards);
+  std::string names_of(const std::vector<HostId>& ids) const;
   Setback blame(const std::vector<HostId>& laggards) const;
 
   Disks& disks_;

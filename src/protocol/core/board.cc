@@ -124,6 +124,7 @@ void Board::learn(const Marks& marks) {
   const Marks before = marks_;
   marks_.merge(marks);
   if (marks_.setting != before.setting) disks_.adopt(marks_.setting);
+  disks_.adopt(marks_.limit);
   for (size_t place = 0; place < disks_.size(); ++place) {
     uint32_t& newest = marks_.copies[place];
     if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);

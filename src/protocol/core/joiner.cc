@@ -515,7 +515,8 @@ bool Joiner::waits_only_for_probation() const {
 
 std::string Joiner::obstacle() const {
   if (waits_only_for_probation()) {
-    return "it has just started, and waits until a running host answers, or for a fence time" +
+    return "it has just started, and waits until a running host answers, or for the longest fence "
+           "time" +
            describe_wait_for_trust(disks_);
   }
   if (surveyed_ == kLongAgo || pick()) return "it is still joining";

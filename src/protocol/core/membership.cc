@@ -207,7 +207,8 @@ void Membership::send_pulse() {
        .slow = disks_.where([this](size_t d) {
          return disks_[d].latency() > latency_limit(disks_.timers().expiry);
        }),
-       .image_names = names_.stated},
+       .image_names = names_.stated,
+       .limit = disks_.lowered_limit()},
       span_.newest.fence);
 }
 
@@ -282,7 +283,7 @@ void Membership::begin_renewal() {
   span_choice_.look_at_the_disks();
   const Span wanted = hastened_ ? Span() : span_choice_.wanted();
   const Span allowed =
-      disks_.at_least_a_claims(roster_.is_enrolled() ? disks_.setting().allowed : Tenths());
+      disks_.at_least_a_claims(roster_.is_enrolled() ? disks_.allowed_fence() : 0s);
   const bool is_allowed = wanted.fence <= allowed.fence || !scheduler_.defends("spans-are-bounded");
   const Span capped{std::min(wanted.expiry, allowed.expiry), allowed.fence};
   span_.begin_pulse(is_allowed ? wanted : capped,

@@ -305,6 +305,8 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   host.renewals.note_pulse(kept, now);
   clock_.observe(kept.clock, now);
   hear_of(kept.setting);
+  if (kept.limit.with(disks_.lowered_limit()) != disks_.lowered_limit())
+    board_.learn(Marks{.level = kFeatureLevel, .limit = kept.limit});
   note_epoch(id, kept.stamp.epoch);
 }
 

@@ -28,12 +28,13 @@ bool SpanChoice::is_slow_for_good() const {
   return slow_.since <= disks_.scheduler().now() - kSlowForGood;
 }
 
-// By as much as its pulses may be further apart than usual.
+// By as much as its pulses may be further apart than usual, as far as the limit leaves room.
 Span SpanChoice::lengthened(Duration pause) const {
   const Timers& timers = disks_.timers();
   if (timers.by_intent && is_slow_for_good())
     pause = std::max(pause, timers.slow_renew() - timers.renew);
   const Span usual = timers.span_for(equipment());
+  pause = std::max(std::min(pause, disks_.fence_limit() - usual.fence), 0us);
   return {usual.expiry + pause, usual.fence + pause};
 }
 
@@ -43,7 +44,9 @@ Span SpanChoice::wanted() const {
   return lengthened(may_pause ? pulses_.rationed_pause() : 0s);
 }
 
-Duration SpanChoice::needed() const { return lengthened(pulses_.rationed_pause()).fence; }
+Duration SpanChoice::needed() const {
+  return std::min(lengthened(pulses_.rationed_pause()).fence, disks_.fence_limit());
+}
 
 // Whether the disk cannot both take a pulse each second and do what it must. A host needs room for
 // drain checks to get back the slots that errors have cost it, and each pulse there risks another.

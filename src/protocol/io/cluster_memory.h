@@ -16,9 +16,6 @@ using ClusterMemory = std::function<Cluster(const Cluster&)>;
 using LastRenewal = std::function<Generation(const Cluster&)>;
 inline Generation never_renewed(const Cluster&) { return 0; }
 
-// Returns the last that this machine has heard of in that very revision.
-using LastSetting = std::function<TimerSetting(const Cluster&)>;
-
 // The revisions' numbers do not tell, as they repeat after a restore.
 inline bool is_newer(const Cluster& one, const Cluster& other) {
   return std::pair(one.disks, one.floor) > std::pair(other.disks, other.floor);

@@ -20,6 +20,7 @@ Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_
 void Disks::expect(const Cluster& cluster) {
   cluster_ = cluster;
   timers_ = cluster.timers;
+  header_limit_ = cluster.fence_limit();
   deepest_queue_ = cluster.queue_bound;
   for (Link& link : links_) link.expect(cluster_);
 }
@@ -39,6 +40,11 @@ void Disks::adopt(const TimerSetting& setting) {
   setting_ = setting;
   timers_ = setting.applied_to(cluster_.timers);
   for (Link& link : links_) link.keep_pace_with(timers_);
+}
+
+Span Disks::longest_span() const {
+  const bool may_be_any = is_unvouched_ && scheduler_.defends("newcomers-outlast-the-limit");
+  return at_least_a_claims(std::max<Duration>(setting_.awaited, may_be_any ? awaited_limit() : 0s));
 }
 
 Span Disks::at_least_a_claims(Duration fence) const {

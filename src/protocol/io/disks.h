@@ -31,21 +31,22 @@ class Disks {
   Span claim_span() const { return cluster_.timers.claim_span(); }
   // No host's span is longer, so a wait for hosts that may be unseen goes by this. It can rise with
   // any read of the roster: look again after the read that ends the wait.
-  Span longest_span() const {
-    return at_least_a_claims((have_forgotten_a_span() ? recalled_ : setting_).awaited);
-  }
+  Span longest_span() const;
   // In that time each host renews, or is reset and its writes have had time to end.
   Duration time_to_settle() const { return longest_span().fence_with_drift() + timers().drain; }
   // The span with that fence time, or a claim's if that is longer.
   Span at_least_a_claims(Duration fence) const;
   const TimerSetting& setting() const { return setting_; }
   void adopt(const TimerSetting& setting);
-  // For one that this machine heard of before it started. Restored disks may show a shorter one.
-  void recall(const TimerSetting& setting) { recalled_ = setting; }
-  bool have_forgotten_a_span() const {
-    return recalled_ > setting_ && recalled_.awaited > setting_.awaited &&
-           scheduler_.defends("a-machine-recalls-the-longest-span");
-  }
+  // No span may be longer than this, or ever become longer than the limit.
+  Duration allowed_fence() const { return std::min<Duration>(setting_.allowed, fence_limit()); }
+  Duration fence_limit() const { return std::min<Duration>(header_limit_, lowered_.allowed); }
+  // What a host waits for if no peer vouches for it, as the setting may then be an old copy's.
+  Duration awaited_limit() const { return std::min<Duration>(header_limit_, lowered_.awaited); }
+  LoweredLimit lowered_limit() const { return lowered_; }
+  void adopt(LoweredLimit limit) { lowered_ = limit; }
+  bool is_unvouched() const { return is_unvouched_; }
+  void set_unvouched(bool unvouched) { is_unvouched_ = unvouched; }
 
   size_t size() const { return links_.size(); }
   size_t majority() const { return majority_of(size()); }
@@ -196,7 +197,8 @@ class Disks {
   std::deque<Link> links_;
   Cluster cluster_;
   TimerSetting setting_;
-  TimerSetting recalled_;
+  Duration header_limit_{};
+  LoweredLimit lowered_;
   Timers timers_{};
   uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;
@@ -209,6 +211,7 @@ class Disks {
   std::array<LargeRead, kMaxDisks> large_reads_;
   Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
+  bool is_unvouched_ = false;
   bool puts_off_audit_ = false;
   Tasks tasks_;
 };

@@ -89,10 +89,18 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   if (label.state == Label::State::kSealed) label.seal = decode_seal(fields);
   label.guests_as_of = fields.get<Generation>();
   label.kept_ids = fields.get<HostId>();
+  cluster.stated_limit = decode_tenths(fields);
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
 }  // namespace
+
+// A cluster that was formatted before there was a limit may have been set to any profile.
+Duration Cluster::fence_limit() const {
+  if (stated_limit != 0s) return std::max<Duration>(stated_limit, timers.claim_span().fence);
+  const Duration patient = Timers::profile("patient")->ride_out();
+  return std::max(timers.longest_fence(), timers.longest_fence_for(patient).value_or(0s));
+}
 
 bool Label::predates(const Cluster& current) const {
   return kind == Kind::kTenure && cluster.origin == current.origin && !cluster.follows(current) &&
@@ -133,7 +141,7 @@ Extent encode_headers(const Label& label) {
     out.put(group_size).put(gate_span).put(cache_above);
     out.put_text(label.wwid);
     if (label.state == Label::State::kSealed) encode_seal(label.seal, out);
-    out.put(label.guests_as_of).put(label.kept_ids);
+    out.put(label.guests_as_of).put(label.kept_ids).put(cluster.stated_limit.count());
   }
   return out.finish();
 }

@@ -35,6 +35,12 @@ struct Cluster {
   uint32_t queue_bound = kLeastQueueBound;
   // The least kFeatureLevel that a host must have. Marks::level can raise it while hosts run.
   uint8_t level = kFeatureLevel;
+  Tenths stated_limit{};  // It is 0 in a header of release 0.4.1.
+
+  // No host's fence time is ever longer. Old copies of the disks cannot show how far the timers
+  // have grown since, so a host that no peer vouches for waits this long. It is set by the format,
+  // and neither a host nor a maintenance may raise it: see LoweredLimit.
+  Duration fence_limit() const;
 
   // Whether maintenances may have made this revision from that one. After a restore the numbers
   // repeat, and a higher one with a lower floor is of the history that was given up.

@@ -12,7 +12,8 @@ namespace tenure {
 // Counts the additions to this disk format that every host must know before any relies on them.
 // Each pulse states its host's level, so a cluster can raise its own once all live hosts have it.
 // From level 1, a host with no running peer waits a fence time: see trust/head_start.h.
-inline constexpr uint8_t kFeatureLevel = 1;
+// From level 2, no host's fence time is over Cluster::fence_limit.
+inline constexpr uint8_t kFeatureLevel = 2;
 
 struct Range {
   SectorNo first = 0;

@@ -77,6 +77,7 @@ void Marks::merge(const Marks& other) {
   pioneer = std::max(pioneer, other.pioneer);
   level = std::max(level, other.level);
   setting = std::max(setting, other.setting);
+  limit = limit.with(other.limit);
   order = std::max(order, other.order);
   auditor = std::max(auditor, other.auditor);
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
@@ -103,6 +104,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   out.put(marks.level);
   for (const Generation date : marks.skipped) out.put(date);
   out.put(marks.checker.date).put_disks(marks.checker.disks);
+  encode_limit(marks.limit, out);
   for (const uint64_t word : marks.spare) out.put(word);
   out.put(marks.pioneer);
   for (const uint64_t lun : marks.luns) out.put(lun);
@@ -129,6 +131,7 @@ Marks decode_marks(SectorView sector) {
   marks.level = fields.get<uint8_t>();
   for (Generation& date : marks.skipped) date = fields.get<Generation>();
   marks.checker = {fields.get<Generation>(), fields.get_disks()};
+  marks.limit = decode_limit(fields);
   for (uint64_t& word : marks.spare) word = fields.get<uint64_t>();
   marks.pioneer = fields.get<uint64_t>();
   for (uint64_t& lun : marks.luns) lun = fields.get<uint64_t>();

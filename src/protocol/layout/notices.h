@@ -89,8 +89,9 @@ struct Marks {
 
     bool operator==(const Checker&) const = default;
   } checker;
+  LoweredLimit limit;
   // For later feature levels. Hosts that do not know their meaning still merge and keep them.
-  std::array<uint64_t, 10> spare{};
+  std::array<uint64_t, 8> spare{};
   // A hint: the last host to join on no peer's word. Its ID is in the place of the low 16 bits of
   // the generation clock.
   uint64_t pioneer = 0;

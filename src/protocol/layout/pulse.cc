@@ -56,6 +56,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_bytes(pulse.release).put(pulse.leases).put_disks(pulse.slow);
   out.put<uint32_t>(0);  // Unused.
   out.put_bytes(pulse.image_names.bytes);
+  encode_limit(pulse.limit, out);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -95,7 +96,8 @@ Pulse decode_pulse(SectorView sector) {
           .release = decode_bytes<ReleaseNumber>(fields),
           .leases = fields.get<uint16_t>(),
           .slow = fields.get_disks(),
-          .image_names = decode_names(fields)};
+          .image_names = decode_names(fields),
+          .limit = decode_limit(fields)};
 }
 
 }  // namespace tenure

@@ -78,6 +78,7 @@ struct Pulse {
   uint16_t leases = 0;      // How many its host holds, claims or is giving up.
   DiskSet slow;             // The disks that take its host longer than its latency_limit.
   NameSet image_names;      // See NameAgreement.
+  LoweredLimit limit;
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -17,6 +17,7 @@ constexpr Duration kLongestRest = 2s;
 // of them nearly a last turn longer.
 constexpr int kRenewalsForAWord = 8;
 constexpr Duration kLastTurn = 10s;
+constexpr const char* kUnvouched = "unvouched";  // The key of a note.
 
 }  // namespace
 
@@ -40,10 +41,11 @@ void Probation::run() {
 }
 
 void Probation::resume(Time renewed) {
-  is_open_ = roster_.is_on_probation();
+  is_open_ = is_unvouched_ = roster_.is_on_probation();
   if (scheduler_.defends("probation-outlasts-a-restart")) {
     Notebook::Note note = notebook_.inherited(Notebook::Kind::kProbation)[""];
     std::apply([&](auto&... fields) { note.get(fields...); }, noted());
+    notebook_.inherited(Notebook::Kind::kProbation)[kUnvouched].get(is_unvouched_);
     for (size_t place = 0; place < disks_.size(); ++place)
       disks_[place].assume_heard(std::min(silent_since_[place], renewed));
   }
@@ -55,6 +57,7 @@ void Probation::resume(Time renewed) {
 void Probation::note() {
   std::apply([this](auto&... fields) { notebook_.put(Notebook::Kind::kProbation, "", fields...); },
              noted());
+  notebook_.put(Notebook::Kind::kProbation, kUnvouched, is_unvouched_);
 }
 
 void Probation::set_unmarked(size_t place, bool unmarked) {
@@ -148,6 +151,7 @@ void Probation::begin(Sign sign, Time since) {
   may_hide_hosts_ = sign == Sign::kLoss || (is_open_ && may_hide_hosts_) ||
                     roster_.is_on_probation() || !roster_.board().has_joined() ||
                     disks_.is_majority(caught());
+  is_unvouched_ = is_unvouched_ || !roster_.is_enrolled();
   is_open_ = saw_a_sign_ = true;
   has_every_record_ = false;
   since_ = since_ == kNever ? since : std::max(since_, since);
@@ -157,8 +161,9 @@ void Probation::begin(Sign sign, Time since) {
 }
 
 void Probation::on_change() {
+  is_unvouched_ = is_unvouched_ && !is_served();
   note();
-  if (is_served()) disks_.recall({});
+  disks_.set_unvouched(is_unvouched_);
   // A newcomer needs trust to join, and abstains from ballots by itself.
   disks_.withhold_trust(!is_served() && (saw_a_sign_ || !roster_.is_on_probation()));
   disks_.set_probation_ends(is_served() || since_ == kNever ? kLongAgo
@@ -177,8 +182,6 @@ Task<> Probation::serve() {
   Tasks finding_out;
   if (is_open_) {
     if (since_ == kNever) since_ = last_connected(disks_.all());
-    recalls_a_longer_span_ = recalls_a_longer_span_ || disks_.have_forgotten_a_span();
-    saw_a_sign_ = saw_a_sign_ || recalls_a_longer_span_;
     on_change();
     list_the_shown();
     finding_out.spawn(find_out());
@@ -187,7 +190,6 @@ Task<> Probation::serve() {
     return !is_open_ && (roster_.hidden().lost_claims().undrained & ~disks_.waived()).none();
   };
   if (!needs_no_word()) co_await unless(disks_.changed(), needs_no_word, listen_for_a_voter());
-  recalls_a_longer_span_ = false;
 }
 
 // It goes on after the probation, since a peer may drain a disk that this host cannot reach.
@@ -229,8 +231,6 @@ Task<> Probation::ask_stranded_peers() {
 }
 
 void Probation::take_word(DiskSet owed) {
-  // That peer may have waited only as long as the disks told it to, and then drained too soon.
-  if (recalls_a_longer_span_ && scheduler_.defends("no-word-on-a-forgotten-span")) return;
   HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
   if (!is_served() && scheduler_.defends("a-voter-passes-on-its-drains"))
     lost = {scheduler_.now(), disks_.all()};

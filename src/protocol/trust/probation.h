@@ -15,17 +15,16 @@ namespace tenure {
 //
 // - when it starts, as old copies look just as the disks would after a power loss;
 // - on a *sign* of a restore: most disks have broken their connections, or have been caught losing
-//   writes, or lack longer timers that this machine has heard of. A quick restart of the daemon is
-//   a sign only if there is one disk.
+//   writes. A quick restart of the daemon is a sign only if there is one disk.
 //
 // Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
 // audits and vouchers say. The first of these ends it:
 //
-// - A peer that votes has renewed twice, or peers that cannot renew vouch for most disks. That will
-//   not do if the disks lacked those timers.
+// - A peer that votes has renewed twice, or peers that cannot renew vouch for most disks.
 // - Every host is accounted for: it has checked in, left, or been found dead. That will not do if
 //   the copies may lack whole hosts, as a newcomer's may, unless it has the head start.
-// - A fence time has passed, so each host has renewed or has been reset.
+// - A fence time has passed, so each host has renewed or has been reset. Old copies may show
+//   shorter timers than a running host has, so a newcomer takes that to be Cluster::fence_limit.
 //
 // The last two also need the records that the hosts' pulses name. A host that died may have held
 // any lease, so grants then wait for drain checks. A peer that votes passes on those that it owes.
@@ -111,6 +110,8 @@ class Probation {
   bool saw_a_sign_ = false;
   // The copies may be so old that they lack whole hosts, so check-ins prove nothing.
   bool may_hide_hosts_ = true;
+  // No change of the timers has waited for this host, so it cannot know how long they are by now.
+  bool is_unvouched_ = true;
   Time since_ = kNever;  // Any restore had been done by then. A newcomer's first audit sets it.
   DiskSet returned_;     // From a long absence, and not audited since.
   DiskSet unmarked_;
@@ -119,7 +120,6 @@ class Probation {
 
   // The roster has them, but a majority of the disks may not.
   bool has_every_record_ = false;
-  bool recalls_a_longer_span_ = false;  // Than the disks showed as this host started.
   std::array<Time, kMaxDisks> returns_seen_;
   bool has_a_new_return_ = false;
   DiskSet caught_before_;

@@ -70,6 +70,14 @@ bool Recovery::needs_blind_trust() const {
          disks_.is_everything(disks_.answering()) || !scheduler_.defends("no-needless-blind-trust");
 }
 
+// Whether the disks that answer have passed those drains. It starts them.
+bool Recovery::has_drained_to_trust(DiskSet places) {
+  Time from = kLongAgo;
+  for (const size_t place : places_in(places)) from = std::max(from, blind_trust_from(place));
+  return from != kNever &&
+         disks_.drain_since(from - disks_.timers().drain, heard_disks(disks_)).none();
+}
+
 Time Recovery::next_blind_trust() const {
   Time next = kNever;
   for (const size_t place : places_in(unaudited())) next = std::min(next, blind_trust_from(place));
@@ -166,9 +174,10 @@ Task<> Recovery::audit() {
   const DiskSet waited = passing(reading.answered()) &
                          disks_.where([&](size_t d) { return began >= blind_trust_from(d); });
   if (waited.none()) co_return;
-  if (!needs_blind_trust()) {
+  const auto is_worth_it = [&] { return needs_blind_trust() || has_drained_to_trust(waited); };
+  if (!is_worth_it()) {
     hurry.reset();
-    while (!needs_blind_trust() && sessions() == before)
+    while (!is_worth_it() && sessions() == before)
       co_await disks_.changed().wait(scheduler_.now() + kPollMarksEvery);
     co_return;
   }

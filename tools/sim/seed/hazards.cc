@@ -9,8 +9,8 @@ constexpr Duration kForGood = 10h;
 constexpr Duration kWriteEvery = 500ms;
 // Promise S15 covers a holder that has been without its other disks for this long.
 constexpr Duration kTimeToMissADisk = 6s;
-// Several disks that are back sooner than two renewals and this are believed.
-constexpr Duration kShortestRestore = 4s;
+// What an operator adds to the outage that is ridden out, before a restore undoes that.
+constexpr Duration kLongerRideOut = 50s;
 constexpr size_t kWritesOfAHolder = 4;
 
 }  // namespace
@@ -21,6 +21,10 @@ Hazards::Kind Hazards::draw(Random& random, Setup& setup) {
                                  kSnapshots, kSnapshots, kRestore, kRestore, kRestore, kBacklog});
   setup.hosts = random.between(kind == kSnapshots ? 4 : 3, 6);
   setup.disks = kind == kRestore ? random.pick({1, 1, 3, 5}) : random.pick({3, 3, 3, 5});
+  if (kind == kRestore && random.chance(0.3)) {
+    const Duration ride_out = setup.timers.ride_out() + kLongerRideOut;
+    setup.longer_fence = setup.fence_limit = *setup.timers.longest_fence_for(ride_out);
+  }
   if (kind == kBacklog) {
     setup.queue = disk::QueuePolicy::kFair;
     setup.queue_bound = random.between(kLeastQueueBound, 3 * kLeastQueueBound);
@@ -168,25 +172,32 @@ void Hazards::show_snapshots() {
 void Hazards::restore_every_disk() {
   world_.context().reach("sim: every disk is restored at once");
   const Disks disks = world_.all_disks();
-  const bool rival_starts = disks.size() == 1 && random_.chance(0.4);
-  if (rival_starts) story_.kill_host(rival_);
+  const Duration longer_fence = world_.setup().longer_fence;
+  const bool rival_starts = longer_fence > 0s || random_.chance(0.4);
+  // Nobody but the holder will have heard of the longer timers.
+  for (const HostNumber host : world_.all_hosts()) {
+    if (host == rival_ ? rival_starts : host != holder_ && longer_fence > 0s)
+      story_.kill_host(host);
+  }
   std::vector<Storage> copies;
   for (const DiskNumber disk : disks) copies.push_back(world_.array(disk).storage());
-  // With several disks, only the hosts' lost pulses show that a copy of a running fleet is old.
-  disks.size() == 1 ? story_.wait(random_.any_scale(1ms, timers().fence)) : wait_some_renewals(2);
+  story_.wait(random_.any_scale(1ms, timers().fence));
   if (!take(holder_, lease_)) return;
+  if (longer_fence > 0s) {
+    world_.boot(holder_)->clients().set_timers(timers().ride_out() + kLongerRideOut, [](auto) {});
+    story_.wait(3 * world_.setup().timers.claim_span().fence);
+  }
 
-  const Duration least = disks.size() == 1 ? 1ms : 2 * timers().renew + kShortestRestore;
-  const Duration offline = least + random_.any_scale(1ms, 2s);
+  const Duration offline = random_.any_scale(1ms, 2 * timers().renew + 6s);
   for (const DiskNumber disk : disks) {
     story_.begin_doubt(disk);
     story_.crash_disk(disk, 1ms, offline);
     world_.array(disk).storage() = copies[disk];
   }
-  hide(holder_, disks, offline + random_.any_scale(100ms, 2 * timers().fence));
+  hide(holder_, disks, offline + random_.any_scale(100ms, 2 * timers().fence) + longer_fence);
   story_.wait(offline + random_.any_scale(1ms, 1s));
   if (rival_starts) world_.start(rival_);
-  if (story_.up(rival_)) story_.await(ask(rival_, lease_, 3 * timers().fence));
+  if (story_.up(rival_)) story_.await(ask(rival_, lease_, 3 * timers().fence + longer_fence));
 }
 
 // S11. The holder dies with its queues full, in a slow array that serves hosts by turns. They may

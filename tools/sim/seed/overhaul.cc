@@ -126,7 +126,12 @@ void Overhaul::demand_service() {
     if (!world_.boot(host)->member()) story_.kill_host(host);
   }
   if (!start_hosts()) return world_.context().fail("no progress after maintenance");
-  if (left_out_) bring_back(*left_out_);
+  // A run that wakes can put an old header on one disk, which then needs a repair too.
+  for (const DiskNumber disk : world_.all_disks()) {
+    const Buffer headers =
+        world_.array(disk).storage().read(Layout::kHeaders.first, Layout::kHeaders.count);
+    if (disk == left_out_ || decode_headers(*headers).cluster != cluster_) bring_back(disk);
+  }
   for (const HostNumber host : world_.hosts_up()) {
     if (world_.boot(host)->daemon().node().vitals().cluster != cluster_)
       return world_.context().fail("host {} takes ID and timers from before maintenance", host);

@@ -76,6 +76,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.watching = random.chance(0.15);
   plan.restarting = !plan.drills && random.chance(0.2);
   plan.maintenance = random.chance(0.1);
+  if (plan.maintenance) plan.setup.fence_limit = 40s;  // The longest that an Overhaul sets.
   plan.rare = seed >= kFirstRareSeed && !plan.drills && random.chance(0.6);
   if (plan.rare && plan.forgetting && random.chance(0.3)) plan.setup.disks = 5;
   plan.dense = seed >= kFirstDenseSeed && !plan.drills;

@@ -5,6 +5,25 @@ namespace {
 
 constexpr Duration kLongestRideOut = 30s;
 
+// A newcomer would now wait no longer than that, whatever old copies of the disks it were shown.
+void keep_checking_the_limit(World& world, Duration limit) {
+  for (const HostNumber host : world.members()) {
+    const Duration left = world.boot(host)->fence().deadline() - world.now();
+    if (left > Span{.fence = limit}.fence_with_drift())
+      world.context().fail("host {} may run for {} s, over the limit", host, to_seconds(left));
+  }
+  world.context().timeline.after(1s, [&world, limit] { keep_checking_the_limit(world, limit); });
+}
+
+void lower_the_limit(World& world, Duration ride_out) {
+  Clients& clients = world.boot(world.context().random.pick(world.members()))->clients();
+  clients.limit_timers(ride_out, [&world, ride_out](auto lowered) {
+    if (!lowered) return;
+    world.context().reach("sim: the limit on the timers is lowered");
+    keep_checking_the_limit(world, *world.setup().timers.longest_fence_for(ride_out));
+  });
+}
+
 }  // namespace
 
 void plan_retiming(Plan& plan) {
@@ -12,6 +31,7 @@ void plan_retiming(Plan& plan) {
   plan.setup.hosts = std::min(plan.setup.hosts, 5U);
   plan.setup.timers = plan.setup.disks > 1 ? *Timers::profile("quick") : *Timers::riding_out(5s);
   plan.setup.longer_fence = Timers::riding_out(kLongestRideOut)->span_for({6s}).fence;
+  plan.setup.fence_limit = Timers::riding_out(kLongestRideOut)->longest_fence();
 }
 
 void keep_retiming(World& world, Story& story, Instant until) {
@@ -28,6 +48,8 @@ void keep_retiming(World& world, Story& story, Instant until) {
     }
     const auto ride_out =
         random.pick<Duration>({world.setup().timers.ride_out(), 10s, 22s, kLongestRideOut});
+    if (random.chance(0.15))
+      lower_the_limit(world, random.pick<Duration>({world.setup().timers.ride_out(), 10s}));
     world.boot(random.pick(world.members()))->clients().set_timers(ride_out, [&world](auto set) {
       if (set) world.context().reach("sim: every host adopts new timers");
     });

@@ -74,7 +74,7 @@ TEST(BootingCrowd, WaitsOutOnlyOneFenceTimeIfADiskStaysDown) {
   cluster.wait(2min);
   kill_all(cluster);
   cluster.wait(1min);
-  EXPECT_TRUE(cluster.start_all(43s));
+  EXPECT_TRUE(cluster.start_all(kDefaultTimers.longest_fence() + 7s));
 }
 
 TEST(BootingHost, JoinsALargeClusterSoonWhileAnArrayIsDown) {
@@ -93,9 +93,10 @@ TEST(BootingCrowd, JoinsAndTakesItsLeasesBackAfterAPowerLoss) {
   cluster.wait(10s);
   kill_all(cluster);
   const Instant lost = cluster.now();
-  ASSERT_TRUE(cluster.start_all(55s));
+  const Duration promised = kDefaultTimers.longest_fence() + 19s;
+  ASSERT_TRUE(cluster.start_all(promised));
   EXPECT_THAT(cluster.acquire(kRival, "vm", 10s), granted());
-  EXPECT_LT(cluster.now() - lost, 55s);
+  EXPECT_LT(cluster.now() - lost, promised);
   EXPECT_EQ(cluster.resets(), 0);
 }
 

@@ -23,7 +23,7 @@ TEST(CutClaims, CostTheNextBootOneFenceTime) {
   cluster.wait(10min);
 
   cluster.world.start(kHolder, {.host_id = id});
-  cluster.wait(55s);
+  cluster.wait(kDefaultTimers.longest_fence() + 19s);
   EXPECT_EQ(cluster.id_of(kHolder), id);
 }
 

@@ -85,7 +85,7 @@ TEST_F(HeadStarts, ServeOneHostThoughTheDisksGoBackToTheirFormat) {
 TEST_F(HeadStarts, EndOnceAnotherHostMayHaveJoined) {
   const auto kept = std::exchange(world.context().head_starts, {});
   world.start(kHolder);
-  ASSERT_THAT(cluster.acquire(kHolder, "vm", kFailover), granted());
+  ASSERT_THAT(cluster.acquire(kHolder, "vm", kDefaultTimers.longest_fence() + 3s), granted());
   restore();
   world.context().head_starts = kept;
   world.start(kRival);
@@ -115,7 +115,7 @@ TEST(FirstHosts, AreFoundByThoseThatStartedWithThem) {
 TEST(FirstHosts, WaitOneFenceTimeTogetherWithNoHeadStart) {
   World world({.hosts = 100, .head_start = false});
   Story cluster(world);
-  EXPECT_FALSE(cluster.start_all(kDefaultTimers.fence));
+  EXPECT_FALSE(cluster.start_all(kDefaultTimers.longest_fence()));
   EXPECT_THAT(world.members(), testing::IsEmpty());
   EXPECT_TRUE(cluster.start_all(5s));
 }

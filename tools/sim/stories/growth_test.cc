@@ -235,7 +235,7 @@ TEST_F(FullCluster, OpensNoneAfterAPowerLoss) {
   for (HostNumber host = 0; host < 5; ++host) cluster.kill_host(host);
   for (HostNumber host = 0; host < 3; ++host) cluster.world.start(host);
   for (HostNumber host = 0; host < 3; ++host) {
-    ASSERT_TRUE(cluster.joins(host, 55s));
+    ASSERT_TRUE(cluster.joins(host, kDefaultTimers.longest_fence() + 19s));
     EXPECT_EQ(cluster.full_layout(host).open_ids(), 5);
   }
 }

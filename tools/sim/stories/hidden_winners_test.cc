@@ -25,7 +25,9 @@ TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
     }
     // That wait outlasts the freeze, and so keeps the two from meeting.
     void run_with_no_wait_to_join() {
-      cluster.world.with_no_wait_to_join([this] { return TestBody(), true; });
+      cluster.world.context().defences_off = {"idle-disks-may-hide-hosts", "no-claim-on-probation",
+                                              "a-pioneer-says-where-it-is"};
+      TestBody();
     }
 
     Point point;

@@ -403,8 +403,12 @@ TEST_P(LoneWitnessesOfAFleet, GoByNoOldWordOfThatPeer) {
   leave_one_witness();
   cluster.slow({kB}, {.latency = 8s}, kForGood);
   cluster.wait(1min);
+  cluster.wait_for_renewal(kHolder);
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 62s), granted());
+  // The witness ends its word in its next pulse, and the judge reads that once a renewal.
+  const Timers& timers = cluster.world.setup().timers;
+  const Duration limit = timers.fence + 18s + 2 * timers.renew;
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), limit), granted());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitnessesOfAFleet, testing::Range<uint64_t>(1, 5));

@@ -124,8 +124,12 @@ TEST(MainJob, AColdStartGivesEveryHostItsShare) {
 }
 
 TEST(MainJob, AHostCutOffFromTwoArraysIsResetBeforeItsLeaseMoves) {
-  TestCluster cluster({.hostility = {.lingering = 1, .stubborn_holders = true}});
+  // On disks with no WWID it takes a renewal longer, which is R920.
+  TestCluster cluster(
+      {.hostility = {.lingering = 1, .stubborn_holders = true, .names_luns = true}});
   const Generation old = cluster.acquire(1, "vm").generation;
+  cluster.wait(1min);
+  cluster.wait_for_renewal(1);
 
   cluster.cut({1}, {0, 1}, Cut::kHoldRequests, 5min);
   const Instant cut = cluster.now();

@@ -28,9 +28,10 @@ TEST(MissingArrays, AreDrainedForADeadHostThatNeededThem) {
 // T741.
 TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
   Stage cluster({.disks = 5});
-  const auto ask = [&](const std::string& lease, Duration wait) {
-    return cluster.await(cluster.ask(kHolder, {.lease = lease, .wait = wait, .names_disk = false}));
-  };
+  // An unmapped lease would wait for the stalled array if the host went blind. Once the stall is
+  // over it does go blind, and such a lease then waits for the dead one: S160.
+  const std::string on_a = "last-1";
+  ASSERT_EQ(judge::image_disk(on_a, 5), kA);
   cluster.wait(1min);
   cluster.kill_disk(4);
   cluster.crash_disk(3, 1ms, 500ms);
@@ -38,12 +39,14 @@ TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
   cluster.stall({3}, 2min, Traffic::kWrites);
   for (int lease = 0; lease < 15; ++lease) {
     cluster.wait(10s);
-    ASSERT_THAT(ask(std::to_string(lease), 0s), granted()) << lease;
+    const bool is_stalled = lease < 11;
+    const Ask ask{.lease = is_stalled ? std::to_string(lease) : on_a, .names_disk = !is_stalled};
+    ASSERT_THAT(cluster.await(cluster.ask(kHolder, ask)), granted()) << lease;
+    cluster.release(kHolder, ask.lease);
   }
-  // Now it does need the fourth, and is blind. An unmapped lease would wait for the dead arrays.
+  // Now it does need the fourth.
   cluster.kill_disk(kC);
-  ASSERT_EQ(judge::image_disk("last-1", 5), kA);
-  EXPECT_THAT(cluster.acquire(kHolder, "last-1", kFailover + 3s), granted());
+  EXPECT_THAT(cluster.acquire(kHolder, on_a, kFailover + 3s), granted());
 }
 
 // K123. B restarts, and so may have lost the claim of a dead host whose last write is queued at A.

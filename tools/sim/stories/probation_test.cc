@@ -145,8 +145,8 @@ TEST(Newcomer, SaysWhyItWaitsAfterAPowerLoss) {
   const Instant started = cluster.now();
   cluster.wait(200ms);
   EXPECT_THAT(cluster.acquire(kRival, "vm").reason, HasSubstr("has just started"));
-  EXPECT_THAT(cluster.acquire(kRival, "vm", 1min), granted());
-  EXPECT_LT(cluster.now() - started, kFailover);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());
+  EXPECT_LT(cluster.now() - started, kDefaultTimers.longest_fence() + 3s);
 }
 
 // T202.

@@ -235,6 +235,10 @@ TEST(QueueCosts, AWaiterSeldomReadsTheAreaOfABusyHostAhead) {
   constexpr HostNumber kBusy = 1;
   constexpr HostNumber kBehind = 2;
   Stage cluster({.timers = kRareRenewals});
+  cluster.wait(1min);  // For the first sweep of the wills.
+  // The line goes by generation clocks, and a joiner's lags until a ballot has set it.
+  for (const HostNumber host : {0U, kBusy, kBehind})
+    ASSERT_THAT(cluster.acquire(host, fmt::format("own-{}", host)), granted());
   // Its first renewal reads its whole ring back.
   cluster.wait_for_renewal(kBehind);
   ASSERT_THAT(cluster.acquire(0, "vm"), granted());

@@ -15,7 +15,8 @@ MATCHER(succeeded, "") {
 
 class RetimedStage : public Stage {
  public:
-  explicit RetimedStage(Setup setup = {}) : Stage((setup.longer_fence = 100s, setup)) {}
+  // The cluster may be set to any profile, unless it is given a limit.
+  explicit RetimedStage(Setup setup = {}) : Stage(with_room(setup)) {}
 
   using Answer = std::shared_ptr<std::optional<Result<>>>;
   Answer start_to_set(std::string_view name, HostNumber host = kWitness) {
@@ -23,6 +24,12 @@ class RetimedStage : public Stage {
     clients(host).set_timers(profile(name).ride_out(), [answer](Result<> set) { *answer = set; });
     return answer;
   }
+  Answer start_to_limit(std::string_view name) {
+    const auto answer = std::make_shared<Answer::element_type>();
+    clients(kWitness).limit_timers(profile(name).ride_out(), [answer](auto set) { *answer = set; });
+    return answer;
+  }
+  Result<> limit_timers(std::string_view name) { return await_answer(start_to_limit(name)); }
   Result<> await_answer(const Answer& answer) {
     world.run_until([&] { return answer->has_value(); }, 10min);
     return answer->value_or(failure("the command did not return"));
@@ -44,6 +51,13 @@ class RetimedStage : public Stage {
     const Instant died = now();
     EXPECT_THAT(await(call), granted());
     return call.returned - died;
+  }
+
+ private:
+  static Setup with_room(Setup setup) {
+    setup.longer_fence = 100s;
+    if (setup.fence_limit == 0s) setup.fence_limit = profile("patient").longest_fence();
+    return setup;
   }
 };
 

@@ -42,6 +42,7 @@ TEST(Starvation, ComparingSlowDisksCostsNoMoreReadsThanOneHostsWould) {
 TEST(Starvation, OneHostComparesSlowDisksWhileAThirdIsAway) {
   constexpr uint32_t kHosts = 200;
   Stage cluster({.hosts = kHosts, .timers = kRareRenewals});
+  cluster.wait(30s);  // The first sweep of the wills would add to the writes.
   cluster.slow({kA, kB}, {.latency = 3s, .jitter = 0us}, kForGood);
   cluster.wait(1min);
   cluster.kill_disk(kC);

@@ -157,7 +157,7 @@ TEST(Verdicts, ANewcomerNeitherShowsNorWaitsForALongDeadHolder) {
   cluster.reboot(kRival);
   cluster.wait(1s);
   EXPECT_THAT(cluster.view(kRival, {"other"}).leases, testing::IsEmpty());
-  EXPECT_THAT(cluster.acquire(kRival, "other", kFailover - 1s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, "other", kDefaultTimers.longest_fence() + 2s), granted());
 }
 
 TEST(Verdicts, ALateRequestDoesNotRestartTheWaitAndALiveHolderCausesNone) {

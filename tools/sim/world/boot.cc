@@ -23,12 +23,10 @@ Daemon& Boot::add_daemon() {
     if (!given) return std::nullopt;
     return context_.now() - given.mapped();
   };
-  const auto last_setting = [this](const Cluster&) { return options_.last_setting; };
   return daemons_.emplace_back(context_, name_, clock_, arrays_, fence_,
                                NodeConfig{.host_name = options_.name,
                                           .host_id = options_.host_id,
                                           .demands_identities = options_.demands_identities,
-                                          .last_setting = last_setting,
                                           .follows_cordons = options_.follows_cordons,
                                           .take_head_start = take_head_start},
                                [this] { stop_holders(); });

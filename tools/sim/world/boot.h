@@ -19,7 +19,6 @@ struct BootOptions {
   judge::Line line = 0;             // Of the workload event that asked for it.
   bool demands_identities = false;  // As with a real watchdog.
   bool follows_cordons = false;
-  TimerSetting last_setting;  // As its machine has on file.
 };
 
 // A host, from power-on until it goes down. It stays in memory afterwards, and does nothing.

@@ -293,6 +293,15 @@ void Clients::set_timers(Duration ride_out, std::function<void(Result<>)> done) 
   });
 }
 
+void Clients::limit_timers(Duration ride_out, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to limit the timers to {} s", name_.host, to_seconds(ride_out));
+  ask([this, ride_out, done = std::move(done)](Call call) {
+    daemon_->node().limit_timers(ride_out, wanted(call), [this, call, done](const Chore<>& set) {
+      answer(call, [=] { done(set.map_error(&Setback::reason)); });
+    });
+  });
+}
+
 void Clients::shut_down(Step ended) {
   process_.run([this, ended = std::move(ended)] {
     if (std::exchange(shutting_down_, true)) return;

@@ -127,6 +127,7 @@ class Clients {
   void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);
   void fence(std::string host, std::function<void(Result<>)> done);
   void set_timers(Duration ride_out, std::function<void(Result<>)> done);
+  void limit_timers(Duration ride_out, std::function<void(Result<>)> done);
   void declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done);
   // The operator presses Ctrl-C on those commands.
   void interrupt_commands() { interrupted_ = last_call_; }

@@ -35,6 +35,7 @@ FormatOptions World::format_options() {
           .queue_bound = setup_.queue_bound,
           .ids = setup_.ids,
           .grouping = setup_.grouping,
+          .fence_limit = setup_.fence_limit,
           .give_head_start = [this](ClusterId id) {
             if (setup_.head_start) context_.head_starts[id] = now();
           }};
@@ -91,14 +92,6 @@ Boot& World::start(HostNumber host, BootOptions options) {
     context_.history.add(judge::StartedRecord{now(), host, name.boot, options.line});
   }
   return boots(host).emplace_back(context_, name, arrays_, std::move(options));
-}
-
-bool World::with_no_wait_to_join(const std::function<bool()>& set_up) {
-  context_.defences_off = {"idle-disks-may-hide-hosts", "no-claim-on-probation",
-                           "a-pioneer-says-where-it-is"};
-  const bool done = set_up();
-  context_.defences_off.clear();
-  return done;
 }
 
 void World::run_until(Instant end) {

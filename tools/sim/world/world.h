@@ -32,6 +32,7 @@ struct Setup {
   HostId ids = 0;  // If that is more than the hosts need, the rest lie behind gates.
   bool allows_no_wwid = false;
   bool head_start = true;  // Whether the disks are formatted on the first host that starts.
+  Duration fence_limit{};  // If it is to be more than the timers can need.
 
   // As formatted, but for the wills.
   Layout layout() const { return layout_of_ids(hosts, ids, grouping); }
@@ -63,8 +64,6 @@ class World {
   Hosts members();
   // The host must be down.
   Boot& start(HostNumber host, BootOptions options = {});
-  // For a set-up, before any disk can have been restored. No host is then older than another.
-  bool with_no_wait_to_join(const std::function<bool()>& set_up);
 
   // A process with the host's paths, which nothing fences.
   Runtime& start_tool(HostNumber host);
