@@ -150,6 +150,19 @@ def test_or_hides_a_device(cluster, host_with_a_device, way):
     check_kept_until(worker.kill, [host, host], device, f"process {worker.pid}")
 
 
+@needs_root
+@pytest.mark.parametrize("restarts", [False, True])
+def test_so_it_does_for_a_lease_that_is_named_for_a_devices_path(cluster, host_with_a_device,
+                                                                 restarts):
+    host, device = host_with_a_device
+    (link := cluster.folder / "vm").symlink_to(device)
+    holder = host.hold(link)
+    assert not restarts or host.tenure("restart").returncode == 0
+    worker = start_worker(cluster, device)
+    kill(holder)
+    check_kept_until(worker.kill, [host, host], device, f"process {worker.pid}")
+
+
 def test_so_does_one_that_has_only_a_mapping(cluster, hosts, pool):
     holder = hosts[0].hold("--image", pool / "old")
     worker = start_worker(cluster, pool / "old", code=MAP)

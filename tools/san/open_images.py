@@ -218,11 +218,11 @@ def check_partitions(pair: Pair) -> None:
     # The partition's map keeps the LUN open, so no close writes this page back.
     pair.hold()
     pair.holder.run(f"printf dirty | dd of={IMAGE} bs=4k seek={BLOCK} status=none")
-    pair.kill()
-    pair.await_flag()
-    for device in IMAGE, PARTITION:
-        wrote = pair.holder.attempt(f"dd if=/dev/zero of=$(realpath {device}) seek=99 count=1")
-        expect(wrote.status != 0, f"a late opener wrote to {device} while the lease drained")
+    late = pair.holder.run(f"""devices=$(realpath {IMAGE} {PARTITION})
+        systemctl kill -s KILL holder
+        while blockdev --getro $devices | grep -q 0; do :; done
+        for device in $devices; do echo x > $device || true; done""", 60)
+    expect(late.count("not permitted") == 2, f"a late opener wrote during the drain: {late}")
     pair.expect_free()
     expect(pair.has_landed("dirty"), "a page stayed")
     expect(not pair.is_flagged(PARTITION), "the partition's flag has stayed")
@@ -233,6 +233,17 @@ def check_partitions(pair: Pair) -> None:
     expect(pair.moves() and pair.is_flagged(), "somebody else's flag was cleared")
     expect(not pair.is_flagged(PARTITION), "the partition's flag has stayed")
     pair.holder.run(f"blockdev --setrw {IMAGE}; udevadm settle; dmsetup remove {PARTITION}")
+
+
+def check_paths(pair: Pair) -> None:
+    """No count has a path's openers."""
+    paths = pair.holder.run(f"ls /sys/block/$(basename $(realpath {IMAGE}))/slaves").split()
+    for pair.image in f"/dev/{paths[0]}", IMAGE:
+        with pair.opened(f"3<>/dev/{paths[1]}") as writer:
+            pair.hold()
+            pair.end()
+            wait_for("the lease to wait for a path's writer", lambda: writer in pair.who(), 60)
+        wait_for("the release", lambda: "free" in pair.who(), 60)
 
 
 def check_restarts(pair: Pair) -> None:
@@ -339,6 +350,7 @@ def open_volume(san: San) -> str:
 def open_multipath_map(san: San) -> str:
     pair = boot(san)
     check_a_failed_write(pair)
+    check_paths(pair)
     check_restarts(pair)
     check_partitions(pair)
     check_a_guest(pair)

@@ -102,7 +102,7 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   std::vector<BlockDevice> idle;
   if (seen.is_ours && has_count) idle = co_await await_count(seen.around);
 
-  Outcome outcome{.is_counted = !idle.empty() && seen.is_only_way};
+  Outcome outcome{.is_counted = !idle.empty() && seen.is_only_way && !plan_.writes_elsewhere};
   if (!outcome.is_counted) {
     co_await plan_.search();
     // That can have taken days. With no count, nothing shows that a share has no writer left.
@@ -111,7 +111,9 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   if (seen.is_ours)
     outcome.flag = co_await tools_.flags.set(idle.empty() ? seen.to_flag : idle, seen.around);
   if (outcome.flag && has_count) co_await await_count(seen.around);
-  if (outcome.flag && !has_count && plan_.search_again) co_await plan_.search_again();
+  // A multipath map's count leaves out whoever has opened one of its paths.
+  if (outcome.flag && (!has_count || seen.has_paths) && plan_.search_again)
+    co_await plan_.search_again();
   // The last to close a device writes it back, but an idle map never closes it.
   if (outcome.flag || !idle.empty()) {
     co_await insist(
@@ -160,6 +162,7 @@ ImageClosing::Survey ImageClosing::survey(const ImageFlags::Writer& writer,
   const bool has_count = open_count::ask(image.number).has_value();
   return {.is_ours = has_count || !(is_mounted(over) || is_a_path(image)),
           .has_count = has_count,
+          .has_paths = is_multipath(block_devices::folder_of(image.number)),
           .is_only_way = devices->are_counted(),
           .around = devices->all(),
           .to_flag = with_partition_maps(image)};

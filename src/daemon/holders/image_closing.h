@@ -41,9 +41,10 @@ class ImageClosing {
     std::vector<uint64_t> opened;
     pid_t goes_on = 0;  // If this process has the device open, it has a right to.
     bool shared = false;
+    bool writes_elsewhere = false;  // Or may, so the count is not enough.
     // Waits for all that the holder can have left. It runs unless the count has shown as much.
     Search search;
-    // Step 3, if there is no count. It may be empty.
+    // Step 3, for what no count covers. It may be empty.
     Search search_again;
     Delay explain;
     // Hears of each process that is no passing reader, as udev is. It may be empty.
@@ -64,6 +65,7 @@ class ImageClosing {
   struct Survey {
     bool is_ours = false;  // To wait for and to flag.
     bool has_count = false;
+    bool has_paths = false;
     bool is_only_way = false;  // For the holder's writes.
     std::set<dev_t> around;
     std::vector<BlockDevice> to_flag;

@@ -9,6 +9,7 @@
 #include "daemon/holders/open_count.h"
 #include "daemon/holders/procfs.h"
 #include "images/stacks.h"
+#include "platform/disks/block_paths.h"
 
 namespace tenure {
 namespace {
@@ -28,6 +29,11 @@ std::optional<ImageDevices> ImageDevices::of(const std::vector<BlockDevice>& ima
   for (const BlockDevice& image : images) {
     const std::set<dev_t> over = devices_over(image.number);
     std::set<dev_t> around = devices_around(image.number);
+    // One path of a multipath map has the same bytes as the others.
+    for (const dev_t map : over) {
+      if (map != image.number && is_multipath(block_devices::folder_of(map)))
+        around.merge(devices_around(map));
+    }
     found.counted_ = found.counted_ && is_mapped(image.number);
     const bool was_opened = std::ranges::find_first_of(opened, around) != opened.end();
     for (const dev_t device : opened) {

@@ -10,6 +10,7 @@
 #include "daemon/holders/open_files.h"
 #include "daemon/holders/procfs.h"
 #include "platform/clock.h"
+#include "platform/disks/block_paths.h"
 
 namespace tenure {
 namespace {
@@ -86,7 +87,9 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
   std::vector<Search> searches;
   for (const ImageWriters::Query& query : queries) {
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
-    if (devices && devices->are_closed()) devices.reset();
+    if (devices && devices->are_closed() &&
+        !is_multipath(block_devices::folder_of(query.device.number)))
+      devices.reset();
     searches.push_back({query.file, std::move(devices)});
   }
   const auto is_over = [&] { return std::ranges::none_of(searches, &Search::is_open); };

@@ -134,7 +134,7 @@ void Session::on_holder_gone() {
   std::vector<Numbered> free;
   std::vector<Numbered> devices;
   for (const auto& [lease, grant] : held_) {
-    if (grant.names_a_device()) {
+    if (grant.closes_device) {
       if (grant.use->closings == 0) devices.emplace_back(lease, grant.number);
     } else if (grant.claim) {
       after_other_writers(

@@ -84,10 +84,11 @@ class Session {
     bool has_value = false;  // Now or earlier.
     DiskSet image_disks = ~DiskSet();
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
-    ImageWriters::File file;  // The same.
-    CountedFile counted;      // The same.
-    ImageFlags::Use use;      // Null unless its name or its image is a block device.
-    MountWaits::Claim claim;  // Null if no mount keeps it.
+    ImageWriters::File file;     // The same.
+    CountedFile counted;         // The same.
+    ImageFlags::Use use;         // Null unless its name or its image is a block device.
+    bool closes_device = false;  // Its end waits for that device's openers: see ImageClosing.
+    MountWaits::Claim claim;     // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
     bool ending = false;
     bool offering = false;  // It is then to be offered, and not released.
@@ -98,7 +99,9 @@ class Session {
 
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
     bool names_a_device() const { return use && image.serial != 0; }
-    bool writes_one_image() const { return !shared && (image.serial != 0 || file.with_name != 0); }
+    bool writes_one_image() const {
+      return !shared && (closes_device || image.serial != 0 || file.with_name != 0);
+    }
   };
   using Grants = std::multimap<std::string, Grant>;
   using Numbered = std::pair<std::string, uint64_t>;  // A grant's lease and number.
@@ -116,6 +119,7 @@ class Session {
   struct Won {
     WantedLease lease;  // With the image disks that it was granted.
     Generation generation = 0;
+    bool was_mounted = false;  // Its image, before the grant.
   };
   using Taken = tl::expected<std::vector<Won>, Together::Refusal>;
   struct OpenOffer {

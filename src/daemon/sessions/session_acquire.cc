@@ -250,6 +250,10 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   if (const Location& image = won.lease.location;
       image.kind == Location::Kind::kDevice && reads_any_device(made))
     made.use = peer_->image_flags().use(image.device, true);
+  // A name that is a device's path stands for that image, though its holder may write elsewhere
+  // too.
+  made.closes_device =
+      made.names_a_device() || (made.use && bundles_.has(lease) && !won.was_mounted);
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();

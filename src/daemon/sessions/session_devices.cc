@@ -33,8 +33,8 @@ Task<> Session::end_with_device(Numbered which, Letting letting) {
   const auto search = [&]() -> Task<> {
     co_await await_writers(which, found_writer);
     // The end of a command may have counted on the count, and searched for nothing.
-    const bool is_unknown =
-        outlived || (has_run_a_command_ && !grant.shared && grant.use->has_count());
+    const bool is_unknown = outlived || (has_run_a_command_ && grant.names_a_device() &&
+                                         !grant.shared && grant.use->has_count());
     if (is_unknown) letting.scope = {.may_run = true};
     failed = co_await await_kernel(which, letting.scope);
   };
@@ -56,6 +56,7 @@ Task<> Session::end_with_device(Numbered which, Letting letting) {
   ImageClosing::Plan plan{
       .opened = letting.scope ? letting.scope->written.devices : std::vector<uint64_t>(),
       .shared = grant.shared,
+      .writes_elsewhere = !grant.names_a_device(),
       .search = search,
       .search_again = search_again,
       .explain = [&](const auto& cause) { bundles_.keep_until(lease, grant.generation, cause); },

@@ -71,7 +71,7 @@ Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& 
     // Nothing shows which of that file system's writes are the holder's.
     if (plan.mounted[index] && !first.request.shared)
       leases[index].naming = WantedLease::Naming::kLease;
-    won.push_back({std::move(leases[index]), first.generation});
+    won.push_back({std::move(leases[index]), first.generation, plan.mounted[index]});
   }
   bundles_.add(names, plan, peer_->user());
   return won;

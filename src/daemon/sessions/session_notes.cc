@@ -53,7 +53,8 @@ void Session::note_grant(const std::string& lease, const Grant& grant) {
       grant.offspring.granted.pid, grant.offspring.given_up.ticks, grant.offspring.given_up.pid,
       grant.image, grant.file.with_name, /*unused=*/false, grant.file.with_mount, grant.file.born,
       grant.file.with_file_system, grant.file.only_name, grant.counted.handle,
-      grant.counted.file_system, grant.counted.inode);
+      grant.counted.file_system, grant.counted.inode, grant.use ? grant.use->image : BlockDevice(),
+      grant.closes_device);
   if (!noted_) note_client();
 }
 
@@ -96,19 +97,22 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     Grant grant;
     own_mounts::Claim claim;
     bool unused = false;
+    BlockDevice device;
     note.get(lease, grant.generation, grant.request, grant.index, grant.shared, grant.number,
              grant.has_image, grant.ending, grant.offering, grant.has_value, grant.image_disks,
              claim.since, claim.device, grant.offspring.granted.ticks, grant.offspring.granted.pid,
              grant.offspring.given_up.ticks, grant.offspring.given_up.pid, grant.image,
              grant.file.with_name, unused, grant.file.with_mount, grant.file.born,
              grant.file.with_file_system, grant.file.only_name, grant.counted.handle,
-             grant.counted.file_system, grant.counted.inode);
+             grant.counted.file_system, grant.counted.inode, device, grant.closes_device);
     claim_mounts(lease, grant, claim.since, claim.device);
-    BlockDevice device = grant.image;
+    // Release 0.4.1 noted only an image that the request named, or a path under /dev.
+    if (device.serial == 0) device = grant.image;
     if (const auto named = block_devices::number_within_dev(claim.device);
         named && device.serial == 0)
       device = BlockDevice::with_number(*named);
     if (grant.claim && device.serial != 0) grant.use = peer_->image_flags().use(device, false);
+    grant.closes_device = grant.use && (grant.closes_device || grant.names_a_device());
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});
     host_.monitor().leases().began(

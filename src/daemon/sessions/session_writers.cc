@@ -69,7 +69,8 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
     host_.notebook().commit();
     found();
   };
-  peer_->await_image_writers({grant.image, grant.file, grant.counted}, lifetime_.watch(), report);
+  const BlockDevice device = grant.closes_device ? grant.use->image : grant.image;
+  peer_->await_image_writers({device, grant.file, grant.counted}, lifetime_.watch(), report);
 }
 
 Error Session::no_offer_error() {
@@ -102,7 +103,7 @@ void Session::end_after_writers(const std::string& lease, Grant& grant,
                                 const std::function<void()>& done) {
   grant.ending = true;
   note_grant(lease, grant);
-  if (grant.names_a_device()) {
+  if (grant.closes_device) {
     return tasks_.spawn(end_with_device(
         {lease, grant.number}, {.scope = scope, .writes = writes, .reply = reply, .done = done}));
   }
