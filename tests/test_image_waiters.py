@@ -1,14 +1,19 @@
 """A process that waits for an image which it has open would keep the lease from ending."""
 
+import os
+import subprocess
+from pathlib import Path
+
 import pytest
-from small_cluster import eventually
+from small_cluster import PATIENCE, eventually
 from test_image_paths import hosts, pool  # noqa: F401
-from test_image_writers import host_with_a_device  # noqa: F401
+from test_image_writers import host_with_a_device, start_worker  # noqa: F401
 from test_restart import crash_and_resume
 from test_users import needs_root, paused
 
 # flake8: noqa: F811
 
+STOP = Path(__file__).parents[1] / "packaging/systemd/stop-daemon"
 WAIT = """
     file = open(sys.argv[1], "r+b")
     try:
@@ -83,3 +88,25 @@ def test_a_release_that_is_outlived_is_answered_after_a_crash(cluster, hosts, po
         eventually(lambda: "keeps its image open" in hosts[0].log())
         crash_and_resume(hosts[0])
     assert program.stdout.readline() == "released\n"
+
+
+@pytest.mark.parametrize("opener", ["process", pytest.param("loop device", marks=needs_root)])
+def test_a_shutdown_ends_what_has_an_ended_holders_image_open(cluster, hosts, pool, opener):
+    alpha, image = hosts[0], pool / "old"
+    (systemctl := cluster.folder / "systemctl").write_text("#!/bin/sh\necho stopping\n")
+    systemctl.chmod(0o755)
+    os.truncate(image, 1 << 20)
+    holder = alpha.hold("--image", image)
+    try:
+        if opener == "process":
+            start_worker(cluster, image)
+        else:
+            subprocess.run(["losetup", "--find", image], check=True)
+        holder.stdin.close()
+        eventually(lambda: "keeps its image open" in alpha.log())
+        cluster.start(STOP, cluster.bin_dir / "tenure", "0",
+                      env={**alpha.environment, "MAINPID": str(alpha.daemon.pid),
+                           "PATH": f"{cluster.folder}:{os.environ['PATH']}"})
+        assert alpha.daemon.wait(PATIENCE) == 0
+    finally:
+        subprocess.run(f"losetup -nO NAME -j {image} | xargs -r losetup -d", shell=True)

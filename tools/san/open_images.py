@@ -156,12 +156,7 @@ def check_openers(pair: Pair) -> None:
     pair.holder.run("echo finishes > /mnt/file; umount /mnt")
     pair.expect_free()
 
-    pair.hold()
-    pair.holder.run(f"modprobe loop; losetup /dev/loop0 {VOLUME}")
-    pair.end()
-    pair.expect_kept("/dev/loop0, which is built on its image")
-    pair.holder.run("losetup -d /dev/loop0")
-    pair.expect_free()
+    check_a_device_on_top(pair)
 
     pair.holder.run(f"systemd-run python3 {pair.san.share('socket_.py', LEAVE_A_SOCKET)}")
     wait_for("the closed socket", lambda: pair.holder.has("/run/closed"))
@@ -170,6 +165,15 @@ def check_openers(pair: Pair) -> None:
     pair.expect_free()
     expect(pair.holder.attempt(f"tenure run --image {VOLUME} --wait 30 -- false").status == 1,
            "a command that failed had no lease")
+    pair.expect_free()
+
+
+def check_a_device_on_top(pair: Pair) -> None:
+    said = pair.holder.run(f"modprobe loop; losetup -r /dev/loop0 {VOLUME}\n"
+                           f"tenure run --image {VOLUME} --wait 60 -- true")
+    expect("not confirmed" not in said, "the release had no answer")
+    pair.expect_kept("/dev/loop0, which is built on its image")
+    pair.holder.run("losetup -d /dev/loop0")
     pair.expect_free()
 
 

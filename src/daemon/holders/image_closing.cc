@@ -197,7 +197,7 @@ Task<std::vector<BlockDevice>> ImageClosing::await_count(const std::set<dev_t>& 
     next_search = scheduler_.now() + kLookForOpenerEvery + 10 * (scheduler_.now() - searched);
     plan_.explain(opener.cause);
     const bool stays = opener.writes || searched >= began + kReaderStaysAfter;
-    if (opener.pid != 0 && stays && plan_.found) plan_.found(opener);
+    if (!opener.is_hidden && stays && plan_.found) plan_.found(opener);
   }
 }
 

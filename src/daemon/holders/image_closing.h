@@ -47,7 +47,7 @@ class ImageClosing {
     // Step 3, for what no count covers. It may be empty.
     Search search_again;
     Delay explain;
-    // Hears of each process that is no passing reader, as udev is. It may be empty.
+    // Hears of each opener that stays, as udev does not. It may be empty.
     std::function<void(const image_openers::Opener&)> found;
   };
   struct Outcome {

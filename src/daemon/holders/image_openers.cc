@@ -55,10 +55,12 @@ Opener find(dev_t device, pid_t suspect) {
   }
   if (const std::optional<dev_t> other = built_on(device, over))
     return {device_path_of(*other) + ", which is built on its image, to be removed"};
-  return {fmt::format(
-      "{} to be closed: no process shows it, so the kernel has it for a request, a mount, an "
-      "export, or a descriptor that waits in a socket",
-      device_path_of(device))};
+  return {
+      .cause = fmt::format(
+          "{} to be closed: no process shows it, so the kernel has it for a request, a mount, an "
+          "export, or a descriptor that waits in a socket",
+          device_path_of(device)),
+      .is_hidden = true};
 }
 
 // A reader does so only where there is a count, which cannot tell it from a writer.

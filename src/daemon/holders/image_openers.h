@@ -18,6 +18,7 @@ struct Opener {
   std::string cause;  // For the status, after "waits for".
   pid_t pid = 0;      // 0 unless it is a process.
   bool writes = false;
+  bool is_hidden = false;  // It may be only a request in flight.
 };
 
 // One that has the device open, or anything on it. It looks at `suspect` first.

@@ -75,7 +75,7 @@ void Session::after_other_writers(const std::string& lease, const Grant& grant,
 
 Error Session::no_offer_error() {
   return {ErrorCode::kBusy,
-          "no offer is made, since a process still has the image open: see `tenure status`"};
+          "no offer is made, since something still has the image open: see `tenure status`"};
 }
 
 void Session::note_outlived(Grant& grant) {
