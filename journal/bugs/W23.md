@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `LongChecks.AFailoverTakesAboutAMinuteThoughAHostHasTwoNfsSessions` in `tools/sim/open_bugs/long_checks_test.cc`; `Drains.AFailoverTakesAboutAMinuteThoughAHostHasAnNfsSession` in `tools/sim/stories/backlogs_test.cc`; `direct_write_to_nfs`, `direct_write_to_smb` in `tools/san/outliving_writes.py`; `HostQueuesTest.AWritableMountWithLinuxsDefaultSlotsIsRefused` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py`
 - **Found by:** the SAN suite, after the fix of W20
-- **Known issue:** A drain check takes one round for every 33 of `--queue`. That adds to failovers once those rounds take over 2 s: with a bound for two NFS 4.1 servers and 0.6 s for a write, one took over 65 s. On such arrays keep the bound low, and mount with `vers=4.0` or `vers=3`, or read-only.
+- **Known issue:** A drain check takes one round for every 33 of `--queue`. That adds to failovers once those rounds take over 2 s: with a bound for two NFS 4.1 servers and 0.6 s for a write, one took over 65 s. On such arrays keep the bound low, and mount with `vers=3`, or read-only.
 
 ## How it showed
 

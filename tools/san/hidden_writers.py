@@ -9,6 +9,11 @@ from san.rig import ISCSI, San
 IMAGE = "/srv/images/hidden"
 # This mount has inodes of its own.
 ELSEWHERE = "/mnt/again/hidden"
+MOUNT_NFS_3 = """
+source=$(findmnt -no SOURCE /srv/images | cut -d: -f1):/srv/images; umount /srv/images
+mount -t nfs -o vers=3,nolock $source /srv/images
+mount --mkdir -t nfs -o vers=3,nolock,nosharecache $source /mnt/again
+"""
 
 
 def hidden_writers_on_nfs(san: San) -> str:
@@ -17,10 +22,12 @@ def hidden_writers_on_nfs(san: San) -> str:
     for host in alpha, beta:
         host.run(MOUNT_NFS_4_0)
     san.join_all()
+    refusal = alpha.attempt("tenure run --image /srv/images/vm --wait 60 -- true")
+    expect(refusal.status == 2 and "NFS 4.0 shows none" in refusal.output, refusal.output)
+    for host in alpha, beta:
+        host.run(MOUNT_NFS_3)
     hide = "python3 " + san.share("hide.py", (ROOT / "tests/hidden_writers.py").read_text())
-    alpha.run(f"truncate -s 1M {IMAGE}\n"
-              "source=$(findmnt -no SOURCE /srv/images)\n"
-              "mount --mkdir -t nfs4 -o vers=4.0,nosharecache $source /mnt/again")
+    alpha.run(f"truncate -s 1M {IMAGE}")
     loop = f"d=$(losetup -f --show {IMAGE}); echo; cat; losetup -d $d"
     writers = [f"{hide} {IMAGE} ring", f"{hide} {IMAGE} thread", f"{hide} {ELSEWHERE} ring", loop]
     for number, writer in enumerate(writers):
