@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from libvirtd_files import Libvirtd, guest_lease
 from small_cluster import eventually
 from test_libvirt_definitions import vm  # noqa: F401
@@ -38,6 +39,23 @@ def test_a_cluster_is_not_healthy_while_a_guest_is_down(cluster, tmp_path):
     eventually(lambda: beta.status()["health"] == "healthy")
     eventually(lambda: metrics(beta).get("guests_down") == 0)
     assert findings(beta, "guests-down") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S309: an open rescue is on no list")
+def test_nor_while_its_second_start_hangs(cluster, tmp_path, python):
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta = cluster.join("alpha", "beta")
+    (tmp_path / "xml").write_text("one")
+    alpha.hold("db", "--definition", tmp_path / "xml")
+    alpha.daemon.kill()
+    rescuer = python(beta, """
+        [db] = next(filter(None, client.watch_lost()))
+        client.give_back("db", client.rescue(db, wait=30))
+        print(client.rescue(client.lost()[0], wait=30))
+        input()
+        """)
+    int(rescuer.stdout.readline())
+    assert beta.status()["health"] == "degraded"
 
 
 def test_the_doctor_names_a_guest_that_could_not_be_restarted(vm):
