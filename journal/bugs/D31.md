@@ -1,6 +1,6 @@
 # D31. A stalled device of no known array keeps a failed holder's lease
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py`
 - **Found by:** the work on G6f
@@ -35,6 +35,10 @@ In the first run the holder wrote the byte, so the lease must stay until the pag
 Nor does the date help: a page that was dirty before the grant shows no sign of a second write through a mapping.
 
 The same pair has a closed ring in the place of the page, as Linux does not show whose it was or which device it waits for. It also forces the `sync`: a file system that was lazily unmounted is in no list, so no narrower call reaches it.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs read the same, and the answer that was chosen costs a wait.
 
 ## Cost
 

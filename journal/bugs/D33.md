@@ -41,6 +41,10 @@ Nothing notes who wrote to it, and the holder's ledger has no connection in eith
 
 A task that is stuck reading an ended process's memory shows that it has an address space, and not whose that was. With the holder's, it keeps the holder's AIO, and the lease must stay. With another ended process's, it should move.
 
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. Both pairs hold. The bug stays open for a socket that was closed before the grant, which a note of closed sockets at each grant could rule out.
+
 ## Cost
 
 None.

@@ -1,6 +1,6 @@
 # D37. A grant can make the removal of an idle device fail
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 4
 - **Test:** `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py`
 - **Found by:** tests of holders
@@ -28,6 +28,10 @@ The grant of a block device now opens only that, and those on it and under it. N
 A process opens a partition, reads a page, and sends the descriptor into a socket's queue. In the first run it stays there, so the page stays cached while another host writes. In the second the socket is closed first, and the page goes. A bare name is then granted.
 
 In the first run the grant must drop the page, which takes an open. In the second it should not open the partition. `/proc` shows no descriptor in either, the device's counts of requests are the same, and Linux shows nobody a partition's openers or cached pages without an open.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs read the same, and to skip the open could give a stale read, which is worse than a removal that must be tried again.
 
 ## Cost
 

@@ -38,6 +38,10 @@ The host sees the same calls in both, and the bytes have left it. Only the silen
 
 For a write through the kernel under a lease with no known image disks, the pair is a failed request to a device that the command had opened: the command's own write, or another process's read. Linux counts both alike. To drain would wait for every array, the failing one too.
 
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The first pair holds. The last does not force the unsafe answer, as a count of errors for each device, taken at the grant, would show when a drain may be owed. The bug stays open for that.
+
 ## Cost
 
 Such a command ends 2 s later, and waits while one of its lease's image disks is away.

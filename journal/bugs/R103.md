@@ -36,6 +36,10 @@ They are [R102](R102.md)'s, with a release in the place of the exit.
 A program that runs on has a second pair, which needs no fault. It releases a bare name and keeps a ring open. In the first run the ring has a write that it has yet to start, and in the second it has none, and serves a network socket for good.
 Linux shows no request of a running task's ring, so a wait for the first never ends in the second.
 
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. Both pairs hold, as far as R102's do. The bug stays open for what R102 does, and for a killed holder under a debugger, which has no such pair.
+
 ## Cost
 
 Such a release takes 2 s, and waits while the lease's own array is away.

@@ -1,6 +1,6 @@
 # R104. A write that a server with no lock disk has received can land late
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py`
 - **Found by:** a reader of the manual, who wrote none of the code
@@ -29,6 +29,10 @@ In the first run the message was a write, which lands whenever the stall ends. I
 A dead holder's lease must move in the second run, so it moves in the first. No limit on the wait is safe, since a stall has none.
 
 The set-up is refused where the host can see it: an `--image` whose array is seen to have no lock disk.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs read the same on every host for good, so no wait helps.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # T102. Unmounting an old read-only file system keeps leases
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py`
 - **Found by:** tests of D34's fix
@@ -34,6 +34,10 @@ The file system is in no table, sysfs has no folder for it, and `quotactl` gives
 An undated kind in a container is the same pair, with a new mount in the place of the remount.
 
 A logical volume's or a multipath map's lease looks at no mounts: it waits for [its own count](../open-count.md).
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs differ only in the kernel's own structures, and the answer that was chosen costs a wait.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # T103. A local mount holds up a failover and a shutdown
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc`
 - **Found by:** tests of D34's fix
@@ -38,6 +38,10 @@ In the first run a second host is cabled to that disk, and the message asked for
 Only the operator knows, and can say so under `[image_names]`. To refuse every host that has such a disk unnamed would refuse most servers' system disks.
 
 A logical volume's or a multipath map's lease looks at no mounts: it waits for [its own count](../open-count.md).
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs differ only in a cable. The operator can say which it is, and until then the host takes the safe answer.
 
 ## Cost
 
