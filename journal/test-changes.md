@@ -783,4 +783,8 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer` allows the fence time, 18 s and two renewals, from the worst phase. It allowed 62 s. That is 56 s under the default timers, and **82 s** with renewals 10 s apart. | **Eased.** Its hosts used to renew in step. Out of step it takes 52 to 73 s, which is [R220](bugs/R220.md). |
 | `Starvation.OneHostCompares…` slows its disks 30 s later. Its limits are the same. | It counted the first sweep's writes too. |
 | The seeds repair a disk that a frozen maintenance has given an old header. | Hosts that wait longer to join more often meet that disk, and are then blind. |
+| The crossed faults' oracle counts a host as starting among the dead if its peers never renew again. | Such peers cannot vouch for it, so it waits for the limit. That used to fit in the slack. |
+| Crossed run 445 is excused for [U20](bugs/U20.md), and run 535 for [S162](bugs/S162.md). | **Eased.** Both are expected failures. A new test bounds how late U20's runs may be. |
+| R449's expected failure runs on twelve seeds. | Its one seed no longer showed the bug. |
+| The benchmark's `power-loss` runs 21 s longer. | T800's fix |
 | The seeds' restores of several disks can be as brief as 1 ms, with a rival that starts then, and three in ten follow longer timers. Retiming seeds also lower the limit. | Stricter |

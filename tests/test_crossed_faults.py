@@ -11,7 +11,7 @@ RUNS = 100
 U20 = {134: ["late"], 407: ["refused"], 674: ["late"], 677: ["late"]}
 # In these it is every daemon that was away, and not the arrays.
 U20 |= {2: ["refused", "late"], 81: ["refused"], 106: ["refused"], 307: ["late"],
-        431: ["refused", "late"], 506: ["late"], 591: ["refused"]}
+        431: ["refused", "late"], 506: ["late"], 591: ["refused"], 445: ["late"]}
 # Here a host is rebooted 0.1 s into its leave, which follows such an absence.
 U20 |= {269: ["refused", "late"]}
 # In these the arrays are back within 5 s.
@@ -19,13 +19,14 @@ U20 |= {333: ["refused"], 533: ["late"], 580: ["refused"], 762: ["refused", "lat
         783: ["refused", "late"]}
 # Whether this one shows R202 depends on its timing, so a story does.
 R202 = {593: ["late"]}
+S162 = {535: ["late"]}
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))
 def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, first):
     assert not [line for index in range(first, first + RUNS)
                 for line in failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
-                if line.split()[1] not in (U20 | R202).get(index, [])]
+                if line.split()[1] not in (U20 | R202 | S162).get(index, [])]
 
 
 @open_bug("U20: hosts wait for a dead host's check-in")
@@ -45,6 +46,20 @@ def test_no_run_needs_the_excuse_that_a_drain_is_owed(bin_dir, tmp_path, monkeyp
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+
+
+@pytest.mark.parametrize("index", [index for index in U20 if "late" in U20[index]])
+def test_they_are_late_only_by_a_fence_time_after_the_break(bin_dir, tmp_path, monkeypatch, index):
+    due = Run.due
+    monkeypatch.setattr(Run, "due", lambda run, host, asked, before, _: due(
+        run, host, asked, before, waits_for_deaths=True))
+    failures = failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+    assert not [line for line in failures if line.split()[1] == "late"]
+
+
+@open_bug("S162: a lease is free for seconds while its waiters rest")
+def test_waiters_take_prompt_turns_while_an_array_holds_writes(bin_dir, tmp_path):
+    assert not failures_of(1, 535, bin_dir / "tenure-sim", tmp_path)
 
 
 def test_a_flapping_array_delays_no_failover_on_other_seeds(bin_dir):

@@ -24,3 +24,5 @@ A host of 0.4.1 still has this bug, and so does one that takes its word, until t
 ## Cost
 
 A default cluster's cold start takes 59 s, where it took 38 s. One that allows `patient`, as every existing one does until its limit is lowered, takes 99 s.
+
+In a cluster with a cache, a host that has not read the table since it joined also waits for the limit after a break of most connections. If none has, a failover then comes 60 s after that break, and not 39 s.

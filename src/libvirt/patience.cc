@@ -40,11 +40,13 @@ bool is_on_its_way_out(const Status& status) {
          seen.is_free();
 }
 
-// A host with no running peer takes a fence time to join. One that lost its power may join with
-// another ID, and its old one lives for as long.
+// A host with no running peer takes the longest fence time to join. One that lost its power may
+// join with another ID, and its old one lives for as long.
 bool is_rebooting(const Status& status, Clock::duration waited) {
   const std::chrono::duration<double> wait(
-      status.timers ? status.timers->fence_s + status.timers->drain_s : 0);
+      status.timers
+          ? std::max(status.timers->fence_s, status.timers->fence_limit_s) + status.timers->drain_s
+          : 0);
   if (waited >= kPatienceWithJoin + wait) return false;
   if (status.state == "joining") return true;
   if (status.leases.empty()) return false;

@@ -173,9 +173,16 @@ class Run:
         return max(s[1] for s in spans) - min(s[0] for s in spans) <= most + 0.001
 
     def starts_among_the_dead(self, start):
-        """Whether no host runs then."""
-        earlier = [(j["host"], j["boot"]) for j in self.records["joined"] if j["t"] < start]
-        return all(self.downs.get(boot, {"t": INF})["t"] <= start for boot in earlier)
+        """Whether no host runs then, but for those that will never renew again."""
+        def is_dead(boot):
+            down = self.downs.get(boot, {"t": INF})["t"]
+            is_cut_off = not self.is_majority(self.sound(boot[0], start))
+            return down <= start + self.F * is_cut_off or any(
+                host == boot[0] and began <= start and down <= ended
+                for host, began, ended, _ in self.pauses)
+
+        return all(is_dead((j["host"], j["boot"]))
+                   for j in self.records["joined"] if j["t"] < start)
 
     def due(self, host, asked, before, waits_for_deaths):
         """When the documents have a request granted, given all that happened until `before`."""

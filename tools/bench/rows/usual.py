@@ -155,7 +155,7 @@ ROWS = {
     "one-standby": failover_row(41.5, f"storm {HELD} --victim-leases 2000 --racers 1 --length 44"),
     "late": Row(["storm"], waits("late"), late_request),
     "cold-start": Row(["cold-start --length 10"], last_grant("cold-start")),
-    "power-loss": Row(["boot --victims {hosts} --reacquire --length 65"], last_grant("reacquire")),
+    "power-loss": Row(["boot --victims {hosts} --reacquire --length 86"], last_grant("reacquire")),
     "join": Row(["idle --leases 0"], joins, late_starters),
     "lone": Row([f"lone {HELD} --length 15"], waits("lone")),
     "churn": Row([f"churn {HELD} --length 15"], waits("churn")),
