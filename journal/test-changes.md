@@ -788,3 +788,13 @@ It gave the destination no definition at all, so only a copy of the source's cou
 | R449's expected failure runs on twelve seeds. | Its one seed no longer showed the bug. |
 | The benchmark's `power-loss` runs 21 s longer. | T800's fix |
 | The seeds' restores of several disks can be as brief as 1 ms, with a rival that starts then, and three in ten follow longer timers. Retiming seeds also lower the limit. | Stricter |
+## The stories with the cache on
+
+| Change | Why |
+| --- | --- |
+| With `TENURE_SIM_CACHE`, a story begins once its hosts use the cache, and one that chooses its groups keeps them. | [K641](bugs/K641.md). Stricter: short stories had read only the table. |
+| `table_only.txt` no longer has `Growth`, two of `PulseCosts`, and one each of `OneSlowDisk` and `ShortOfADisk`. | They pass. |
+| It gains three of `Pages`, and one each of `ShareHandover` and `BusyNeighbour`. | They count a table's reads, or show what only a table does. In one, every disk silently loses a page, and with a cache a second host is then granted the lease. |
+| It gains two cases each of `OverloadedStorm` and `BriefBreaks`, and one each of `LoneWitnessesOfAFleet`, `OneArrayDown`, `SpentRings` and `LateReceipt`. | **They fail**, and are expected failures of [K124](bugs/K124.md). |
+| `EveryDisk.OneSharedDiskKeepsAHostOnYoungSnapshotsOut` takes its copies at 20 moments between two of the stray's renewals. | On one seed a pulse landed between the copy and the break, which is a restore and not this story's case. The checks are the same. |
+| `SlowSecondPaths.DelayNoImageOnAnotherArrayPastAMinute` has gone. | `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` has the same steps, and allows 42 s. |

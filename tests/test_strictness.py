@@ -7,19 +7,22 @@ from pathlib import Path
 
 from simulated import open_bug
 
-LATE_WITH_THE_CACHE = ["Storm.OnNarrowDisksTheWinnersDoNotWaitForTheLosers",
-                       "FairArrays.LetNoOverloadDelayAFailover",
-                       "OneSlowDisk.LeavesAFailoverWithinItsPromise",
-                       "PulseCosts.NarrowArraysGetFewerPulsesUntilTheyAreWell",
-                       "PulseCosts.OneNarrowArrayGetsFewerWhileTheOthersGetAll"]
+ROOT = Path(__file__).parent.parent
 
 
 @open_bug("K124: the cache makes these late")
 def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir):
+    left_out = (ROOT / "tools/sim/stories/table_only.txt").read_text()
+    stories = ":".join(left_out.partition("journal/bugs/K124.md.")[2].split())
     done = subprocess.run(
-        [bin_dir.parent / "tests/story_test", f"--gtest_filter={':'.join(LATE_WITH_THE_CACHE)}"],
+        [bin_dir.parent / "tests/story_test", "--gtest_fail_fast", f"--gtest_filter={stories}"],
         env={**os.environ, "TENURE_SIM_CACHE": "1"})
     assert done.returncode == 0
+
+
+@open_bug("K641: a change can break the cache's path, and CI will not say so")
+def test_ci_runs_the_quick_stories_with_the_cache():
+    assert "scripts/test-cached --quick" in (ROOT / ".ci/run").read_text()
 
 
 @open_bug("K126: some open bugs show only now and then")

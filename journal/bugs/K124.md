@@ -1,22 +1,30 @@
-# K124. Five stories of slow arrays fail with the cache on
+# K124. Ten stories fail with the cache on
 
 - **Status:** open
 - **Rank:** 5
 - **Test:** `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** Five stories of slow arrays fail with the cache, which clusters of over 960 hosts use.
+- **Known issue:** Ten stories, most of slow or broken arrays, fail with the cache, which clusters of over 960 hosts use.
 
 ## How it showed
 
-`table_only.txt` leaves them out. The cache's threshold was also raised past the hosts of the tests that were meant to meet it.
+`table_only.txt` leaves them out, though they count no requests. Three of the first five now pass, and [K641](K641.md) brought out eight others.
 
 ## Cause
 
-They are [X11](X11.md) and [T426](T426.md), and a storm that is 0.6 s late.
+| Story | With the cache |
+| --- | --- |
+| `FairArrays.LetNoOverloadDelayAFailover`, and `OverloadedStorm.OtherAcquiresGiveWayToIt` on two of its four queues | No lease moves in 55 s. They are [X11](X11.md). |
+| `Storm.OnNarrowDisksTheWinnersDoNotWaitForTheLosers` | It takes 42.0 s, and must take less. It is [R955](R955.md). |
+| `LoneWitnessesOfAFleet.GoByNoOldWordOfThatPeer`, on one seed | Beside a disk of 8 s there is no verdict in 62 s. It has not been traced. |
+| Two of `BriefBreaks` | The failover comes 59.7 s after the break, not 39.3. No host reads the table once it has joined, so none is enrolled, and each waits for [the longest fence time](T800.md) that the format allows. |
+| `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts` | It takes 40.8 s, not 38.6, and fails on 4 seeds of 7. It has not been traced. |
+| `SpentRings.ShutNoClientOutForGoodIfTheDisksNeverDrain` | Its host is reset on 3 seeds of 7. With the table that is 2 of 7, so it passes there by its seed. |
+| `LateReceipt.AnEarlyTrialEndsWithItsClaim` | The will has not changed 0.5 s after the claim, on 2 seeds of 7. It has not been traced. |
 
 ## Fix
 
-They now run unchanged with the cache forced on, and are expected to fail.
+They run unchanged with the cache forced on, and are expected to fail.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc`
+- **Test:** `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc`
 - **Found by:** a stress test of 0.4.1, by somebody who wrote none of the code
 
 ## How it showed
@@ -15,7 +15,7 @@ A host that is silent, or lacks a disk, ends [the leave to pass over](../laggard
 
 ## Fix
 
-It counts round trips of the slowest disk that the ballot waits for. None of 6,604 requests was refused. The waits for the far disk stay, as they defend against a disk that lies.
+It counts round trips of the slowest disk that the ballot waits for. If too few keep up, that is the slowest that answers: a disk that had just fallen silent still counted as quick, and a host that needed one of 2 s withdrew its claim every 12 s. None of 6,604 requests was refused. The waits for the far disk stay, as they defend against a disk that lies.
 
 ## Cost
 

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-957 fixed, 84 open, 22 no fix possible.
+967 fixed, 84 open, 27 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -66,8 +66,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R160](R160.md) | 1 | fixed | An older service does not keep an image whose opens are not recorded | `test_even_after_a_restart`, `test_and_after_a_program_that_ends_well` in `tests/test_image_writers.py` |
 | [R501](R501.md) | 1 | no fix possible | A host that never saw disks being added can join a disk that is restored to before that | `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py` |
 | [R821](R821.md) | 1 | fixed | The upgrade of a 0.4.0 daemon that ran without the packaged unit takes an edit of `[image_names]` | `Levels.AndThisReleaseFromJoiningOneThatRuns` in `tools/sim/stories/levels_test.cc` |
+| [S102](S102.md) | 1 | fixed | A lease that is named for a device's path waits for no opener | `test_so_it_does_for_a_lease_that_is_named_for_a_devices_path` in `tests/test_image_writers.py` |
+| [S103](S103.md) | 1 | fixed | A writer on one path of a multipath LUN does not keep its lease | `open_multipath_map` in `tools/san/open_images.py` |
 | [S141](S141.md) | 1 | fixed | A run that starts or resumes a guest with another run's mark frees its own lease | `test_so_does_one_whose_guest_has_another_runs_mark` in `tests/test_started_guests.py` |
 | [S142](S142.md) | 1 | fixed | A failed run whose lease is a transient guest's UUID frees it during the start | `test_and_one_whose_lease_is_the_uuid_of_a_transient_guest` in `tests/test_started_guests.py` |
+| [S201](S201.md) | 1 | fixed | With the cache, a silent rollback hid a dead holder that the rival had seen | `UnseenRollback.OfAPageDoesNotHideADeadHolderThatTheRivalHasSeen` in `tools/sim/stories/disks_that_forget_test.cc` |
+| [S301](S301.md) | 1 | fixed | A loop device on a renamed or linked file on FUSE does not keep its image | `test_a_loop_device_goes_by_its_files_inode_and_not_its_name`, `test_so_does_a_ring_once_its_server_has_answered` in `tests/test_image_writers.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -255,12 +259,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
 | [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
 | [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py` |
-| [R104](R104.md) | 2 | open | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R104](R104.md) | 2 | no fix possible | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
 | [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
 | [R271](R271.md) | 2 | fixed | A ballot or a verdict whose host is frozen passes over a disk that answers | `FrozenBallot.StillReadsTheOnlyDiskThatHasAGrant`, `FrozenBallot.ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes` in `tools/sim/stories/frozen_ballots_test.cc`; `SilentLosses.AVerdictHearsThatDiskThoughItsJudgeIsFrozenWhileItWaits` in `tools/sim/stories/silent_losses_test.cc` |
 | [R272](R272.md) | 2 | fixed | A short freeze ends the wait of a host on young snapshots, where the watchdog is a stand-in | `FrozenStray.OutlastsLeaveInAClusterThatRequiresWwids`, `FrozenStray.OutlastsLeaveInAClusterThatAllowsNoWwid` in `tools/sim/stories/frozen_ballots_test.cc` |
-| [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerThatHasNotHeardOfThemVotes` in `tools/sim/stories/longer_timers_test.cc` |
+| [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerStartedSooner` in `tools/sim/stories/longer_timers_test.cc` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
 | [R443](R443.md) | 2 | open | After a power loss, a restored disk and a disk that is away can give an old list | `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
@@ -328,7 +332,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T783](T783.md) | 2 | fixed | After most disks are restored, a stopped guest is started if its host lacked the other disk | `RestoredWills.AreNotKeptIfAHostLackedTheDiskThatWasNotRestored`, `RestoredWills.ButAreIfThatDiskSawTheHostToItsEnd` in `tools/sim/stories/restored_wills_test.cc` |
 | [T784](T784.md) | 2 | fixed | Forgotten guests come back from a disk that was left sealed | `RestoredWills.DoNotComeFromADiskThatWasLeftSealed` in `tools/sim/stories/restored_wills_test.cc` |
 | [T788](T788.md) | 2 | fixed | A change of size erases a lost guest that a disk of another history hides | `RestoredWills.OfAHistoryThatWasGivenUpHideNoGuestFromAChangeOfSize` in `tools/sim/stories/restored_wills_test.cc` |
-| [T800](T800.md) | 2 | open | A machine that has not heard of longer timers waits too little on disks from before them | `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet` in `tools/sim/open_bugs/longer_timers_test.cc`; `LongerTimers.AreAwaitedByAMachineThatHasHeardOfThem` in `tools/sim/stories/longer_timers_test.cc`; `test_a_machine_remembers_longer_timers_that_the_disks_forget` in `tests/test_first_hosts.py` |
+| [T800](T800.md) | 2 | fixed | A machine that has not heard of longer timers waits too little on disks from before them | `LongerTimers.AreAwaitedByAMachineThatWasOffSinceTheyWereSet`, `LongerTimers.KeepANewcomerFromGivingAVerdictByTheOldOnes`, `FenceLimits.AreLoweredWhileHostsRunAndForGood` in `tools/sim/stories/longer_timers_test.cc`; `test_a_new_machine_outlasts_longer_timers_that_the_disks_forget` in `tests/test_first_hosts.py` |
 | [T801](T801.md) | 2 | fixed | A host of release 0.4 joins during the head start | `Levels.OfANewRevisionKeepOutHostsThatDoNotWait` in `tools/sim/stories/levels_test.cc` |
 | [T843](T843.md) | 2 | fixed | After most disks are restored, a stopped guest is started if the other disk never saw its host | `RestoredWills.NorIfThatDiskNeverSawTheHost` in `tools/sim/stories/restored_wills_test.cc` |
 | [T861](T861.md) | 2 | fixed | After a power loss and one restored disk, an old will replaces the true one | `FirstSweeps.AreAwaitedWhereOnlyAFarDiskHasTheWill` in `tools/sim/stories/first_sweeps_test.cc` |
@@ -337,7 +341,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T893](T893.md) | 2 | fixed | A `tenure run --definition` that is refused erases a lost guest | `Starts.OneWithNoRoomForItsDefinitionLeavesTheGuestLost` in `tools/sim/stories/starts_test.cc`; `test_a_user_who_may_not_define_a_guest_leaves_it_lost` in `tests/test_rescues.py` |
 | [T903](T903.md) | 2 | fixed | An upgrade leaves `lvmlockd` on the old library | `test_an_upgrade_restarts_nothing_while_a_stop_waits` in `tests/test_shutdowns.py` |
 | [T906](T906.md) | 2 | fixed | A mount on a cordoned host never gets its lease | `test_a_cordon_does_not_keep_a_mount_from_its_lease` in `tests/alone/test_shared_mounts.py` |
-| [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimersInAMaintenance.AreAwaitedIfTheyWereSetWhileHostsRan`, `LongerTimersInAMaintenance.AreAwaitedIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
+| [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimers.AreAwaitedByAMaintenanceIfTheyWereSetWhileHostsRan`, `LongerTimers.AreAwaitedByAMaintenanceIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
 | [T963](T963.md) | 2 | fixed | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
 | [T1000](T1000.md) | 2 | open | A host that lacks a disk gives an old list, though a member has the true one | `UnsweptWill.IsAwaitedOnceAMemberHasItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
@@ -424,7 +428,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D24](D24.md) | 3 | fixed | A flood of connections shuts root out | `test_a_full_backlog_does_not_shut_root_out` in `tests/test_floods.py` |
 | [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
-| [D31](D31.md) | 3 | open | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
+| [D31](D31.md) | 3 | no fix possible | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
 | [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
@@ -513,7 +517,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K615](K615.md) | 3 | fixed | `--memory 4096` means bytes, and `--memory 4 GiB` takes a lease named `GiB` | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
 | [K616](K616.md) | 3 | fixed | A pasted long dash turns an option into a lease | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
 | [K617](K617.md) | 3 | fixed | The fanotify marks of released images stay | `test_the_daemon_keeps_no_mark_on_an_image` in `tests/test_image_writers.py` |
-| [K618](K618.md) | 3 | fixed | Beside one slow array, healthy hosts were refused free leases | `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc` |
+| [K618](K618.md) | 3 | fixed | Beside one slow array, healthy hosts were refused free leases | `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc` |
 | [K619](K619.md) | 3 | fixed | Under overload, a wait of 5 s was answered after two minutes | `KeptWaits.OfAWriter`, `KeptWaits.OfACallForAllOrNone` in `tools/sim/stories/kept_waits_test.cc`; `OverloadedCache.GoesOnGrantingWhileMostRequestsGiveUp` in `tools/sim/stories/large_formats_test.cc` |
 | [K620](K620.md) | 3 | fixed | Quiet hosts were told that a busy one was taking a new name | `BusyNeighbour.HoldsUpNoQuietHost`, `BusyNeighbour.IsNotSaidToBeTakingANameThatItsFilterOnlyMatches` in `tools/sim/stories/busy_neighbours_test.cc` |
 | [K621](K621.md) | 3 | fixed | The preloaded library crashes libvirtd 7.0.0, even with the lock manager off | `test_no_private_function_is_disturbed`, `test_no_pool_is_mounted_without_its_lease` in `tests/test_libvirt_releases.py` |
@@ -580,6 +584,12 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R570](R570.md) | 3 | fixed | A file that is on offer, draining or replaced can show its alias's generation | `test_and_the_status_of_a_file_that_is_on_offer`, `test_or_is_draining`, `test_a_file_that_has_taken_a_held_ones_path_shows_no_generation` in `tests/test_image_paths.py` |
 | [R824](R824.md) | 3 | fixed | A new file that gets the inode of a held, deleted one is busy | `test_a_new_file_is_free_though_it_has_a_held_ones_inode`, `test_that_costs_a_program_neither_its_own_locks_nor_the_file_after_a_release` in `tests/test_reused_inodes.py` |
 | [R952](R952.md) | 3 | fixed | A dead host's leases never move if the one disk with its newest will dies | `LostLeases.AVersionThatOnlyADeadDiskHadHoldsUpNoGrant` in `tools/sim/stories/lost_leases_test.cc` |
+| [S100](S100.md) | 3 | fixed | A waiter is refused for a local file that is only its lease's name | `test_a_name_that_is_a_path_is_an_image_only_on_shared_storage` in `tests/test_image_waiters.py` |
+| [S101](S101.md) | 3 | fixed | A release that an opener outlives hangs if the daemon restarts | `test_a_release_that_is_outlived_is_answered_after_a_crash` in `tests/test_image_waiters.py` |
+| [S104](S104.md) | 3 | fixed | An opener that is no process holds up a release's answer, and a shutdown | `test_a_shutdown_ends_what_has_an_ended_holders_image_open` in `tests/test_image_waiters.py`; `open_volume` in `tools/san/open_images.py` |
+| [S143](S143.md) | 3 | fixed | A file on NFS 4.0 is refused with a remedy that does not help | `hidden_writers_on_nfs` in `tools/san/hidden_writers.py` |
+| [S300](S300.md) | 3 | fixed | A loop device on another file of the same name keeps an image | `test_a_loop_device_goes_by_its_files_inode_and_not_its_name`, `test_so_does_a_ring_once_its_server_has_answered` in `tests/test_image_writers.py` |
+| [S309](S309.md) | 3 | open | Status says `healthy` while a lost guest's start hangs | `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -611,8 +621,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T90](T90.md) | 3 | fixed | A blind claimant whose last record is on one disk leaves a dispute for good | `BlindClaimants.HoldUpNoGrantIfTheirLastRecordIsOnOneDisk` in `tools/sim/stories/repeated_epochs_test.cc` |
 | [T92](T92.md) | 3 | fixed | A repair that succeeded before a restart says that nothing was written | `test_a_repair_that_is_sent_again_does_not_say_that_nothing_changed` in `tests/test_interrupted_commands.py` |
 | [T96](T96.md) | 3 | fixed | Taking arrays down one at a time opens a dispute about a host that left | `RollingArrays.HoldUpNoGrantForAHostThatLeft`, `RollingArrays.HoldUpNoGrantAfterReloadsAndFurtherHoldersOfTheId`, `RestoredArray.HoldsUpNoGrantForAHostThatLeft` in `tools/sim/stories/rolling_arrays_test.cc` |
-| [T102](T102.md) | 3 | open | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
-| [T103](T103.md) | 3 | open | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc` |
+| [T102](T102.md) | 3 | no fix possible | Unmounting an old read-only file system keeps leases | `test_nor_after_a_lazy_unmount`, `test_an_older_read_only_one_that_lives_on_in_a_container_keeps_none`, `test_quotactl_shows_the_state_of_one_that_nothing_else_does` in `tests/alone/test_mount_evidence.py` |
+| [T103](T103.md) | 3 | no fix possible | A local mount holds up a failover and a shutdown | `test_a_local_device_keeps_no_lease`, `test_nor_does_one_that_is_not_known_to_be_local`, `test_only_a_shutdown_unmounts_what_keeps_the_daemon_from_stopping` in `tests/alone/test_mount_evidence.py`; `LocalDevices.AreThoseWhoseEveryPartIsOnABusThatNoOtherHostHas` in `src/platform/disks/local_devices_test.cc` |
 | [T104](T104.md) | 3 | fixed | Ended holders' ledgers pile up while mounts overlap | `test_a_mount_keeps_no_ledger_that_no_lease_needs` in `tests/alone/test_mount_evidence.py` |
 | [T105](T105.md) | 3 | fixed | Past mounts delay a dead holder's leases | `test_a_past_mounts_device_is_not_opened_for_each_lease` in `tests/alone/test_mount_evidence.py` |
 | [T109](T109.md) | 3 | fixed | A migration stops a guest whose NVRAM another guest holds, and it cannot resume | `test_a_migration_is_refused_early_if_another_guest_has_the_nvram` in `tests/test_libvirt_devices.py` |
@@ -759,7 +769,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
 | [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
-| [D37](D37.md) | 4 | open | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
+| [D37](D37.md) | 4 | no fix possible | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [F1](F1.md) | 4 | fixed | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/stories/restored_joins_test.cc` |
@@ -804,6 +814,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K511](K511.md) | 4 | fixed | After many holders have ended together, the idle daemon keeps up to 187 MiB | `test_holders_that_end_together_leave_no_heaps_behind` in `tests/test_user_limits.py` |
 | [K512](K512.md) | 4 | fixed | A rescued lease that is named for its image sits out its whole wait | `test_a_rescue_that_is_named_for_its_image_is_taken_at_once` in `tests/test_rescues.py` |
 | [K631](K631.md) | 4 | fixed | With the cache, a slow array and a lost path made a failover take a minute | `NeededFarDisk.LeavesAFailoverWithinItsPromise` in `tools/sim/stories/large_formats_test.cc` |
+| [K632](K632.md) | 4 | open | After a power loss with an array down, a format for 2,000 grants later than one for 960 | `LargeFormat.GrantsAsSoonAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/large_power_losses_test.cc` |
 | [K633](K633.md) | 4 | fixed | Small guests spread over every host, and a large one stays off though all would fit | `Fleet.SmallGuestsLeaveRoomForLargeOnes` in `src/ha/fleet_test.cc` |
 | [K634](K634.md) | 4 | fixed | A guest that is still listed from an earlier death delays the next restart by 10 s | `Fleet.WhatIsLeftOfAnEarlierDeathDelaysNoRestart`, `Placer.AnEstateThatIsBackAfterAFailedStartIsNoNewDeath` in `src/ha/fleet_test.cc` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
@@ -849,7 +860,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P22](P22.md) | 4 | fixed | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [P24](P24.md) | 4 | fixed | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately`, `YoungSnapshots.AreNoticedAfterTwoRenewalsOfTheOnlyPeer` in `tools/sim/stories/young_snapshots_test.cc` |
-| [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/stories/second_paths_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
@@ -919,7 +929,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R955](R955.md) | 4 | open | With the cache, a storm on narrow arrays often takes over 42 s | `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [S160](S160.md) | 4 | open | With one array down, a restart of a second stops every unmapped lease until the first is back | `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc` |
 | [S161](S161.md) | 4 | open | No dead host's lease moves while most arrays keep breaking their connections together | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/open_bugs/brief_breaks_test.cc`; `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc` |
+| [S162](S162.md) | 4 | open | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |
 | [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
+| [S220](S220.md) | 4 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -1002,7 +1014,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T1141](T1141.md) | 4 | fixed | With `VIRSH_DEBUG` set, a run's lease outlasts its guest for good | `test_a_start_that_fails_frees_the_lease_even_after_a_second_signal` in `tests/test_started_guests.py` |
 | [T1143](T1143.md) | 4 | fixed | First grants of programs with a second Unix socket queue behind reads of TCP's tables | `test_no_grant_waits_for_the_tcp_tables_of_a_program_that_has_only_unix_sockets` in `tests/test_uncovered_writers.py` |
 | [U5](U5.md) | 4 | fixed | One shrunk LUN keeps every host from joining or reloading | `test_a_host_can_still_join_and_reload` in `tests/test_shrunk_lun.py` |
-| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
+| [U20](U20.md) | 4 | open | A host's death near an outage of most arrays stops every grant for a fence time | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed`, `test_they_are_late_only_by_a_fence_time_after_the_break` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc` |
 | [U21](U21.md) | 4 | fixed | With 1 s pulses, waits for hot leases on full arrays take twice as long | `test_no_wait_for_a_hot_lease_times_out` in `tests/slow/test_hot_rows.py` |
 | [V16](V16.md) | 4 | fixed | A crash of tenured that lasts seconds kills guests | `test_a_call_that_would_cost_the_guest_waits_for_the_daemon` in `tests/test_libvirt_guards.py`; `test_a_reboot_does_not_kill_a_guest_while_the_daemon_restarts`, `test_a_guest_survives_post_copy_while_a_daemon_restarts`, `test_a_guest_that_arrives_paused_resumes_though_its_sources_daemon_restarted` in `tests/libvirt/restart_stories.py` |
 | [V17](V17.md) | 4 | fixed | A ninth lease can be plugged in, and the guest then never resumes | `test_a_ninth_lease_cannot_be_plugged_in` in `tests/test_libvirt_guards.py`; `test_a_guest_resumes_after_every_plug_that_was_accepted` in `tests/libvirt/plug_stories.py` |
@@ -1051,12 +1063,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
 | [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
-| [K124](K124.md) | 5 | open | Five stories of slow arrays fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
+| [K124](K124.md) | 5 | open | Ten stories fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
+| [K641](K641.md) | 5 | open | The stories failed with the cache on, and CI did not run them | `test_ci_runs_the_quick_stories_with_the_cache` in `tests/test_strictness.py`; `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
 | [K642](K642.md) | 5 | fixed | A story waits for an offer that is taken back within a second | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` in `tests/libvirt/migration_stories.py` |
+| [K643](K643.md) | 5 | open | Limits in the tests were eased | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
+| [K644](K644.md) | 5 | fixed | Packages that are built on Debian 12 do not install on 13 | `from_deb` in `scripts/test-install` |
 | [L22](L22.md) | 5 | fixed | The seeds' operator leaves a disk whose signpost went bad during its repair | `test_a_disk_that_is_damaged_during_its_repair_is_emptied` in `tests/test_past_seeds.py` |
 | [L30](L30.md) | 5 | fixed | The judge takes two kinds of cut for one outage | `Majority.PassesAWriteThatLandedBeforeWritesWereCut`, `Majority.CatchesEveryOtherGrantInACutOfReplies`, `Majority.ExcusesNoCutOfAWorkloadAsNoneHoldsReplies` in `tools/judge/checks/checker_test.cc`; `Audit.PassesAGrantWhoseClaimLandedWhileItsRepliesWereHeld`, `Audit.FindsAGrantThatNoWriteCouldHaveEarned` in `tools/sim/world/audit_test.cc` |
 | [L36](L36.md) | 5 | fixed | The simulator takes one lease's holder for another's | `Refusals.SayNothingOfTheOtherLeasesOfTheirCall`, `Refusals.AreFoundToNameAGenerationThatWasReleased`, `Refusals.AreFoundToForTheFirstOfSeveralLeases`, `Refusals.AreFoundToForTheLastOfSeveralLeases` in `tools/sim/world/audit_test.cc` |

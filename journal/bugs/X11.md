@@ -32,4 +32,8 @@ The model is that load on 200 hosts of a cluster for 975, with 40 racers. Each f
 | In its place, only one claim is in its first round at a time | Fails | 29 |
 | That, only once pulses are slow | Fails | 5 |
 
-The third is the one to go on with. It must spare large batches, and a claim that waits for a dead rival must not hold up the rest. It has not been timed on a healthy fleet at its limit.
+A form of the third is now built, as [the limit on claims](../kept-waits.md). With 24 real hosts at 120 a second on 750 IOPS, a failover takes 48 s, as it did. The story still fails.
+On a format for 2,000, with the story's load and 15 MiB/s, 13 of 20 leases had moved after 75 s. With its 3 MiB/s none had.
+In the story's own small cluster, hosts drop their pages after 26 s and take them up again during the takeover, by urgent sweeps.
+
+Before that, the third was the one to go on with. It must spare large batches, and a claim that waits for a dead rival must not hold up the rest. It has not been timed on a healthy fleet at its limit.

@@ -45,9 +45,11 @@ Task<> CanVote::time_a_read() {
   do {
     co_await scheduler_.sleep(kLookEvery);
     latency = std::max(latency, disks_.latency_in_a_crowd());
-    // A ballot also waits for each other disk that keeps up, so the slowest of them sets its pace.
+    // A ballot waits for each disk that keeps up, and for a slower one if those are too few. The
+    // slowest of them sets its pace.
     if (!scheduler_.defends("a-slow-minority-makes-no-read-stuck")) continue;
-    for (const size_t place : places_in(disks_.keeping_up()))
+    const DiskSet up = disks_.keeping_up();
+    for (const size_t place : places_in(disks_.is_majority(up) ? up : disks_.answering()))
       latency = std::max(latency, disks_[place].latency());
   } while (!has_renewed_since(began + kLongestQuickRead + kMostRoundTrips * latency));
   co_await scheduler_.sleep(kLookEvery);

@@ -59,6 +59,14 @@ TEST(NeededFarDisk, CostsNoHostAFreeLease) {
   EXPECT_EQ(grants_among(calls), calls.size());
 }
 
+// The silent disk still has the latency of its last answer, and the far one does not keep up.
+TEST(NeededFarDisk, CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent) {
+  LargeFormat cluster(2);
+  cluster.slow({kA}, {.latency = 2s}, kForGood);
+  cluster.cut({kRival}, {kB}, Cut::kLoseRequests, kForGood);
+  EXPECT_THAT(cluster.acquire(kRival, cluster.new_names(1).front(), 30s), granted());
+}
+
 TEST(NeededFarDisk, IsWaitedForOnlyAFewTimesByABatch) {
   LargeFormat cluster(6);
   cluster.need_a_far_disk(120ms, 100ms);

@@ -1,0 +1,33 @@
+# Why one slow array lifts the p99 to seconds
+
+## The problem
+
+At 1,000 acquires a second, one array of three slows to 25 ms and 3,000 IOPS. On 800 real hosts the p99 is 3.5 s, even from 2 s later. This is a trace so far, and nothing was changed for it.
+
+## What the simulator shows
+
+Each row is one run with new names, a tenth of the hosts making half the requests, and no other leases held. Cells are the p99 of the requests that were made in that second.
+
+| Hosts, format, rate, the array's IOPS | 0 s | 1 s | 2 s | 3 s and on |
+| --- | --: | --: | --: | --: |
+| 50, table for 800, 1,000, 3,000 | 0.53 s | 0.58 s | 0.43 s | 4 ms |
+| 100, table for 800, 125, 375 | 1.36 s | 0.88 s | 4 ms | 3 ms |
+| 400, table for 800, 1,000, 2,600 | 1.36 s | 0.71 s | 3 ms | 3 ms |
+| 400, cache for 2,000, 1,000, 2,600 | 2.35 s | 1.53 s | 0.41 s | 2 ms |
+
+1. **The fleet's own load makes the array slow.** Each array is sent about 10,000 requests a second with the table, and 15,000 with the cache. It serves 3,000, so its delay goes from 25 ms to about 0.5 s at once. Every ballot waits for it two or three times.
+2. **That lasts until there is [leave](laggards.md) to pass it over.** A disk that seems silent is a laggard at once, and the first survey came within a second. One that is only far takes 2 s, as in the first row.
+3. **Then the backlog goes to the quick arrays in one second,** at 1.3 times their usual load with the table and 1.7 times with the cache.
+4. **The slow array stays full for as long as the load lasts,** with the writes that keep each host's sectors up to date. No ballot waits for those.
+
+## What is not explained
+
+None of these runs stays slow past 3 s, as the real hosts do. Those also held 60,000 leases, and shared 32 cores with their arrays.
+
+The likeliest cause is step 3. `Laggards::lagging_now` wants a majority with no queue, and a survey is not made behind one. If the backlog gives the quick arrays a queue, leave lapses after 3 s, and step 1 begins again.
+At 800 hosts the table's ceiling is under 1,500 a second, so there is little room to catch up. To test that, count the seconds with leave in a real run.
+
+## What to try
+
+- Renew a leave that exists even while the quick arrays have a queue. That does not touch what a leave proves.
+- Send a laggard fewer versions while it is passed over, which would shorten its queue for the moments without leave. A disk that lags further is a weaker defence against one that lies.
