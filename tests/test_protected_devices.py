@@ -265,3 +265,12 @@ def test_no_grant_meets_a_flag_however_udev_and_reloads_fall(alpha, cluster):
         assert writer.wait(3 * PATIENCE) == 0, writer.stderr.read()
     stop.touch()
     udev.wait(PATIENCE)
+
+
+def test_a_reload_spares_a_holder_whose_name_is_a_link_outside_dev(alpha):
+    """S305."""
+    join_protected(alpha)
+    (link := alpha.folder / "vm-1").symlink_to(alpha.lun)
+    alpha.hold(link, *WAIT)
+    alpha.reload()
+    assert alpha.protect() == 0 and can_write(alpha.lun)
