@@ -724,7 +724,7 @@ These follow from [that decision](image-writers.md). Each old test asserted that
 
 | Change | Why |
 | --- | --- |
-| `test_a_host_with_another_name_for_a_held_image_is_refused` deletes `.tenure-name` before the folder is used under its new name. | [R144](bugs/R144.md): that is now a step of a rename. |
+| `test_a_host_with_another_name_for_a_held_image_is_refused` deletes each `.tenure-name` before the folder is used under its new name. | [R144](bugs/R144.md): that is now a step of a rename. |
 | `test_and_its_adder_shuts_down`, the expected failure of R563, has gone. `tests/test_lvm_labels.py` replaces it. | It asked for the LUN's lease by its hash, on made-up devices. Only a request that names the device shows where a label could be read. |
 ## The prices of Q1 and K123
 

@@ -80,6 +80,15 @@ def test_each_mount_in_a_named_folder_carries_its_own_name(cluster, join_lun_hos
 
 
 @needs_root
+def test_so_is_one_that_mounts_only_a_folder_inside(cluster, join_lun_hosts):
+    """S310. Beta cannot see the file at the top of alpha's mount."""
+    alpha, beta, file = hosts_with_a_pool(cluster, join_lun_hosts, "fuse")
+    beta.libvirtd.mount(file.parent, "fuse", "nbdfuse")
+    alpha.hold("--image", file, "--wait", "20")
+    assert 'says "a folder in pool-1"' in refusal(beta, "--image", file)
+
+
+@needs_root
 @pytest.mark.parametrize("name", ["data", "local"])
 def test_outside_a_lab_a_drive_with_no_identity_is_refused(join_lun_hosts, name):
     alpha, _ = join_lun_hosts(f'image_disks."/dev/*" = [{ARRAY}]\n'

@@ -41,7 +41,8 @@ def test_a_host_with_another_name_for_a_held_image_is_refused(cluster, pool, oth
 
     holder.communicate(timeout=PATIENCE)
     eventually(lambda: alpha.tenure("leave").returncode == 0)
-    (pool / ".tenure-name").unlink()
+    for name_file in list(pool.rglob(".tenure-name")):
+        name_file.unlink()
     assert attempt(beta, "--image", image, "--image-disk", "none", "--wait", "20") == 0
 
 

@@ -77,6 +77,24 @@ def test_or_has_only_a_partition_of_it(host, lun, backing):
     assert attempt(host, "--image", lun, "--wait", "20") == REFUSED
 
 
+@pytest.mark.parametrize("table", ["primary", "logical", "gpt"])
+def test_even_one_that_this_host_has_not_found(host, lun, backing, table):
+    """S311."""
+    def entry(kind, start):
+        return struct.pack("<4xB3xII48x", kind, start, 2048) + b"\x55\xaa"
+
+    parts = {"primary": {446: entry(0x8e, 4096)},
+             "logical": {446: entry(0x05, 2048), MIB + 446: entry(0x8e, 2048)},
+             "gpt": {446: entry(0xee, 1), 512 + 72: struct.pack("<Q", 2),
+                     1024 + 128 + 32: struct.pack("<Q", 4096)}}[table]
+    with open(backing, "r+b") as file:
+        for offset, data in parts.items():
+            os.pwrite(file.fileno(), data, offset)
+    for text, status in (PLAIN, 0), (SHARED, REFUSED):
+        write_label(backing, text, at=2 * MIB)
+        assert attempt(host, "--image", lun, "--wait", "20") == status
+
+
 def test_only_a_label_that_may_be_a_shared_groups_counts(host, lun, backing):
     for text, in_a_group, status in (PLAIN, True, 0), ("", False, 0), ("", True, REFUSED):
         write_label(backing, text, in_a_group)

@@ -59,7 +59,12 @@ class LunHost(Host):
         self.await_event()
 
     def reload(self):
-        eventually(lambda: self.tenure("restart").returncode == 0)
+        def has_reloaded():
+            done = self.tenure("restart")
+            print(done.stderr, end="")  # pytest shows it if the test fails.
+            return done.returncode == 0
+
+        eventually(has_reloaded)
 
     def crash(self):
         self.daemon.kill()

@@ -33,7 +33,7 @@ The reload from 0.4.1 writes each folder's file, and is refused if a name disagr
 
 A daemon whose watchdog is a stand-in still takes the name of a drive or a lone file on trust, as it does lock disks with no WWID. A lab's drives are loop devices.
 
-A host of 0.4.1 reads no such file, so it is caught only at its reload. A host that mounts only a folder inside another host's named one cannot see that one's file. The other host sees the inner file, and is refused from its next request on.
+A host of 0.4.1 reads no such file, so it is caught only at its reload. [S310](S310.md) was the case of a host that mounts only a folder inside.
 
 ## Cost
 

@@ -19,8 +19,8 @@ The daemon reads the label of a device that is no logical volume, and of its par
 
 A guest can write such a label on its own LUN. So a request can say that the label is its guest's, with `--nested-lvm`, and no label is read for a libvirt guest's own disks.
 
-A presenter reads the label before it takes the offer, since nothing may follow that. A partition that another host has made, and that this one has not yet found, is not read.
+A presenter reads the label before it takes the offer, since nothing may follow that. [S311](S311.md) added the partitions that this host has not found.
 
 ## Cost
 
-One direct read of 4 KiB for each such grant, and three if it has a label. A LUN that does not answer within 5 s is refused. A shared group's LUN is now refused even if no volume is active.
+Two direct reads of 4 KiB for each such grant, and more for each partition and label. A LUN that does not answer within 5 s is refused. A shared group's LUN is now refused even if no volume is active.

@@ -85,18 +85,20 @@ std::string own_host_name() {
   return name.data();
 }
 
-// Empty if no line covers it.
-std::string name_of_folder(const fs::path& folder, const ImageNames& names) {
+// Empty if no line covers it. Only a mount's name has its path, as any other folder can be renamed.
+std::string name_of_folder(const fs::path& folder, bool is_mount, const ImageNames& names) {
   const auto line = line_for(folder, names);
   if (!line) return "";
   if (line->second == ImageMap::kLocal) return "local to " + own_host_name();
   const std::string inside = *path_within(folder, line->first);
-  return inside == "." ? line->second : line->second + "/" + inside;
+  if (inside == ".") return line->second;
+  return is_mount ? line->second + "/" + inside : "a folder in " + line->second;
 }
 
 // Each mount in a named folder may be other storage, so it carries a name of its own. Another host
 // may have named a folder that is above or below ours, so each on the way is read. Those reads come
-// after our write: of two such hosts that begin at once, the later writer sees the other.
+// after our write: of two such hosts that begin at once, the later writer sees the other. A host
+// that mounts only a lower folder sees nothing above it, so the image's own folder gets a file too.
 Result<> check_folder(const fs::path& folder, const ImageNames& names, const fs::path& root,
                       const MakeCall& make) {
   const std::string named = line_for(folder, names)->first;
@@ -106,12 +108,12 @@ Result<> check_folder(const fs::path& folder, const ImageNames& names, const fs:
     const bool is_top = next == mount || !next.has_relative_path();
     const bool is_needed = (is_top || path_within(next, named) == ".") &&
                            std::ranges::none_of(*files, &NameFile::is_needed);
-    files->push_back({next / kNameFile, name_of_folder(next, names) + "\n", is_needed});
+    files->push_back({next / kNameFile, name_of_folder(next, is_top, names) + "\n", is_needed});
     if (is_top) break;
   }
   Result<> agreed = make(named, [files] {
     for (NameFile& file : *files) {
-      if (file.is_needed) file.write_if_missing();
+      if (file.is_needed || &file == &files->front()) file.write_if_missing();
     }
     for (NameFile& file : *files) file.read_line();
   });

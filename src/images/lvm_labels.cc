@@ -3,6 +3,7 @@
 #include <endian.h>
 
 #include <cstring>
+#include <set>
 
 #include "platform/small_files.h"
 
@@ -41,19 +42,67 @@ std::vector<fs::path> with_partitions(const fs::path& device) {
   return all;
 }
 
+Result<> cannot_read(const std::string& node, int error) {
+  return failure("cannot read whether {} is in a shared volume group: {}", node,
+                 std::strerror(error));
+}
+
+// Where each partition starts, by the disk's own table: this host may not have read that since
+// another wrote it. A guest may have written anything there. `block` is 0 for a partition.
+tl::expected<std::set<uint64_t>, int> partitions_on(const std::string& node, uint64_t block,
+                                                    const MakeCall& make) {
+  constexpr uint64_t kMostPartitions = 128;
+  constexpr size_t kGptEntry = 128;
+  constexpr uint64_t kLow = 0xffffffff;
+  constexpr uint64_t kMostBlocks = uint64_t{1} << 48;
+  int error = 0;
+  const auto read = [&](uint64_t number, size_t count) {
+    const auto bytes = read_past_cache(node, number % kMostBlocks * block, count, make);
+    if (!bytes && bytes.error() != EMSGSIZE) error = bytes.error();
+    return bytes.value_or("");
+  };
+  std::set<uint64_t> starts;
+  // Each logical partition has a table of its own, which leads to the next.
+  uint64_t extended = 0;
+  for (uint64_t table = 0, tables = 0; block != 0 && tables < kMostPartitions; ++tables) {
+    const std::string sector = read(table, kSector);
+    uint64_t next = 0;
+    for (size_t at = 446; at < 510 && sector.ends_with("\x55\xaa"); at += 16) {
+      const auto kind = static_cast<uint8_t>(sector[at + 4]);
+      const uint64_t start = number_at(sector, at + 8) & kLow;
+      if (kind == 0x05 || kind == 0x0f || kind == 0x85) {
+        next = extended + start;
+      } else if (kind == 0xee && table == 0) {
+        const std::string entries =
+            read(number_at(read(1, kSector), 72), kMostPartitions * kGptEntry);
+        for (size_t entry = 0; entry < entries.size(); entry += kGptEntry)
+          starts.insert(number_at(entries, entry + 32) % kMostBlocks * block);
+      } else if (kind != 0) {
+        starts.insert((table + start) * block);
+      }
+    }
+    if (next == 0) break;
+    if (extended == 0) extended = next;
+    table = next;
+  }
+  starts.erase(0);
+  if (error != 0) return tl::make_unexpected(error);
+  return starts;
+}
+
 }  // namespace
 
 // It is in one of the first four sectors.
-LvmLabel::LvmLabel(std::string device, MakeCall make)
-    : device_(std::move(device)), make_(std::move(make)) {
-  const std::string start = read(0, 4 * kSector);
-  for (size_t at = 0; at < start.size() && label_.empty(); at += kSector) {
-    if (start.compare(at, 8, "LABELONE") == 0) label_ = start.substr(at);
+LvmLabel::LvmLabel(std::string device, MakeCall make, uint64_t start)
+    : device_(std::move(device)), make_(std::move(make)), start_(start) {
+  const std::string first = read(0, 4 * kSector);
+  for (size_t at = 0; at < first.size() && label_.empty(); at += kSector) {
+    if (first.compare(at, 8, "LABELONE") == 0) label_ = first.substr(at);
   }
 }
 
 std::string LvmLabel::read(uint64_t offset, size_t count) {
-  const auto bytes = read_past_cache(device_, offset, count, make_);
+  const auto bytes = read_past_cache(device_, start_ + offset, count, make_);
   if (!bytes && bytes.error() != EMSGSIZE) error_ = bytes.error();
   return bytes.value_or("");
 }
@@ -95,9 +144,15 @@ Result<> check_in_no_shared_group(const fs::path& device, const MakeCall& make) 
   const fs::path folder = canonical(device, gone);
   // LVM looks for no label inside a logical volume.
   if (gone || first_line(folder / "dm/uuid").starts_with("LVM-")) return {};
-  for (const fs::path& part : with_partitions(folder)) {
-    const std::string node = "/dev" / part.filename();
-    LvmLabel label(node, make);
+  const std::string whole = "/dev" / folder.filename();
+  const auto starts = partitions_on(whole, count_in(folder / "queue/logical_block_size"), make);
+  if (!starts) return cannot_read(whole, starts.error());
+  std::vector<std::pair<std::string, uint64_t>> places;
+  for (const fs::path& part : with_partitions(folder))
+    places.emplace_back("/dev" / part.filename(), 0);
+  for (const uint64_t start : *starts) places.emplace_back(whole, start);
+  for (const auto& [node, start] : places) {
+    LvmLabel label(node, make, start);
     if (label.may_be_shared()) {
       return failure(
           "{} has the label of a shared volume group, whose volumes other hosts may be writing. "
@@ -106,10 +161,7 @@ Result<> check_in_no_shared_group(const fs::path& device, const MakeCall& make) 
           "its own disk, say so with `tenure run --nested-lvm`, or the request's nested_lvm",
           node);
     }
-    if (label.error() != 0) {
-      return failure("cannot read whether {} is in a shared volume group: {}", node,
-                     std::strerror(label.error()));
-    }
+    if (label.error() != 0) return cannot_read(node, label.error());
   }
   return {};
 }

@@ -14,7 +14,8 @@ class LvmLabel {
  public:
   static constexpr size_t kUuidBytes = 32;
 
-  explicit LvmLabel(std::string device, MakeCall make = call_directly);
+  // The physical volume begins `start` bytes into the device.
+  explicit LvmLabel(std::string device, MakeCall make = call_directly, uint64_t start = 0);
 
   bool exists() const { return !label_.empty(); }
   // With no dashes. Empty if there is no label.
@@ -31,6 +32,7 @@ class LvmLabel {
 
   std::string device_;
   MakeCall make_;
+  uint64_t start_;
   int error_ = 0;
   std::string label_;
 };

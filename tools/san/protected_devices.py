@@ -89,14 +89,22 @@ def protected_lun(san: San) -> str:
     await_flags(beta, f"{LUN} {PATHS} {part}", "1111")
     beta.run("umount /mnt")
     expect(contents(san) == before, "the LUN has been written")
+    return "a LUN, its paths and its partition are read-only from boot"
 
+
+def protected_lun_under_its_holder(san: San) -> str:
+    [alpha] = san.boot(ISCSI, hosts=1)
+    san.stop_watching()
+    protect(alpha, LUN)
+    alpha.join()
+    await_flags(alpha, f"{LUN} {PATHS}", "111")
     # multipathd loads the map read-only, as that path has the flag.
     alpha.run(f"set -- {PATHS}; multipathd del path $1; multipathd add path $1")
     state = alpha.run(f"set -- {PATHS}; echo /sys/block/${{2#/dev/}}/device/state").strip()
     alpha.run(f"udevadm settle; echo offline > {state}")
     hold(alpha, LUN)
     alpha.run(f"echo running > {state}")
-    await_flags(alpha, f"{LUN} {PATHS} {part}", "0000")
+    await_flags(alpha, f"{LUN} {PATHS}", "000")
     for script in (f"{ONE_SESSION} --logout; {ONE_SESSION} --login", "multipathd reconfigure",
                    "udevadm trigger -s block", "systemctl restart multipathd",
                    "systemctl reload tenured", "systemctl kill -s KILL --kill-whom main tenured"):
@@ -105,9 +113,9 @@ def protected_lun(san: San) -> str:
         alpha.wait_until_joined()
         expect_writer(alpha)
     alpha.run("systemctl stop writer")
-    await_flags(alpha, f"{LUN} {PATHS} {part}", "1111")
+    await_flags(alpha, f"{LUN} {PATHS}", "111")
     alpha.expect_no_reset()
-    return "a LUN, its paths and its partition are read-only from boot, but for their holder"
+    return "no write of its holder's fails, whatever its paths and the daemons do"
 
 
 def protected_volumes(san: San) -> str:
@@ -175,4 +183,5 @@ def protected_in_the_initramfs(san: San) -> str:
     return "the initramfs sets the flag, unless the system itself is listed"
 
 
-STORIES = [protected_lun, protected_volumes, protected_in_the_initramfs]
+STORIES = [protected_lun, protected_lun_under_its_holder, protected_volumes,
+           protected_in_the_initramfs]
