@@ -24,8 +24,8 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
   if (lacks_its_handle(lease.location) && request.presents == 0) {
     return failure(
         "this program sent no handle for that file, so a hard link or a rename could give it a "
-        "second writer. NFS 4.0 shows none, so mount with vers=3, or 4.1 or later. Otherwise link "
-        "the program with this release's library, and start it again");
+        "second writer. Link the program with this release's library, and start it again. NFS 4.0 "
+        "shows none, so there mount with vers=3, or 4.1 or later");
   }
   if (lease.is_out_of_reach() && request.presents == 0)
     return failure("{}", explain_unseen(lease.location));
