@@ -60,7 +60,7 @@ Result<Duration> fence_limit(const Timers& timers, const std::optional<std::stri
       asked->find_first_of("0123456789") == 0
           ? parse_seconds("--timers-limit", *asked)
           : Timers::profile(*asked).map([](const Timers& named) { return named.ride_out(); });
-  const Result<Duration> limit =
+  Result<Duration> limit =
       outage.and_then([&](Duration longest) { return timers.longest_fence_for(longest); });
   if (limit && *limit < timers.longest_fence())
     return failure("--timers-limit is shorter than the timers");
