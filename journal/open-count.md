@@ -38,4 +38,17 @@ With only the count, or only the read-only flag, a write followed the release in
 
 ## Results
 
-The stories `orphans`, `open_volume`, `open_multipath_map` and `failed_write_on_nvme` [run on the SAN](../docs/dev/san.md).
+All of these ran on a machine with a load of 100 to 190 on 32 cores.
+
+| Check, in [the SAN's guests](../docs/dev/san.md) | Result |
+| --- | --- |
+| A reader, a share's writer, a mount and a loop device on a volume, and a stranger's closed socket | Passed |
+| A crash and a reload while it counts, writes back and drains | Passed |
+| A failed write on iSCSI, a guest's end, a path's writer, and a grant beside a closed volume | Passed |
+| A reload from 0.4.1 under a guest that writes | It kept its generation, and no write failed. |
+| Partitions | A first version asked too slowly, after the drain had ended. By hand, both late writes were refused. The present version has not run. |
+| `orphans` | **It has not passed.** Its guests were starved: one did not join, one round did not begin in time, and one drain took over 120 s. No round showed a late write, and none is known to have finished. |
+| `failed_write_on_nvme` | It has not run. |
+
+On a loop device, with 1,400 processes and that load, a grant took 29 ms where 0.4.1 took 16. A release took 3.4 s where it took 29 ms. That is two searches of `/proc`, one before the flag and one after it.
+A logical volume needs neither, and a multipath map needs one.
