@@ -752,6 +752,7 @@ Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start
 | `test_even_if_its_own_host_runs_no_service` is no expected failure, and waits for the note where it slept 12 s. | [R447](bugs/R447.md) is fixed. |
 | The new `TheOnlyHostThatCanStartAGuestTriesAsSoonAsItBoots` counts its 5 s from the drain, as the other tests of `Fleet` do. | As first written it counted from the boot, and failed at 5.3 to 5.6 s: a host that is not the guest's own waits a drain time before it counts turns. Without [K613](bugs/K613.md)'s fix it takes 65 s or more. |
 `hidden_writers_on_nfs` mounts NFS 3, as 4.0 gave [S143](bugs/S143.md). On 4.2, in starved guests, its writer kept the image, and the drain that followed outlasted the story's 60 s ([W23](bugs/W23.md)). Its checks and limits are the same.
+That story has not yet passed whole. On NFS 3, with the machine's load over 140, it saw the refusal on 4.0 and the ring and the thread each keep the image. Then the second drain outlasted its 60 s, so its second mount and its loop device have not been reached.
 ## T1028's expected failure
 
 It gave the destination no definition at all, so only a copy of the source's could have passed it, which the bug's file rules out. Its replacement in `tests/test_libvirt_arrivals.py` calls the hook as libvirtd does, kills the daemon as soon as the switch has returned, and also checks whose definition is listed.
