@@ -44,7 +44,8 @@ All of these ran on a machine with a load of 100 to 190 on 32 cores.
 | --- | --- |
 | A reader, a share's writer, a mount and a loop device on a volume, and a stranger's closed socket | Passed |
 | A crash and a reload while it counts, writes back and drains | Passed |
-| A failed write on iSCSI, a guest's end, a path's writer, and a grant beside a closed volume | Passed |
+| A failed write on iSCSI, a guest's end, a path's writer, a thin volume, and a grant beside a closed volume | Passed |
+| A program's release, scope and offer with its volume open | **It has not passed.** The lease was kept and the program named, but the search took 30 s, and the story ran out of time. The holder is now looked at first. |
 | A reload from 0.4.1 under a guest that writes | It kept its generation, and no write failed. |
 | Partitions | A first version asked too slowly, after the drain had ended. By hand, both late writes were refused. The present version has not run. |
 | `orphans` | **It has not passed.** Its guests were starved: one did not join, one round did not begin in time, and one drain took over 120 s. No round showed a late write, and none is known to have finished. |

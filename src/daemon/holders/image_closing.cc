@@ -181,7 +181,7 @@ Task<std::vector<BlockDevice>> ImageClosing::await_count(const std::set<dev_t>& 
   };
   const Time began = scheduler_.now();
   Time next_search = began + kExplainAfter;
-  image_openers::Opener opener;
+  image_openers::Opener opener{.pid = plan_.holder};
   for (Duration pause = 1ms;; pause = std::min(2 * pause, kLongestPause)) {
     const auto is_in_use = std::bind_front(&ImageFlags::is_in_use, &tools_.flags);
     if (std::ranges::any_of(around, is_in_use)) co_return {};

@@ -39,6 +39,7 @@ class ImageClosing {
     // These two show whether the holder has written round the device, as to one of its paths.
     std::function<Task<ledger::Id>()> ledger;
     std::vector<uint64_t> opened;
+    pid_t holder = 0;   // The likeliest opener.
     pid_t goes_on = 0;  // If this process has the device open, it has a right to.
     bool shared = false;
     bool writes_elsewhere = false;  // Or may, so the count is not enough.

@@ -222,6 +222,7 @@ void Peer::drop_stale_pages(StalePages::Images images, std::function<void()> don
 ImageFlags& Peer::image_flags() { return peers_.image_flags_; }
 
 Task<ImageClosing::Outcome> Peer::close_image(ImageFlags::Use use, ImageClosing::Plan plan) {
+  plan.holder = pid();
   plan.ledger = [this] {
     return await_callback<ledger::Id>(peers_.loop_.scheduler(),
                                       [this](auto done) { enclosure_.with_ledger(done); });

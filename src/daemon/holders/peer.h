@@ -67,7 +67,7 @@ class Peer {
   void drop_stale_pages(StalePages::Images images, std::function<void()> done);
 
   ImageFlags& image_flags();
-  // As in ImageClosing. It fills in the ledger.
+  // As in ImageClosing. It fills in the holder and its ledger.
   Task<ImageClosing::Outcome> close_image(ImageFlags::Use use, ImageClosing::Plan plan);
   // Which of those the process has open, as image_openers::include says. None, if that fails.
   Task<std::vector<bool>> has_open(std::vector<Location> images);
