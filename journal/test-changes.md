@@ -743,6 +743,9 @@ Two adoption stories give `tenure run` `--allow-service`, as a bare `virsh start
 | --- | --- |
 | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` is two cases. | It raced with the hook's watcher: see [K642](bugs/K642.md). The first case keeps the watcher away, and has all the old checks. The second is new. |
 | `guest_problems`, in the stories under libvirt, takes a `guest-restart` finding as proof that the doctor has looked at the guests. | Since K622 the doctor gives no `ok` beside one. The problems that it returns are the same. |
+| Each worker of the stories under libvirt has a PID namespace of its own. | Since [S307](bugs/S307.md) a guest's lease waits for other writers, and every story's images have the same names and inode numbers. A story's three hosts still share one. |
+| `test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again` runs on a LUN. | The hosts share a kernel, so since S307 the source's lease of a file waited for the destination's paused QEMU. Its steps and checks are the same. |
+| S307's tests allow 120 s for the lease to come free, where their first draft allowed 30. | That includes a write-back of the machine's page cache, which took over 30 s in 2 runs of 20 at a load of 150. The tests of a command's writers allow the same. |
 | R472's and T1163's expected failures are tests of their fixes. | T1163's only timed a refusal. It now brings the daemon back, and demands that the step succeeds with the kept generation. |
 
 ## Lost guests

@@ -33,6 +33,9 @@ class Proxy {
   bool is_admitted() const { return is_admitted_; }
   // For work on the guest that has that lease. It takes nothing that is reserved for another.
   Proxy for_guest(std::string lease) const;
+  // An exclusive lease of a file outlasts the file's other writers on this host. This one's do not,
+  // for a process that opens a file and hands it on, as for a console's log.
+  Proxy handing_on() const;
   // For a guest that arrives. take_over() then returns only once the disks have that definition
   // with its own lease, or after 10 s more. With no body, they have it as changing.
   Proxy bringing(Definition definition) const;
@@ -82,6 +85,7 @@ class Proxy {
   pid_t pid_;
   std::string socket_path_;
   bool is_admitted_ = false;
+  bool hands_on_ = false;
   std::string guest_;
   std::optional<Definition> definition_;
 };

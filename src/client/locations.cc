@@ -71,6 +71,17 @@ Found locate_paths(const std::vector<std::string>& paths) {
   return found;
 }
 
+Found locate_files(const std::vector<LeaseRequest>& leases) {
+  Found found;
+  for (uint32_t index = 0; index < leases.size(); ++index) {
+    const LeaseRequest& lease = leases[index];
+    if (std::error_code missing;
+        !lease.shared && std::filesystem::is_regular_file(lease.image, missing))
+      add(found, index, lease.image);
+  }
+  return found;
+}
+
 Found locate_devices(const std::vector<LeaseRequest>& leases) {
   Found found;
   for (uint32_t index = 0; index < leases.size(); ++index) {

@@ -19,5 +19,7 @@ std::vector<wire::Located> locate_names(const std::vector<std::string>& names);
 std::vector<wire::Located> locate_paths(const std::vector<std::string>& paths);
 // For each lease whose image is a block device.
 std::vector<wire::Located> locate_devices(const std::vector<LeaseRequest>& leases);
+// For each exclusive lease whose image is a file.
+std::vector<wire::Located> locate_files(const std::vector<LeaseRequest>& leases);
 
 }  // namespace tenure

@@ -119,6 +119,12 @@ Proxy Proxy::for_guest(std::string lease) const {
   return copy;
 }
 
+Proxy Proxy::handing_on() const {
+  Proxy copy = *this;
+  copy.hands_on_ = true;
+  return copy;
+}
+
 Proxy Proxy::bringing(Definition definition) const {
   Proxy copy = *this;
   copy.definition_ = std::move(definition);
@@ -126,20 +132,24 @@ Proxy Proxy::bringing(Definition definition) const {
 }
 
 Expected<> Proxy::hold(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  auto files = hands_on_ ? std::vector<wire::Located>() : locate_files(leases);
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kHold,
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
                                .is_admitted = is_admitted_,
-                               .guest = guest_});
+                               .guest = guest_,
+                               .files = std::move(files)});
 }
 
 Expected<> Proxy::add(std::vector<LeaseRequest> leases, std::chrono::microseconds wait) const {
+  auto files = hands_on_ ? std::vector<wire::Located>() : locate_files(leases);
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kAdd,
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
-                               .is_admitted = is_admitted_});
+                               .is_admitted = is_admitted_,
+                               .files = std::move(files)});
 }
 
 Expected<> Proxy::offer_all() const {
@@ -170,12 +180,14 @@ Expected<> Proxy::prepare_to_leave(const std::vector<std::string>& images,
 
 Expected<> Proxy::take_over(std::vector<LeaseRequest> leases,
                             std::chrono::microseconds wait) const {
+  auto files = hands_on_ ? std::vector<wire::Located>() : locate_files(leases);
   return change(socket_path_, {.pid = pid_,
                                .action = Action::kTakeOver,
                                .leases = std::move(leases),
                                .wait_us = on_wire(wait),
                                .is_admitted = is_admitted_,
-                               .definition = definition_});
+                               .definition = definition_,
+                               .files = std::move(files)});
 }
 
 Expected<> Proxy::take_back(std::chrono::microseconds wait) const {

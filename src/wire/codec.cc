@@ -97,7 +97,7 @@ auto fields(OneOf<Watch> auto& v) {
 auto fields(OneOf<LeaderReply> auto& v) { return std::tie(v.id, v.leader); }
 auto fields(OneOf<ForProcess> auto& v) {
   return std::tie(v.id, v.asker, v.pid, v.action, v.leases, v.wait_us, v.images, v.account,
-                  v.is_admitted, v.stays_listed, v.guest, v.definition);
+                  v.is_admitted, v.stays_listed, v.guest, v.definition, v.files);
 }
 auto fields(OneOf<Holding> auto& v) { return std::tie(v.name, v.generation, v.shared, v.offered); }
 auto fields(OneOf<ProcessHoldings> auto& v) { return std::tie(v.id, v.holdings); }
@@ -178,7 +178,7 @@ constexpr size_t kOptionalFields<LeaseRequest> = 7;
 template <>
 constexpr size_t kOptionalFields<AskStatus> = 4;
 template <>
-constexpr size_t kOptionalFields<ForProcess> = 6;
+constexpr size_t kOptionalFields<ForProcess> = 7;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>

@@ -222,6 +222,7 @@ struct ForProcess {
   bool stays_listed = false;             // See Proxy::offer_all_listed.
   std::string guest;                     // See Proxy::for_guest.
   std::optional<Definition> definition;  // See Proxy::bringing.
+  std::vector<Located> files;  // The images that it is to have to itself, and that are files.
 };
 
 // One of AsyncClient's calls on lost leases. LostReply answers those that return something.

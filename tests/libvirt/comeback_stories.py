@@ -320,7 +320,7 @@ def test_even_if_its_destination_dies_as_soon_as_it_runs(defined_site, way):
         with open(host.file("/etc/libvirt/qemu.conf"), "a") as settings:
             print('user = "root"', file=settings)
         host.crash_libvirtd()
-    secret = "<graphics type='vnc' listen='127.0.0.1' passwd='secret'/>"
+    secret = "<graphics type='vnc' passwd='secret'><listen type='none'/></graphics>"
     start(site, beta, guest("vm", disk(site.boot), secret))
     alpha.shell("mount --bind /dev/null /usr/bin/virsh")
     image = site.data if way == "copy" else site.boot

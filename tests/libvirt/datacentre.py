@@ -13,6 +13,14 @@ from luns import Lun
 from steps import automatic_lease
 
 
+def pytest_xdist_setupnodes(specs):
+    """Each story's images have the same names and inode numbers, so a daemon would take another
+    story's QEMU for a writer of its own image. The shell stays, to reap orphans."""
+    for spec in specs:
+        spec.python = ("unshare --pid --fork --kill-child --mount-proc "
+                       "bash -c 'python3 \"$@\"; exit' -")
+
+
 @contextlib.contextmanager
 def datacentre(bin_dir, automatic, defines, locking=True):
     # pytest's own folders are too long for socket paths.

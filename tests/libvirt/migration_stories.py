@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from clean_offer_stories import await_writes, on_a_lun
 from hypervisors import disk, guest, lease, own_lease
 from lab import wait_until
 from small_cluster import WRONG_RELEASE_SHOWS, RawClient
@@ -221,9 +222,10 @@ def test_so_does_one_whose_leases_have_yet_to_follow(defined_site, how):
 
 
 def test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again(site):
+    """On a LUN, since with a file the source's daemon would see the destination's QEMU write it."""
     alpha, beta, _ = site.hosts
     beta.hook.unlink()
-    start(site, alpha)
+    lun = on_a_lun(site, automatic=False)
     alpha.virsh("suspend", "vm")
     alpha.virsh(*migration(beta))
     wait_until(lambda: not beta.lease("guests/vm")["holder"], "the source's offer to close")
@@ -232,7 +234,7 @@ def test_with_no_hook_it_resumes_only_once_its_lease_is_plugged_in_again(site):
     beta.virsh("detach-device", "vm", xml=lease("vm"))
     beta.virsh("attach-device", "vm", xml=lease("vm"))
     beta.virsh("resume", "vm")
-    site.boot.await_writes(beta)
+    await_writes(lun, beta)
 
 
 def test_a_guest_that_got_its_lease_while_paused_migrates_only_after_a_resume(site):

@@ -182,7 +182,7 @@ void Ward::close(const std::string& name, const std::function<void()>& done) {
       note_release(name, offer);
       Lease& own = leases_.at(name);
       own.generation = result.generation;
-      if (!writes_device(name, own)) {
+      if (!writes_device(name, own) && !writes_file(own)) {
         release_held(name, ImageWrites::kAborted, done);
       } else {
         own.offered = false;

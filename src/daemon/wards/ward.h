@@ -30,6 +30,7 @@ class Ward {
   struct Use {
     bool is_new = false;
     std::map<std::string, BlockDevice> devices;  // Of the images that are block devices, by lease.
+    std::map<std::string, Location> files;       // The same for files that it is to have to itself.
     uint64_t token =
         0;  // Names the call, which is sent again if the daemon restarts. 0 if unknown.
     bool believes_clean_offers = false;    // See Proxy::take_over.
@@ -74,6 +75,8 @@ class Ward {
     BlockDevice device;
     std::string value;  // An offer has none, so it is kept for taking that back.
     bool is_alias = false;
+    ImageWriters::File file;
+    CountedFile counted;
   };
   struct Lease {
     Generation generation = 0;
@@ -180,6 +183,7 @@ class Ward {
   static Guarded guarded_by(const LeaseRequest& lease, const Use& use);
   std::vector<BlockDevice> images_under(const Lease& lease) const;
   static bool writes_device(const std::string& name, const Lease& lease);
+  static bool writes_file(const Lease& lease);
   std::vector<std::string> leases_on(const BlockDevice& image) const;
   void follow_device(const std::string& name, bool is_new);
   Task<> go_on_once_writable(ImageFlags::Use use);
@@ -187,6 +191,7 @@ class Ward {
   std::shared_ptr<Device> begin_closing(const BlockDevice& image);
   Task<> close_device(std::shared_ptr<Device> device);
   Task<> await_writes(DiskSet image_disks, std::vector<BlockDevice> images, Delay explain);
+  Task<> outwait_other_writers(ImageWriters::Query image, DiskSet image_disks, Delay explain);
   Task<> close_after_writes(std::string name, std::function<void()> done);
   void log_grant(const std::string& name, bool resumed);
   void give_up(const std::string& name, const std::function<void()>& done);

@@ -1,5 +1,5 @@
 // The end of a ward's writes. Each block device that it wrote is closed once, whichever of its
-// leases asks first: see ImageClosing.
+// leases asks first: see ImageClosing. A file's leases wait for its other writers on this host.
 //
 // An offer cannot wait for that, since a paused QEMU keeps its images open, and in a migration the
 // taker has them open too. Nor can the release of an image that QEMU goes on reading, as it does
@@ -17,6 +17,10 @@ namespace tenure {
 bool Ward::writes_device(const std::string& name, const Lease& lease) {
   return lease.guarded.kind == Guarded::Kind::kDevice && lease.guarded.device.serial != 0 &&
          has_image(lease.image_disks) && (!lease.shared || is_mark_of_sharers(name));
+}
+
+bool Ward::writes_file(const Lease& lease) {
+  return lease.guarded.file.with_name != 0 && has_image(lease.image_disks) && !lease.shared;
 }
 
 // Those under which it writes that device.
@@ -81,9 +85,17 @@ Task<> Ward::close_device(std::shared_ptr<Device> device) {
     image_disks |= leases_.at(name).image_disks.value_or(~DiskSet());
     shared = shared && leases_.at(name).shared;
   }
+  const auto search_again = [&]() -> Task<> {
+    if (!shared) co_await outwait_other_writers({.device = image}, image_disks, explain);
+  };
+  const auto search = [&]() -> Task<> {
+    co_await search_again();
+    co_await await_writes(image_disks, {image}, explain);
+  };
   ImageClosing::Plan plan{.goes_on = gone_ ? 0 : peer_->pid(),
                           .shared = shared,
-                          .search = [&] { return await_writes(image_disks, {image}, explain); },
+                          .search = search,
+                          .search_again = search_again,
                           .explain = explain};
   device->closed = co_await peer_->close_image(device->use, std::move(plan));
   closed_.notify();
@@ -97,6 +109,38 @@ Task<> Ward::await_writes(DiskSet image_disks, std::vector<BlockDevice> images, 
                                 [&](auto done) { peer_->on_writes_ended(scope, done, explain); });
 }
 
+// A backup job, say, may have opened the image beside the guest. Nobody vouches for its writes, so
+// this also waits for all that it can have left in the kernel for those arrays.
+Task<> Ward::outwait_other_writers(ImageWriters::Query image, DiskSet image_disks, Delay explain) {
+  // Its manager has said that a ward which goes on writes no more, whatever it keeps open.
+  const std::string itself = gone_ ? "" : fmt::format("process {}", peer_->pid());
+  // A start waits only a few seconds for a lease, unless that shows to be ending.
+  const auto explain_later = [](Scheduler& scheduler, Delay tell) -> Task<> {
+    co_await scheduler.sleep(250ms);
+    tell("a search for its image's other writers");
+  };
+  Tasks explaining;
+  explaining.spawn(explain_later(loop_.scheduler(), explain));
+  bool found = false;
+  auto searching = std::make_shared<bool>();
+  co_await await_callback<bool>(loop_.scheduler(), [&](auto done) {
+    peer_->await_image_writers(image, searching, [&, done](const std::string& writer) {
+      explaining.cancel();
+      if (writer.empty() || writer == itself) {
+        searching.reset();
+        return done(true);
+      }
+      found = true;
+      explain(writer + " to close its image");
+    });
+  });
+  if (!found) co_return;
+  LateWrites::Scope scope{.may_run = true, .image_disks = image_disks};
+  if (image.device.serial != 0) scope.images = {image.device};
+  co_await await_callback<bool>(loop_.scheduler(),
+                                [&](auto done) { peer_->on_writes_ended(scope, done, explain); });
+}
+
 Task<> Ward::close_after_writes(std::string name, std::function<void()> done) {
   const std::vector<BlockDevice> images = images_under(leases_.at(name));
   const DiskSet image_disks = leases_.at(name).image_disks.value_or(~DiskSet());
@@ -104,6 +148,13 @@ Task<> Ward::close_after_writes(std::string name, std::function<void()> done) {
     host_.keep_until(name, generation, why);
   };
   co_await loop_.scheduler().yield();  // The others that are given up with it are then closing too.
+  // An offer's taker may have the file open, and a lease that is reserved stays on this host.
+  if (const auto own = leases_.find(name); own != leases_.end() && writes_file(own->second) &&
+                                           !own->second.offered && !reservations_.keeps(name)) {
+    const Guarded& image = own->second.guarded;
+    co_await outwait_other_writers({.file = image.file, .counted = image.counted}, image_disks,
+                                   explain);
+  }
   std::vector<BlockDevice> written = images;
   if (images.empty()) std::ranges::copy(std::views::keys(devices_), std::back_inserter(written));
   std::vector<std::shared_ptr<Device>> closings;

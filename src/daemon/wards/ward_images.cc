@@ -10,6 +10,13 @@ Ward::Guarded Ward::guarded_by(const LeaseRequest& lease, const Use& use) {
   using enum Guarded::Kind;
   const auto device = use.devices.find(lease.name);
   if (device != use.devices.end()) return {kDevice, device->second, lease.value, lease.is_alias};
+  if (const auto file = use.files.find(lease.name); file != use.files.end()) {
+    return {.kind = kOtherImage,
+            .value = lease.value,
+            .is_alias = lease.is_alias,
+            .file = ImageWriters::File::at(file->second),
+            .counted = CountedFile::at(file->second)};
+  }
   if (!lease.image.empty()) return {kOtherImage, {}, lease.value, lease.is_alias};
   return {
       lease.guards_only_named_images ? kNamedImages : kAnything, {}, lease.value, lease.is_alias};

@@ -23,12 +23,14 @@ void Ward::note(const std::string& name) {
   const auto found = leases_.find(name);
   if (found == leases_.end()) return host_.notebook().erase(Notebook::Kind::kWard, key);
   const Lease& lease = found->second;
+  const auto& [counted, file_system, inode] = lease.guarded.counted;
   host_.notebook().put(Notebook::Kind::kWard, key, holder, name, lease.generation,
                        lease.image_disks.has_value(), lease.image_disks.value_or(DiskSet()),
                        lease.shared, lease.offered, lease.pinned, lease.closing, lease.first_use,
                        lease.offer_after, lease.use_after, lease.awaited_until, lease.outdated,
                        lease.taken_by, lease.was_offer, lease.guarded.kind, lease.guarded.device,
-                       lease.guarded.value, peer_->noted_marks(), lease.guarded.is_alias);
+                       lease.guarded.value, peer_->noted_marks(), lease.guarded.is_alias,
+                       lease.guarded.file, counted, file_system, inode);
 }
 
 void Ward::note_release(const std::string& name, Generation generation) {
@@ -48,10 +50,12 @@ void Ward::restore(const std::string& name, Notebook::Note rest) {
   DiskSet image_disks;
   bool closing = false;
   std::string_view marks;
+  auto& [counted, file_system, inode] = lease.guarded.counted;
   rest.get(lease.generation, names_disks, image_disks, lease.shared, lease.offered, lease.pinned,
            closing, lease.first_use, lease.offer_after, lease.use_after, lease.awaited_until,
            lease.outdated, lease.taken_by, lease.was_offer, lease.guarded.kind,
-           lease.guarded.device, lease.guarded.value, marks, lease.guarded.is_alias);
+           lease.guarded.device, lease.guarded.value, marks, lease.guarded.is_alias,
+           lease.guarded.file, counted, file_system, inode);
   peer_->restore_marks(marks);
   if (names_disks) lease.image_disks = image_disks;
   host_.claim({name, lease.generation, lease.offered});

@@ -20,6 +20,14 @@ std::map<std::string, BlockDevice> devices_in(const wire::ForProcess& request) {
   return devices;
 }
 
+std::map<std::string, Location> files_in(const wire::ForProcess& request) {
+  std::map<std::string, Location> files;
+  for (const auto& [index, location] : request.files) {
+    if (index < request.leases.size()) files[request.leases[index].name] = location;
+  }
+  return files;
+}
+
 std::vector<Location> images_in(const wire::ForProcess& request) {
   std::vector<Location> images;
   std::ranges::transform(request.images, std::back_inserter(images), &wire::Located::location);
@@ -38,6 +46,7 @@ void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
       return ward.hold(request.leases,
                        {.is_new = request.action == Action::kAdd,
                         .devices = devices_in(request),
+                        .files = files_in(request),
                         .token = token,
                         .believes_clean_offers = request.action == Action::kTakeOver,
                         .is_admitted = request.is_admitted,

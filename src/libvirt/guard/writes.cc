@@ -104,7 +104,9 @@ Result<> hold_for_file(const std::string& path, const PermitRequest& request, pi
   if (is_local && !is_local_image(path, libvirtd)) return {};
   if (Result<> tested = check_release(libvirtd_pid); !tested) return tested;
 
-  const Proxy self = working_on(request.guest);
+  // A QEMU may keep what libvirtd opens. A log's lease must not stay, or the guest could not
+  // migrate.
+  const Proxy self = working_on(request.guest).handing_on();
   // The emulator replaces these files as it goes, so they keep no identity.
   if (const std::string uuid = guest_of_tpm_state(path); !uuid.empty())
     return hold_here(self, {lease_of_guest(uuid)});
