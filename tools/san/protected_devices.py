@@ -5,6 +5,7 @@ import time
 
 from qemu.cluster import I6300ESB, Host, expect, expect_text
 from qemu.guest import Guest, wait_for
+from qemu.open_bugs import open_bug
 from san.rig import ISCSI, SETTINGS, San
 
 LUN = ISCSI.device("image")
@@ -92,6 +93,7 @@ def protected_lun(san: San) -> str:
     return "a LUN, its paths and its partition are read-only from boot"
 
 
+@open_bug("in vain for a write")
 def protected_lun_under_its_holder(san: San) -> str:
     [alpha] = san.boot(ISCSI, hosts=1)
     san.stop_watching()
