@@ -17,6 +17,8 @@ No start waits for a daemon that is away, and the second QEMU of a revert cannot
 
 The revert's guard holds a lock, named by the guest's UUID, until the call has returned. A step of that guest's start that fails meanwhile waits up to 30 s for the daemon, and runs once more. That goes for the hook's checks, the launch, the acquire and the permits of `qemu-img`, and also for the deletion of a snapshot.
 
+The lock is shared. An exclusive one made a second revert's guard wait for the first, and hung a test.
+
 It tries again after the failure, and does not just wait beforehand, since the daemon can die between a look and the call.
 
 ## Cost

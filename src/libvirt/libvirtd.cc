@@ -227,15 +227,19 @@ fs::path Libvirtd::lock_of(const std::string& guest) const {
 
 bool Libvirtd::is_turn_taken(const std::string& guest) const {
   const FileDescriptor lock(open(lock_of(guest).c_str(), O_RDONLY | O_CLOEXEC));
-  return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+  return lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0;
 }
 
-FileDescriptor Libvirtd::take_turn(const std::string& guest) const {
+FileDescriptor Libvirtd::take_turn(const std::string& guest) const { return lock(guest, LOCK_EX); }
+
+FileDescriptor Libvirtd::share_turn(const std::string& guest) const { return lock(guest, LOCK_SH); }
+
+FileDescriptor Libvirtd::lock(const std::string& guest, int how) const {
   const fs::path file = lock_of(guest);
   std::error_code there;
   create_directories(file.parent_path(), there);
   FileDescriptor lock(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX));
+  TEMP_FAILURE_RETRY(flock(lock.get(), how));
   return lock;
 }
 

@@ -91,6 +91,8 @@ class Libvirtd {
   // Until the guest's status lists a new image, its leases look unused. So whoever takes or
   // releases leases by that status first waits for this lock.
   FileDescriptor take_turn(const std::string& guest) const;
+  // One that waits for no other share. The second tells whether any is open.
+  FileDescriptor share_turn(const std::string& guest) const;
   bool is_turn_taken(const std::string& guest) const;
   // Held from before a save until it is noted.
   FileDescriptor take_turn_to_save(const std::string& guest) const {
@@ -118,6 +120,7 @@ class Libvirtd {
 
  private:
   std::filesystem::path lock_of(const std::string& guest) const;
+  FileDescriptor lock(const std::string& guest, int how) const;
 
   std::filesystem::path root_;
   std::filesystem::path etc_;

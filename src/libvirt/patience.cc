@@ -164,7 +164,7 @@ void await_daemon(const Proxy& proxy) {
 }
 
 FileDescriptor note_revert_is_on(const std::string& guest) {
-  return Libvirtd().take_turn("reverting/" + guest);
+  return Libvirtd().share_turn("reverting/" + guest);
 }
 
 // The daemon may be back already, so it makes no difference how the step failed.
