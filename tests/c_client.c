@@ -172,7 +172,7 @@ static void mistakes(void) {
   const tenure_request bad[] = {
       {.name = NULL},
       {.name = "\xff"},
-      {.name = "x", .flags = 4},
+      {.name = "x", .flags = UINT32_C(1) << 31},
       {.name = "x", .reserved = {0, 1}},
       {.name = "x", .flags = TENURE_NO_IMAGE, .image_disks = 1},
       {.name = "x", .image_disks = TENURE_DISK(31)},
