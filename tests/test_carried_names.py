@@ -89,6 +89,25 @@ def test_so_is_one_that_mounts_only_a_folder_inside(cluster, join_lun_hosts):
 
 
 @needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S260: they share no named folder")
+def test_even_if_each_host_reaches_the_image_by_a_link_of_its_own(cluster, join_lun_hosts):
+    outer = cluster.folder / "pool"
+    inner = outer / "vms"
+    inner.mkdir(parents=True)
+    (outer / "disk.img").write_text("data")
+    os.link(outer / "disk.img", inner / "disk.img")
+    silver = inner.rename(cluster.folder / "silver")  # It stands for a mount of `inner`.
+    alpha, beta = hosts = join_lun_hosts(
+        f'[image_disks]\n"{outer}" = [{ARRAY}]\n"{silver}" = [{ARRAY}]\n'
+        f'[image_names]\n"{outer}" = "gold"\n"{silver}" = "silver"')
+    for host in hosts:
+        for folder in outer, silver:
+            host.libvirtd.mount(folder, "fuse", "nbdfuse")
+    alpha.hold("--image", outer / "disk.img", "--wait", "20")
+    assert attempt(beta, "--image", silver / "disk.img") in (BUSY, REFUSED)
+
+
+@needs_root
 @pytest.mark.parametrize("name", ["data", "local"])
 def test_outside_a_lab_a_drive_with_no_identity_is_refused(join_lun_hosts, name):
     alpha, _ = join_lun_hosts(f'image_disks."/dev/*" = [{ARRAY}]\n'

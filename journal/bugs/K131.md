@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** A join or a first grant while no other host runs takes 38 s, even after a clean stop, as restored disks would look the same. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` cannot foresee an operator's `tenure fence`.
+- **Known issue:** A join or a first grant while no other host runs takes 59 s, even after a clean stop, as restored disks would look the same. A failover takes up to 21 s longer on a coarse watchdog or iSCSI, so that those hosts ride out a stall. `time_left` cannot foresee an operator's `tenure fence`.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-967 fixed, 84 open, 27 no fix possible.
+972 fixed, 86 open, 28 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -72,6 +72,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [S142](S142.md) | 1 | fixed | A failed run whose lease is a transient guest's UUID frees it during the start | `test_and_one_whose_lease_is_the_uuid_of_a_transient_guest` in `tests/test_started_guests.py` |
 | [S201](S201.md) | 1 | fixed | With the cache, a silent rollback hid a dead holder that the rival had seen | `UnseenRollback.OfAPageDoesNotHideADeadHolderThatTheRivalHasSeen` in `tools/sim/stories/disks_that_forget_test.cc` |
 | [S301](S301.md) | 1 | fixed | A loop device on a renamed or linked file on FUSE does not keep its image | `test_a_loop_device_goes_by_its_files_inode_and_not_its_name`, `test_so_does_a_ring_once_its_server_has_answered` in `tests/test_image_writers.py` |
+| [S307](S307.md) | 1 | fixed | A guest's image is granted elsewhere while another process on its host writes it | `test_a_files_lease_outlasts_it`, `test_so_does_that_of_a_device_with_no_count` in `tests/test_libvirt_other_writers.py` |
+| [S310](S310.md) | 1 | fixed | Two hosts hold one file if one has named a mount of a folder inside the other's | `test_so_is_one_that_mounts_only_a_folder_inside` in `tests/test_carried_names.py` |
+| [S311](S311.md) | 1 | fixed | A shared group's LUN is granted if this host has not found the partition that is in the group | `test_even_one_that_this_host_has_not_found` in `tests/test_lvm_labels.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -282,7 +285,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R951](R951.md) | 2 | fixed | A far array, a short freeze and a silent rollback can hide a grant | `FarArray.IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow` in `tools/sim/stories/laggards_test.cc`; `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
 | [R956](R956.md) | 2 | fixed | A guest with no mark outlasts its lease if the keeper is killed | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
-| [S140](S140.md) | 2 | open | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
+| [S140](S140.md) | 2 | no fix possible | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
+| [S163](S163.md) | 2 | open | Most disks are restored while a rival's daemon restarts, and it does not wait for the holder | `UnseenRestores.DuringAQuickRestartGiveNoSecondHolder` in `tools/sim/open_bugs/unseen_restores_test.cc` |
+| [S260](S260.md) | 2 | open | A named mount of an inner folder is not always caught | `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own` in `tests/test_carried_names.py` |
+| [S305](S305.md) | 2 | fixed | A reload makes a protected device read-only under a holder whose name is a link outside /dev | `test_a_reload_spares_a_holder_whose_name_is_a_link_outside_dev` in `tests/test_protected_devices.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -860,6 +866,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P22](P22.md) | 4 | fixed | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
 | [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [P24](P24.md) | 4 | fixed | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately`, `YoungSnapshots.AreNoticedAfterTwoRenewalsOfTheOnlyPeer` in `tools/sim/stories/young_snapshots_test.cc` |
+| [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
 | [R50](R50.md) | 4 | fixed | Status from the disks shows no host as cordoned | `test_a_cordoned_host_keeps_its_leases_and_takes_no_more` in `tests/test_cordons.py` |
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
@@ -927,6 +934,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
 | [R954](R954.md) | 4 | fixed | On overloaded arrays, a takeover's losers keep its drain check from ending | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
 | [R955](R955.md) | 4 | open | With the cache, a storm on narrow arrays often takes over 42 s | `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
+| [S120](S120.md) | 4 | open | A protected multipath map can stay read-only under its lease | `protected_lun_under_its_holder` in `tools/san/protected_devices.py` |
 | [S160](S160.md) | 4 | open | With one array down, a restart of a second stops every unmapped lease until the first is back | `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc` |
 | [S161](S161.md) | 4 | open | No dead host's lease moves while most arrays keep breaking their connections together | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/open_bugs/brief_breaks_test.cc`; `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc` |
 | [S162](S162.md) | 4 | open | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |

@@ -1,6 +1,6 @@
 # S140. A file on a file server moves while its only descriptor is in a socket's queue
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py`
 - **Found by:** the work on [K601](K601.md)
@@ -29,6 +29,10 @@ A BPF program could read the count, but Linux allows that only under the GPL, an
 A ring with no descriptor is alike: its mapping shows, and its files do not. So is a ring on Linux 6.1 whose file has a name of 32 bytes or more, which that kernel does not show, or has been renamed.
 
 FUSE and OCFS2 have the count, and the daemon asks for it by the file's handle, so a rename, a restart or the holder's user changes nothing.
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it. The runs read the same without a look into the kernel's own structures, which the project may not take. A wait for every socket with a descriptor in its queue would never end.
 
 ## Cost
 
