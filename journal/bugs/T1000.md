@@ -1,10 +1,9 @@
 # T1000. A host that lacks a disk gives an old list, though a member has the true one
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `UnsweptWill.IsAwaitedOnceAMemberHasItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc`
+- **Test:** `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerWillListsIt`, `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerReceiptLeavesAGuestOut` in `tools/sim/stories/first_sweeps_test.cc`
 - **Found by:** a tester who checked a record of requests, and wrote none of the code
-- **Known issue:** If one disk is restored while the whole fleet is down, a host that joins first and lacks another can list and rescue guests as of the backup, even after a host with every disk has joined. Mend every path before you boot hosts after a restore.
 
 ## How it showed
 
@@ -12,14 +11,18 @@ As in [R443](R443.md), only the disk that the first host lacked had a dead host'
 
 ## Cause
 
-A host goes by the pulses that it last read to tell whether a peer has that disk, and stops asking once any member is a fence time old. By reading, it also keeps the heads of wills that it has read, so an estate that looked empty can stay so after the sweep.
+A host went by the pulses that it last read to tell whether a peer has that disk, and stopped asking once any member was a fence time old. It also kept the heads of wills that it had read, so an estate that looked empty could stay so after the sweep.
 
-## Attempts
+## Fix
 
-One was built, and is not in. Each host noted the disks that no member had during a read of the wills. Before a list or a rescue it then read the table and the pulses. If a member had such a disk, it waited up to a fence time for the sweep, and read every head again.
+The host that finds a dead host's head on no majority gives no list, and begins no rescue, until its sweep has copied that head or has ended. It does the same for a receipt or a trial that is only on disks which some member lacks.
 
-It was never run against the other stories, the seeds or the tester's script. It would delay rescues as an array returns. It also left large fleets out, which cannot afford those reads for each rescue.
+A host that has read a head without some disk reads the sweep's note before each list and grant. It reads the head again if that disk has been swept since, is being swept, or answers. The note is written before the first copy, so no member has to acknowledge anything.
+
+A sweep needs only the disks that answer, so restarts with an array down go on. Until the finder's first list, an old list is R443. A member of release 0.4.1 keeps its heads.
+
+An earlier attempt had every host read the table and the pulses before each list or rescue, and wait for any member that had such a disk. Large fleets could not afford that.
 
 ## Cost
 
-None.
+The finder's first list waits for the sweep, which begins 3 s after it joins. A host that lacks a disk reads one more sector for each batch of grants or lists, once some host has died.

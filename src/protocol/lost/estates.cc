@@ -89,20 +89,63 @@ Task<bool> Estates::read_new_heads(bool for_grants) {
   // Or both would read the same heads, which after a power cut are all of them.
   if (!for_grants) co_await refreshes_for_grants_.next();
   const bool knows_records = for_grants && disks_.blind_since() == kLongAgo;
+  const DiskSet in_a_sweep = for_grants ? co_await find_disks_in_a_sweep() : DiskSet();
   std::vector<HostId> ids;
   auto known = known_.begin();
   for (HostId id = 1; id <= roster_.size(); ++id) {
     const Epoch ended = reader_.ended(id);
     if (known != known_.end() && known->first == id) {
       const Known& last = (known++)->second;
-      if (last.ended < ended || last.strays != strays_of(id)) ids.push_back(id);
+      if (last.ended < ended || last.strays != strays_of(id) ||
+          (for_grants && may_be_outdated(last, in_a_sweep)))
+        ids.push_back(id);
     } else if ((ended > 0 && !(knows_records && roster_.is_only_a_lost_claim(id))) ||
                disks_.cluster().revision > 0) {
       ids.push_back(id);
     }
   }
   co_await read_heads(std::move(ids));
+  if (!for_grants) co_await await_sweep_of_heads();
   co_return true;
+}
+
+// After a restore, the only copy of a dead host's last will may be on a disk that a member lacks:
+//
+//     R, on disks B and C            F, on every disk
+//     reads the old will, keeps it
+//                                    joins, finds the newer will on A, and holds its list back
+//                                    says in the note that it sweeps A, and copies the will
+//                                    lists it
+//     sees the note, reads again
+//
+// This is R's part. It costs a read only while R keeps heads that it has read without some disk.
+Task<DiskSet> Estates::find_disks_in_a_sweep() {
+  if (std::ranges::all_of(known_, [](const auto& one) { return one.second.unseen.none(); }))
+    co_return DiskSet();
+  const SweepNote note = co_await reader_.read_sweep_note(lane());
+  const bool goes_on = !note.done && clock() < note.heard + disks_.timers().fence.count();
+  co_return goes_on ? note.disks : DiskSet();
+}
+
+bool Estates::may_be_outdated(const Known& known, DiskSet in_a_sweep) const {
+  const DiskSet swept =
+      disks_.where([&](size_t d) { return reader_.last_swept()[d] > known.last_swept[d]; });
+  return (known.unseen & (swept | in_a_sweep | disks_.answering())).any() &&
+         scheduler_.defends("a-sweep-outdates-kept-heads");
+}
+
+// This is F's part. A sweep needs only the disks that answer, so it ends with an array down too.
+Task<> Estates::await_sweep_of_heads() {
+  for (Duration rest = 0s; reader_.awaiting_a_sweep().any(); rest = kReadAgainAfter) {
+    std::vector<HostId> ids;
+    for (const auto& [id, known] : known_) {
+      if (known.view && known.view->has_ended && !known.view->is_on_a_majority) ids.push_back(id);
+    }
+    if (ids.empty() || !scheduler_.defends("newer-wills-hold-a-list-back")) break;
+    scheduler_.reached("estates: held a list back for a sweep");
+    co_await scheduler_.sleep(rest);
+    co_await read_heads(std::move(ids));
+  }
 }
 
 Task<> Estates::read_head(HostId id) {
@@ -122,13 +165,19 @@ Task<> Estates::read_heads(std::vector<HostId> ids) {
   std::map<HostId, Known> before;
   for (const HostId id : ids) {
     ranges.add(disks_.layout().will_heads(id));
-    before[id] = {.ended = reader_.ended(id), .strays = strays_of(id)};
+    before[id] = {
+        .ended = reader_.ended(id), .last_swept = reader_.last_swept(), .strays = strays_of(id)};
   }
   const Reading reading = co_await reader_.read_surely(ranges, lane(), true);
   for (const auto& [id, then] : before) {
     const FoundHead found = find_head(reading, disks_.layout(), id);
     Known& known = known_[id];
     if (then.ended < known.ended) continue;
+    const bool is_news = known.unseen.any() && found.head &&
+                         (!known.view || found.head->order() != known.view->head.order());
+    known.unseen = disks_.all() & ~reading.answered() & ~disks_.answering();
+    known.last_swept = then.last_swept;
+    if (is_news) known.cleared.clear();
     if (then.ended > known.ended || then.strays != known.strays) {
       known.cleared.clear();
       known.receipts.clear();

@@ -25,7 +25,8 @@ class Estates {
   Estates(Disks& disks, Roster& roster, WillReader& reader)
       : disks_(disks), roster_(roster), reader_(reader) {}
 
-  // Reads the heads of the IDs that have had a verdict since they were last read.
+  // Reads the heads of the IDs that have had a verdict since they were last read. If it finds wills
+  // that other members cannot read yet, it waits until they can.
   Task<bool> refresh() { return refreshes_.next(); }
   // From now on it does so unasked, so that a grant seldom has to.
   void keep_fresh() { tasks_.spawn(follow_verdicts()); }
@@ -90,8 +91,10 @@ class Estates {
   struct Known {
     Epoch ended = 0;
     Time read_at = kLongAgo;
-    std::pair<uint32_t, bool> strays;  // As strays_of() gave them.
-    std::shared_ptr<View> view;        // Null if nothing was ever written.
+    DiskSet unseen;                                  // The disks that did not answer then.
+    std::array<Generation, kMaxDisks> last_swept{};  // As WillReader had it then.
+    std::pair<uint32_t, bool> strays;                // As strays_of() gave them.
+    std::shared_ptr<View> view;                      // Null if nothing was ever written.
     // They grow in a burst and then stay, so the nodes of a set would each pin a page.
     std::vector<Names::Hash> cleared;                   // Names that need no receipt here.
     std::vector<std::pair<Slot, Generation>> receipts;  // Those that this host has written.
@@ -112,6 +115,10 @@ class Estates {
   Lane lane() const { return winners_ > 0 ? Lane::kUrgent : Lane::kBallot; }
   Task<> follow_verdicts();
   Task<bool> read_new_heads(bool for_grants);
+  Task<DiskSet> find_disks_in_a_sweep();
+  bool may_be_outdated(const Known& known, DiskSet in_a_sweep) const;
+  Task<> await_sweep_of_heads();
+  bool only_this_host_can_read(HostId id, std::span<const Item> items, const Reading& slots) const;
   Task<bool> read_wanted_heads();
   Task<> read_heads(std::vector<HostId> ids);
   Task<> read_head(HostId id);

@@ -65,6 +65,23 @@ Task<Estates::Slots> Estates::read_slots(HostId id, std::span<const Item> items)
   co_return co_await known.slot_reads->next();
 }
 
+// Whether some receipt or trial is only on disks that await a sweep, and that some member lacks.
+bool Estates::only_this_host_can_read(HostId id, std::span<const Item> items,
+                                      const Reading& slots) const {
+  const DiskSet unswept = reader_.awaiting_a_sweep();
+  if (unswept.none() || !scheduler_.defends("newer-receipts-hold-a-list-back")) return false;
+  Reading common = slots;
+  for (const size_t place : places_in(unswept & roster_.use_of_disks().not_by_all))
+    common.drop(place);
+  const Range space = disks_.layout().will(id);
+  return std::ranges::any_of(items, [&](const Item& item) {
+    if (const DiskSet signed_on = with_receipt(slots, space, item); signed_on.any())
+      return !disks_.is_majority(signed_on) && with_receipt(common, space, item).none();
+    const std::optional<Trial> trial = last_trial(slots, space, item);
+    return trial && last_trial(common, space, item).value_or(Trial()).order() < trial->order();
+  });
+}
+
 Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_receipts) {
   Checked checked;
   const Time read_at = known_.at(id).read_at;
@@ -80,6 +97,10 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
   Slots slots;
   if (reads_receipts && !items.empty()) {
     slots = co_await read_slots(id, items);
+    while (only_this_host_can_read(id, items, *slots)) {
+      co_await scheduler_.sleep(kReadAgainAfter);
+      slots = co_await read_slots(id, items);
+    }
     if (scheduler_.now() > read_at + kSlotsStandFor) {
       co_await read_head(id);
       view = co_await open(id);

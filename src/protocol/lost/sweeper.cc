@@ -41,7 +41,10 @@ Task<> Sweeper::keep_sweeping() {
     co_await await_turn();
     const DiskSet disks = disks_.answering();
     const bool done = co_await has_another_swept(since, disks) || co_await sweep(disks);
-    for (const size_t place : places_in(done ? disks : DiskSet())) covered[place] = found[place];
+    for (const size_t place : places_in(done ? disks : DiskSet())) {
+      covered[place] = found[place];
+      reader_.note_swept(place, found[place].first);
+    }
     if (covered == found) {
       backoff.reset();
     } else {
@@ -137,6 +140,7 @@ Task<> Sweeper::keep_noting(SweepNote note) {
 }
 
 Task<bool> Sweeper::write_note(SweepNote note) {
+  note.last_swept = reader_.last_swept();
   const Extent sector = encode_sweep_note(disks_.cluster(), note);
   bool written = false;
   for (const size_t place : places_in(note.disks))

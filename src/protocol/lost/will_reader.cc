@@ -31,6 +31,7 @@ Extent encode_sweep_note(const Cluster& cluster, const SweepNote& note) {
   out.begin_sector({cluster.revision, note.began}).put(note.heard);
   out.put<uint8_t>(note.done).put_disks(note.disks);
   for (const uint32_t count : note.losses) out.put(count);
+  for (const Generation heard : note.last_swept) out.put(heard);
   return out.finish();
 }
 
@@ -50,9 +51,15 @@ DiskSet WillReader::swept() const {
   return disks_.where([this](size_t d) { return losses_[d] >= roster_.board().marks().lost[d]; });
 }
 
-Task<SweepNote> WillReader::read_sweep_note() {
+DiskSet WillReader::awaiting_a_sweep() const {
+  return disks_.answering() &
+         disks_.where([this](size_t d) { return swept_in_[d] != disks_[d].session(); });
+}
+
+Task<SweepNote> WillReader::read_sweep_note(Lane lane) {
   const SectorNo sector = disks_.layout().sweep_note();
-  const Reading reading = co_await read(disks_, sector, {From::kAll, Lane::kHint});
+  const Reading reading =
+      co_await read(disks_, sector, {lane == Lane::kHint ? From::kAll : From::kMajority, lane});
   SweepNote newest;
   for (const size_t place : places_in(reading.intact(sector))) {
     const SectorView copy = reading.copy(place, sector);
@@ -61,6 +68,10 @@ Task<SweepNote> WillReader::read_sweep_note() {
     const SweepNote note{stamp_of(copy).version, fields.get<Generation>(),
                          fields.get<uint8_t>() != 0, fields.get_disks()};
     for (uint32_t& count : losses_) count = std::max(count, fields.get<uint32_t>());
+    for (size_t swept = 0; swept < kMaxDisks; ++swept) {
+      last_swept_[swept] = std::max(
+          {last_swept_[swept], fields.get<Generation>(), note.disks[swept] ? note.heard : 0});
+    }
     if (note.done && note.began > roster_.clock().at(joined_ - disks_.timers().fence))
       lately_swept_ |= note.disks;
     if (note.heard > newest.heard) newest = note;

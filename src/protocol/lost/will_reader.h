@@ -17,6 +17,8 @@ struct SweepNote {
   bool done = false;
   DiskSet disks;
   std::array<uint32_t, kMaxDisks> losses{};  // The Marks::lost that have been made good.
+  // For each disk, the `heard` of the last earlier note whose sweep had that disk.
+  std::array<Generation, kMaxDisks> last_swept{};
 };
 Extent encode_sweep_note(const Cluster& cluster, const SweepNote& note);
 
@@ -47,8 +49,13 @@ class WillReader {
   // Those on which every known loss has been made good.
   DiskSet swept() const;
   const std::array<uint32_t, kMaxDisks>& losses() const { return losses_; }
-  // The newest, without its losses.
-  Task<SweepNote> read_sweep_note();
+  const std::array<Generation, kMaxDisks>& last_swept() const { return last_swept_; }
+  // The newest, without its losses and `last_swept`.
+  Task<SweepNote> read_sweep_note(Lane lane = Lane::kHint);
+  // Those that no sweep has covered since this host last connected to them. Only they can have
+  // something that the other members cannot read.
+  DiskSet awaiting_a_sweep() const;
+  void note_swept(size_t place, uint64_t session) { swept_in_[place] = session; }
 
   // Whether copies from those disks show every write that was durable when the reading began.
   bool is_sure(const Reading& reading, DiskSet good) const;
@@ -84,6 +91,8 @@ class WillReader {
   Disks& disks_;
   Roster& roster_;
   std::array<uint32_t, kMaxDisks> losses_{};
+  std::array<Generation, kMaxDisks> last_swept_{};
+  std::array<uint64_t, kMaxDisks> swept_in_{};  // Sessions.
   const Time joined_ = disks_.scheduler().now();
   DiskSet lately_swept_;                        // Since a fence time before that.
   std::array<uint64_t, kMaxDisks> asked_in_{};  // Sessions.

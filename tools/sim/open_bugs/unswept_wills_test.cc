@@ -20,19 +20,5 @@ TEST(UnsweptWill, ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy) {
   EXPECT_THAT(cluster.names(kHolder), testing::Not(testing::Contains(image_on(kA))));
 }
 
-// journal/bugs/T1000.md
-TEST(UnsweptWill, IsAwaitedOnceAMemberHasItsOnlyCopy) {
-  LostStage cluster;
-  leave_the_will_only_on_a(cluster);
-  cluster.hide(kRival, {kA});
-  cluster.world.start(kRival);
-  ASSERT_TRUE(cluster.joins(kRival));
-  cluster.wait(2min);
-  cluster.world.start(kWitness);
-  ASSERT_TRUE(cluster.joins(kWitness));
-  ASSERT_EQ(cluster.names(kWitness), Names{image_on(kB)});
-  EXPECT_EQ(cluster.names(kRival), Names{image_on(kB)});
-}
-
 }  // namespace
 }  // namespace tenure::sim

@@ -19,5 +19,59 @@ TEST(FirstSweeps, AreAwaitedWhereOnlyAFarDiskHasTheWill) {
   EXPECT_EQ(cluster.names(kHolder), Names{image_on(kB)});
 }
 
+// T1000. The rival has read the old will, and has long been sure of it.
+void join_after_a_host_that_lacks_a(LostStage& cluster) {
+  cluster.hide(kRival, {kA});
+  cluster.world.start(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.wait(2min);
+  cluster.world.start(kWitness);
+  ASSERT_TRUE(cluster.joins(kWitness));
+}
+
+TEST(FirstSweeps, ReachEveryMemberBeforeTheFinderOfANewerWillListsIt) {
+  for (const Duration pause : {0ms, 2500ms, 3100ms, 60'000ms}) {
+    LostStage cluster;
+    leave_the_will_only_on_a(cluster);
+    join_after_a_host_that_lacks_a(cluster);
+    cluster.wait(pause);
+    ASSERT_EQ(cluster.names(kWitness), Names{image_on(kB)});
+    EXPECT_EQ(cluster.names(kRival), Names{image_on(kB)}) << to_seconds(pause);
+  }
+}
+
+// A guest was lost, and then held and stopped elsewhere. Only A keeps the receipt.
+TEST(FirstSweeps, ReachEveryMemberBeforeTheFinderOfANewerReceiptLeavesAGuestOut) {
+  LostStage cluster;
+  cluster.run_guest(kHolder, image_on(kA), "x");
+  cluster.bury(kHolder);
+  const Storage backup = cluster.contents(kB);
+  const Storage missed = cluster.contents(kC);
+  cluster.hide(kWitness, {kC}, 30s);
+  ASSERT_THAT(cluster.acquire(kWitness, image_on(kA), 10s), granted());
+  cluster.wait(10s);
+  ASSERT_TRUE(cluster.release(kWitness, image_on(kA)));
+  for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
+  cluster.wait(1min);
+  cluster.swap_disk(kB, backup);
+  cluster.swap_disk(kC, missed);
+  join_after_a_host_that_lacks_a(cluster);
+  ASSERT_EQ(cluster.names(kWitness), Names());
+  EXPECT_EQ(cluster.names(kRival), Names());
+}
+
+// Only B has the last will of those that answer, which a member on A and C could not read.
+TEST(FirstSweeps, HoldNoListBackForLongWhileAnArrayIsDown) {
+  LostStage cluster;
+  cluster.hide(kHolder, {kC}, 30s);
+  cluster.run_guest(kHolder, image_on(kB), "y");
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.kill_disk(kA);
+  ASSERT_TRUE(cluster.start_all());
+  const Instant joined = cluster.now();
+  EXPECT_EQ(cluster.names(kRival), Names{image_on(kB)});
+  EXPECT_LT(to_seconds(cluster.now() - joined), 10);
+}
+
 }  // namespace
 }  // namespace tenure::sim
