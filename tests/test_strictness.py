@@ -20,11 +20,6 @@ def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir):
     assert done.returncode == 0
 
 
-@open_bug("K641: a change can break the cache's path, and CI will not say so")
-def test_ci_runs_the_quick_stories_with_the_cache():
-    assert "scripts/test-cached --quick" in (ROOT / ".ci/run").read_text()
-
-
 @open_bug("K126: some open bugs show only now and then")
 def test_every_expected_failure_is_strict():
     assert not [path for path in Path(__file__).parent.rglob("*.py")

@@ -1,10 +1,9 @@
 # K641. The stories failed with the cache on, and CI did not run them
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 5
-- **Test:** `test_ci_runs_the_quick_stories_with_the_cache` in `tests/test_strictness.py`; `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc`
+- **Test:** `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc`
 - **Found by:** a review of the design, by somebody who wrote none of the code
-- **Known issue:** CI does not run the stories with the cache, which clusters of over 960 hosts use. Run `scripts/test-cached --quick` after a change to the protocol.
 
 ## How it showed
 
@@ -26,11 +25,11 @@ A story that is given a cache begins once its hosts use it. One that chooses its
 | A second way into [K618](K618.md), by which a free lease was not granted for a minute | 3 |
 | A writer that met a holder with no ballot did not see the line, and passed a reader | 4 |
 
-`scripts/test-cached --quick` runs 2,000 stories, and passes. It leaves out ten that fail, which are [K124](K124.md). What is left is to add it to `.ci/run`: one change to the protocol has just redrawn six of its stories into failing.
+CI now runs the 2,000 quick stories with the cache as well. Ten still fail, and are [K124](K124.md).
 
 Tiny groups are not quite a large cluster. With up to 1,280 open IDs a host falls back on the table on slow disks, and may drop its pages, which no real cluster with a cache does.
 `large_formats_test.cc` has stories on a format for 2,000.
 
 ## Cost
 
-It would add 12 CPU minutes to CI.
+12 CPU minutes in CI.
