@@ -1,6 +1,6 @@
 # R443. After a power loss, a restored disk and a disk that is away can give an old list
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc`
 - **Found by:** a tester who checked a record of requests, as part of [T861](T861.md)
@@ -34,6 +34,10 @@ The other hosts boot at the same time in both, and read the same sectors on B an
 In the first run only one disk has failed, and they must list `x` and start it ([A1, Q8 and G4](../../docs/promises.md)). They therefore do so in the second.
 
 Once a host that reaches A has listed `y`, every member does: see [T1000](T1000.md).
+
+## Checked
+
+A language model that wrote neither the code nor the argument checked it, and found that it stands.
 
 ## Cost
 

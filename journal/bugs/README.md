@@ -8,7 +8,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-972 fixed, 86 open, 28 no fix possible.
+975 fixed, 83 open, 29 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -270,7 +270,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R360](R360.md) | 2 | fixed | A machine that has heard of longer timers takes the word of a peer that has not | `LongerTimers.AreAwaitedThoughAPeerStartedSooner` in `tools/sim/stories/longer_timers_test.cc` |
 | [R424](R424.md) | 2 | fixed | The end of an old, paused copy of a guest takes that guest off the list | `test_an_old_copy_of_a_guest_has_no_say_over_its_rescue` in `tests/test_rescues.py` |
 | [R425](R425.md) | 2 | fixed | A lost guest that libvirt starts while the daemon restarts keeps its old definition | `test_a_start_by_libvirt_waits_for_the_daemon_to_mark_it` in `tests/test_rescues.py` |
-| [R443](R443.md) | 2 | open | After a power loss, a restored disk and a disk that is away can give an old list | `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
+| [R443](R443.md) | 2 | no fix possible | After a power loss, a restored disk and a disk that is away can give an old list | `UnsweptWill.ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
 | [R500](R500.md) | 2 | fixed | Generations can fall after a restore and a maintenance, with a wrong clock or after hosts died | `RestoredBackups.LetNoneFallThoughTheyUndoAMaintenanceThatCouldNotSeeAll`, `RestoredBackups.GetNoMaintenanceFromAClockThatIsBehindWhileADiskIsLeftOut`, `RestoredBackups.LetNoneFallThoughTheWallClockIsUnset` in `tools/sim/stories/restored_backups_test.cc`; `test_generations_rise_though_no_machine_remembers_the_maintenance_that_was_undone` in `tests/test_restored_backups.py`; `test_generations_rise_past_maintenances_of_that_release_which_a_restore_undid` in `tests/test_released_disks.py` |
 | [R502](R502.md) | 2 | fixed | A LUN that a host with no active volume adds is not guarded at once | `test_a_lun_that_a_host_with_no_volume_adds_is_guarded_at_once`, `test_and_until_the_others_see_it_even_if_they_are_cordoned` in `tests/test_lvm_changes.py` |
 | [R520](R520.md) | 2 | fixed | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
@@ -349,7 +349,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T906](T906.md) | 2 | fixed | A mount on a cordoned host never gets its lease | `test_a_cordon_does_not_keep_a_mount_from_its_lease` in `tests/alone/test_shared_mounts.py` |
 | [T940](T940.md) | 2 | fixed | A maintenance ignores the longer timers that its machine has noted | `LongerTimers.AreAwaitedByAMaintenanceIfTheyWereSetWhileHostsRan`, `LongerTimers.AreAwaitedByAMaintenanceIfAnEarlierOneSetThem` in `tools/sim/stories/longer_timers_test.cc` |
 | [T963](T963.md) | 2 | fixed | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
-| [T1000](T1000.md) | 2 | open | A host that lacks a disk gives an old list, though a member has the true one | `UnsweptWill.IsAwaitedOnceAMemberHasItsOnlyCopy` in `tools/sim/open_bugs/unswept_wills_test.cc` |
+| [T1000](T1000.md) | 2 | fixed | A host that lacks a disk gives an old list, though a member has the true one | `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerWillListsIt`, `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerReceiptLeavesAGuestOut` in `tools/sim/stories/first_sweeps_test.cc` |
 | [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py` |
 | [T1026](T1026.md) | 2 | fixed | A disk that the guest ejects stays in its definition | `test_a_disk_that_the_guest_ejects_leaves_it` in `tests/test_libvirt_definitions.py` |
@@ -940,6 +940,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [S162](S162.md) | 4 | open | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |
 | [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
 | [S220](S220.md) | 4 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
+| [S261](S261.md) | 4 | fixed | A request that waits for its host's join can be answered late | `Seeds.From` in `tools/sim/CMakeLists.txt` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -1076,7 +1077,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
-| [K641](K641.md) | 5 | open | The stories failed with the cache on, and CI did not run them | `test_ci_runs_the_quick_stories_with_the_cache` in `tests/test_strictness.py`; `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
+| [K641](K641.md) | 5 | fixed | The stories failed with the cache on, and CI did not run them | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
 | [K642](K642.md) | 5 | fixed | A story waits for an offer that is taken back within a second | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` in `tests/libvirt/migration_stories.py` |
 | [K643](K643.md) | 5 | open | Limits in the tests were eased | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [K644](K644.md) | 5 | fixed | Packages that are built on Debian 12 do not install on 13 | `from_deb` in `scripts/test-install` |

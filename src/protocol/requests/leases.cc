@@ -17,6 +17,7 @@ Leases::Leases(Disks& disks, Obstacle obstacle, SessionCheck check_sessions)
 Leases::~Leases() = default;
 
 void Leases::open(Roster& roster, Areas& areas, Membership& member) {
+  opened_at_ = scheduler_.now();
   strays_.emplace(disks_, member, check_sessions_,
                   std::bind_front(&Leases::on_strays_changed, this));
   handovers_.emplace(

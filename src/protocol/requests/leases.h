@@ -241,6 +241,7 @@ class Leases {
   NewestTerms newest_terms_{Notebook::Kind::kReported};
   Roster* roster_ = nullptr;
   Membership* member_ = nullptr;
+  Time opened_at_ = kLongAgo;
   std::optional<std::string> shut_;
   std::optional<bool> cordoned_ = false;
   Signal cordon_changed_{scheduler_};

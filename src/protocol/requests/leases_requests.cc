@@ -237,7 +237,13 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (presents != 0 && is_superseded_by_strays(request.asked))
     return explain({Kind::kOutdated}, request.asked);
   if (now < request.deadline) return std::nullopt;
-  return reason_not_to_vote(now - request.deadline);
+  const Duration overdue = now - request.deadline;
+  if (auto reason = reason_not_to_vote(overdue)) return reason;
+  // The join may have used up most of the time for an answer, and left too little for an attempt.
+  if (opened_at_ > request.deadline && overdue >= kLastLook && disks_.slow().none() &&
+      !roster_->is_on_probation())
+    return unavailable("this host has only just joined, and no attempt has ended yet");
+  return std::nullopt;
 }
 
 // What keeps this host from all ballots, unless it may pass before a request is much more overdue.

@@ -1,0 +1,22 @@
+# S261. A request that waits for its host's join can be answered late
+
+- **Status:** fixed
+- **Rank:** 4
+- **Test:** `Seeds.From` in `tools/sim/CMakeLists.txt`
+- **Found by:** seed 3650, once hosts in the seeds booted with the shipped wait
+
+## How it showed
+
+A request with no wait had no answer after 15 s, though no disk was slow.
+
+## Cause
+
+A request waits up to 12 s for its host to join. This host joined just in time, and its ballot then waited for a disk that had fallen silent.
+
+## Fix
+
+Such a request is refused at its last look before the 15 s, and says why.
+
+## Cost
+
+None.
