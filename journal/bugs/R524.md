@@ -29,7 +29,7 @@ In a second attempt, a host that lacked any disk waited after each claim for two
 
 The last row misses the brief's minute, on disks that are honest. It cannot be helped, as the rival reads the same if that second host has won the lease, lost its claim in a rollback, and is riding out a cut. So the attempt was undone.
 
-Left to try: a host could skip a disk only once every peer has confirmed that it knows. Only hosts that share one disk would then wait at each grant. But a death just as an array fails would still stop every grant for a fence time.
+A third attempt lets claims ripen for 3 s, and waits for no peer. Its model holds and the story passes, but hosts that wait for one image then livelock while an array is down. [Its entry](../ripening.md) has the patch, and what is left to do.
 
 ## Cost
 

@@ -6,6 +6,8 @@ each letter. Those from T1 on were found by testing as a user. Each bug that is 
 
 To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
+Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S262](../leads/S262.md).
+
 <!-- scripts/ledger writes this. -->
 
 975 fixed, 83 open, 29 no fix possible.

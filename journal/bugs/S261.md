@@ -3,11 +3,11 @@
 - **Status:** fixed
 - **Rank:** 4
 - **Test:** `Seeds.From` in `tools/sim/CMakeLists.txt`
-- **Found by:** seed 3650, once hosts in the seeds booted with the shipped wait
+- **Found by:** seeds 3650 and 13143, once hosts in the seeds booted with the shipped wait
 
 ## How it showed
 
-A request with no wait had no answer after 15 s, though no disk was slow.
+A request with no wait had no answer after 15 s, though no disk had given a slow answer.
 
 ## Cause
 
@@ -19,4 +19,4 @@ Such a request is refused at its last look before the 15 s, and says why.
 
 ## Cost
 
-None.
+On slow disks such a request gives up after 15 s, where others have 25.

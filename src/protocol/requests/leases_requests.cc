@@ -240,8 +240,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   const Duration overdue = now - request.deadline;
   if (auto reason = reason_not_to_vote(overdue)) return reason;
   // The join may have used up most of the time for an answer, and left too little for an attempt.
-  if (opened_at_ > request.deadline && overdue >= kLastLook && disks_.slow().none() &&
-      !roster_->is_on_probation())
+  if (opened_at_ > request.deadline && overdue >= kLastLook && !roster_->is_on_probation())
     return unavailable("this host has only just joined, and no attempt has ended yet");
   return std::nullopt;
 }

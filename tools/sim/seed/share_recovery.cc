@@ -61,7 +61,13 @@ void Recovery::outlast_a_stream(const std::string& lease, bool of_readers) {
     flow();
     return call.granted() ? "" : of_readers ? "a writer is starved" : "a reader is starved";
   };
-  demand(starved, 3s + 4 * std::ssize(hosts) * hold, hold / 8);
+  // S262: a host that has just joined without a disk may hold a claim until its peers have renewed.
+  Duration newness = 0s;
+  for (const HostNumber host : world_.members()) {
+    const Instant settles = world_.boot(host)->daemon().joined_at() + 2 * plan_.setup.timers.renew;
+    newness = std::max<Duration>(newness, settles - world_.now());
+  }
+  demand(starved, 3s + 4 * std::ssize(hosts) * hold + newness, hold / 8);
   for (const HostNumber host : hosts) world_.boot(host)->clients().cancel_all();
   story_.wait(2 * hold);
 }

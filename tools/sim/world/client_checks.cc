@@ -22,22 +22,22 @@ void Clients::expect_answer(Call call, Instant wait_ends, bool may_be_late) {
     const auto time_lost = [this, &daemon] {
       return daemon.process().time_lost() + process_.time_lost();
     };
-    process_.after(
-        kLastAttempt, [=, this, &daemon, began = context_.now(), lost = time_lost(),
-                       ran = daemon.process().running(),
-                       was_new = daemon.process().alive() && daemon.node().vitals().on_probation] {
-          const auto pending = pending_.find(call);
-          if (pending == pending_.end() || !daemon.process().alive()) return;
-          if (!ran || time_lost() != lost) return expect_answer(call, daemon.process().now());
-          // A host that has just joined may wait out two renewals.
-          bool excused = was_new && 3 * daemon.node().vitals().timers.renew >= kLastAttempt;
-          for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
-            excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
-          if (excused && may_be_late) return expect_answer(call, daemon.process().now(), false);
-          context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
-                        name_.host, pending->second.ask.lease,
-                        to_seconds(kLastAttempt) * (may_be_late ? 1 : 2));
-        });
+    process_.after(kLastAttempt, [=, this, &daemon, began = context_.now(), lost = time_lost(),
+                                  ran = daemon.process().running(),
+                                  was_new = daemon.process().alive() &&
+                                            (daemon.node().vitals().on_probation || !daemon.id())] {
+      const auto pending = pending_.find(call);
+      if (pending == pending_.end() || !daemon.process().alive()) return;
+      if (!ran || time_lost() != lost) return expect_answer(call, daemon.process().now());
+      // A host that has just joined may wait out two renewals.
+      bool excused = was_new && 3 * daemon.node().vitals().timers.renew >= kLastAttempt;
+      for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
+        excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
+      if (excused && may_be_late) return expect_answer(call, daemon.process().now(), false);
+      context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
+                    name_.host, pending->second.ask.lease,
+                    to_seconds(kLastAttempt) * (may_be_late ? 1 : 2));
+    });
   });
 }
 
