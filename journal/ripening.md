@@ -1,6 +1,6 @@
 # Claims ripen
 
-**This is built, and is not in the product.** [`ripening.patch`](ripening.patch) has the code, the Spin model, the stories, and the files of S180 and S181, which it would leave open.
+**This is built, and is not in the product.** [`ripening.patch`](ripening.patch) has the code, the Spin model, the stories, and the files of S180 and S181, which it would leave open. Its hunk in `reason_to_give_up` needs merging with [S261](bugs/S261.md)'s fix.
 It was kept out because it stops failovers: with one array down, hosts that waited for one image swapped its parts for their whole wait.
 On real processes, 13 of 24 free images went to nobody for over 25 s, and 11 of 24 failovers did not come in 80 s. With no ripening, none did.
 `BundleTaker::take_afresh` breaks such a tie by a pause of 250 ms, which is too short once a win takes 3 s. Mend that first, and then the failures listed below.

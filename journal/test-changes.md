@@ -809,8 +809,8 @@ Four of 18,300 failed, none on a check of safety. Two were [S261](bugs/S261.md),
 
 | Change | Why |
 | --- | --- |
-| With renewals of 5 s or more, a host that has no ID yet gets the 30 s to answer that one on probation gets. | Seed 12310 on LUNs. Its probation began again after the request, before it had joined. The check meant to cover a new host. |
-| The check of starvation also waits until two renewals after the last join. **That is looser.** | Seed 11301, which is the lead [S262](leads/S262.md). |
+| With renewals of 5 s or more, a host that has no ID yet gets the 30 s to answer that one on probation gets. | Seed 12310 on LUNs. Its probation began again after the request, before it had joined. The check meant to cover a new host. **That is looser too,** as it covers one that never joins. |
+| The check of starvation begins its limit only two renewals after the last join, even with every disk up. **That is looser.** | Seed 11301, which is the lead [S262](leads/S262.md). |
 
 ## A second reading of the changes since 0.4.1
 

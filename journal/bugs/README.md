@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-975 fixed, 83 open, 29 no fix possible.
+976 fixed, 83 open, 29 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -943,6 +943,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
 | [S220](S220.md) | 4 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
 | [S261](S261.md) | 4 | fixed | A request that waits for its host's join can be answered late | `Seeds.From` in `tools/sim/CMakeLists.txt` |
+| [S263](S263.md) | 4 | fixed | While an array refuses writes, a host that has just joined lists no lost guest | `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |

@@ -73,5 +73,29 @@ TEST(FirstSweeps, HoldNoListBackForLongWhileAnArrayIsDown) {
   EXPECT_LT(to_seconds(cluster.now() - joined), 10);
 }
 
+// S263. No sweep can end then. The holder dies with its last head on B alone.
+TEST(FirstSweeps, NorWhileAnArrayRefusesWrites) {
+  for (const Cut cut : {Cut::kErrors, Cut::kLoseRequests}) {
+    for (const Duration before_the_death : {0s, 5s}) {
+      SCOPED_TRACE(fmt::format("cut {}, {} s", static_cast<int>(cut), before_the_death / 1s));
+      LostStage cluster;
+      cluster.run_guest(kHolder, image_on(kB), "y");
+      cluster.wait(10s);
+      cluster.cut(cluster.world.all_hosts(), {kA}, cut, kForGood, Traffic::kWrites);
+      cluster.wait(10s);
+      cluster.fail_sectors({kHolder}, {kC}, cluster.layout().will_heads(*cluster.id_of(kHolder)),
+                           kForGood);
+      const auto unfinished = cluster.start_define(kHolder, image_on(kB), "z");
+      cluster.wait(100ms + before_the_death);
+      for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+      for (const HostNumber host : {kRival, kWitness}) cluster.world.start(host);
+      ASSERT_TRUE(cluster.joins(kRival));
+      const Instant joined = cluster.now();
+      EXPECT_EQ(cluster.names(kRival), Names{image_on(kB)});
+      EXPECT_LT(to_seconds(cluster.now() - joined), 30);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
