@@ -843,3 +843,9 @@ Somebody who wrote none of them read the diffs of the existing tests, stories, s
 | The expected failures of R144, R160, R447, R472, R563, R570, R824, T1028, T1163, Q1, K123, R272 and T800 are tests of their fixes | As strict or stricter | Each has a successor. R824's passes where no inode is reused, since that is the fix. |
 | `TestCluster` and replays boot with the shipped wait, stories begin with the cache in use, and no slow disk excuses a call that is 30 s late | Stricter | |
 | The seeds' restores and retiming, the stories of longer timers, and `SlowSecondPaths` in `LateFailovers` | Stricter | Restores are briefer, no machine remembers, and the same steps have 42 s in place of 60. |
+
+## Two more cold starts
+
+`test_a_client_that_holds_nothing_outlives_a_stop_and_a_start` and `test_the_reason_is_an_event_once_the_host_has_joined` failed, as each allowed 30 s for a lone host's second join. That now takes 45 s on their timers, which is the price of [T800](bugs/T800.md). They have the patience of other joins.
+
+In `FrozenClaimants.HideNoLeaseOfTheWinner` the holder now asks for another ID than the rival's. T1000's fix redrew one of its seeds, on which the holder took that ID, so the rival never claimed and the story's trap never sprang. Its checks are the same.

@@ -49,3 +49,22 @@ The arrays, feeders, clients and the lab take about 5 cores more. A sweep of the
 - **At 800 hosts, bytes are the limit:** 1,000 acquires a second read 565 of each array's 1,000 MiB/s.
 
 So the order for speed is: the racers' first reads, the cache's batches, and then the requests and system calls of each acquire. No change for speed has been made yet.
+
+## After the fixes since 0.4.1
+
+The same kind of machine ran these once each, just before [S263](bugs/S263.md)'s fix. No host was reset, and every promise held.
+
+| Row | Result |
+| --- | --- |
+| `storm` | A failover in 37.99 s |
+| `stall` | All 3,934 requests were granted. |
+| `power-loss` | The last of 60,000 grants came after 67.5 s, against 46.3 s before and a target of 55 s. That is [T800](bugs/T800.md)'s price. |
+| `fleet-main` | A failover in 37.65 s. The other requests' p99 was 5.9 s, and 352 of them were still open when the run ended, which no earlier run had. That was not traced. |
+
+`storm-churn` ran by turns with 0.4.1:
+
+| Run | Failover, s: 0.4.1; now | Churn's p99, ms: 0.4.1; now |
+| --- | --- | --- |
+| 1 | 38.24; 38.21 | 649; 525 |
+| 2 | 38.21; 38.17 | 608; 371 |
+| 3 | 38.19; 38.20 | 551; 789 |

@@ -11,7 +11,7 @@ import subprocess
 import sys
 
 import pytest
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, PATIENCE_TO_JOIN, Host, eventually
 
 # `other` is a client of the second host.
 TWO_HOSTS = """
@@ -417,13 +417,13 @@ def test_a_client_that_holds_nothing_outlives_a_stop_and_a_start(cluster, python
         client.acquire("a", wait={PATIENCE}).release()
         print("released")
         input()
-        client.acquire("a", wait={PATIENCE}).release()
+        client.acquire("a", wait={PATIENCE_TO_JOIN}).release()
         """)
     assert program.stdout.readline() == "released\n"
     host.daemon.terminate()
     assert host.daemon.wait(PATIENCE) == 0
     host.start_daemon()
-    program.communicate("\n", timeout=2 * PATIENCE)
+    program.communicate("\n", timeout=PATIENCE_TO_JOIN + PATIENCE)
     assert program.returncode == 0
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from small_cluster import Host, eventually
+from small_cluster import PATIENCE_TO_JOIN, Host, eventually
 
 
 @pytest.fixture
@@ -113,7 +113,8 @@ def test_the_reason_is_an_event_once_the_host_has_joined(cluster, state):
     host.daemon.kill()
     wait_for_note(state, "feeder", "daemon-gone")
     host = reboot(cluster, state, host)
-    eventually(lambda: "tenured died" in host.tenure("events", "--kind", "reset").stdout)
+    eventually(lambda: "tenured died" in host.tenure("events", "--kind", "reset").stdout,
+               PATIENCE_TO_JOIN)
     assert host.tenure("restart").returncode == 0
     eventually(lambda: "carried on" in host.tenure("events").stdout)
     assert host.tenure("events").stdout.count("tenured died") == 1

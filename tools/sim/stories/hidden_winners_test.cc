@@ -15,7 +15,7 @@ TEST(FrozenClaimants, HideNoLeaseOfTheWinner) {
         judge_the_holder();
         cluster.when(kRival, Moment::kReadServed, [this](DiskNumber) {
           cluster.hide(kHolder, {kA});
-          cluster.world.start(kHolder);
+          cluster.world.start(kHolder, {.host_id = id + 1});
         });
       });
       cluster.wait(7980ms);
