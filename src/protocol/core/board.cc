@@ -167,7 +167,7 @@ void Board::drop_loss(HostId id) {
 
 bool Board::owes_a_loss() const {
   return std::ranges::any_of(
-      pages_, [this](const Page& page) { return disks_.is_majority(page.lacking_losses); });
+      pages_, [this](const Page& page) { return !disks_.is_majority(~page.lacking_losses); });
 }
 
 void Board::post(HostId id, const Notice& notice) {

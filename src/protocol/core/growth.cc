@@ -52,7 +52,7 @@ Task<> fill_unless_stalled(Disks& disks, Link& link, Range whole) {
 
 DiskSet Growth::needed() const {
   if (!disks_.scheduler().defends("gates-open-on-every-disk")) return disks_.taking_writes();
-  return disks_.all() & ~disks_.gone();
+  return disks_.in_use() & ~disks_.gone();
 }
 
 HostId Growth::usable_ids() const {

@@ -63,7 +63,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
       !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
     disks_.ping_all();
     const Result<> open =
-        disks_.is_majority(disks_.closed())
+        !disks_.is_majority(~disks_.closed())
             ? failure("maintenance began before this host had joined: start tenured again")
             : check_revision(disks_);
     if (open) continue;
@@ -230,7 +230,7 @@ Task<std::optional<HostId>> Joiner::choose(bool is_first_try) {
 // Only an ID's holder can rewrite its bad sectors. The claim may lose the disk that has them.
 std::optional<HostId> Joiner::pick_damaged() const {
   if (roster_.missed_a_replacement() ||
-      !disks_.is_everything(disks_.trusted() & disks_.answering()))
+      !disks_.has_all_in_use(disks_.trusted() & disks_.answering()))
     return std::nullopt;
   const std::vector<HostId> ids = candidates();
   const auto damaged = std::ranges::find_if(

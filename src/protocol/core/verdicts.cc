@@ -27,7 +27,7 @@ DiskSet lacking_newest_pulse(const Disks& disks, const Roster& roster, const Rea
 // A host that has disowned a majority of its disks renews on all of the rest.
 DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
   const DiskSet disowned = roster.pulse(id).disowned;
-  return disks.is_majority(disowned) ? disks.all() & ~disowned : DiskSet();
+  return disks.could_be_a_majority(disowned) ? disks.all() & ~disowned : DiskSet();
 }
 
 // A bad slot may hide pulses, but none that counted is dated over Timers::cover after one in
@@ -153,7 +153,7 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
       claims[id] = co_await read_last_claims(disks, roster, id, heard & ~told);
   }
   co_await hear_other_witnesses(disks, roster, reading.answered(), due);
-  if (!disks.is_everything(reading.answered()) && !roster.knows_the_longest_span())
+  if (!disks.has_all_in_use(reading.answered()) && !roster.knows_the_longest_span())
     co_await roster.read(disks.layout().table(), {From::kAll, Lane::kUrgent});
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
@@ -167,7 +167,7 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 }  // namespace
 
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
-  return disks.is_majority(heard & settled(disks, reading)) || disks.is_everything(heard);
+  return disks.is_majority(heard & settled(disks, reading)) || disks.has_all_in_use(heard);
 }
 
 Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {

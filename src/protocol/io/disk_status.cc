@@ -51,7 +51,7 @@ std::string describe_own_drain(const Disks& disks) {
 
 std::string describe_wait_for_trust(const Disks& disks) {
   std::vector<Time> votes_from;
-  for (const size_t place : places_in(disks.answering())) {
+  for (const size_t place : places_in(disks.answering() & disks.voting())) {
     const Link& link = disks[place];
     if (link.unshared()) continue;
     const bool waits = link.stale() || !link.standing().audited();
@@ -72,8 +72,8 @@ std::optional<std::string> trouble_with(const Disks& disks) {
   std::string faults;
   size_t working = 0;
   // While every disk answers, an audit takes only a moment.
-  const bool auditing = disks.identified() && disks.is_everything(disks.answering());
-  for (size_t place = 0; place < disks.size(); ++place) {
+  const bool auditing = disks.identified() && disks.has_all_in_use(disks.answering());
+  for (const size_t place : places_in(disks.voting())) {
     const DiskStatus disk = status_of(disks, place);
     if (disk.is_usable() || (auditing && disk.state == State::kUnverified)) {
       ++working;
@@ -82,16 +82,16 @@ std::optional<std::string> trouble_with(const Disks& disks) {
     }
   }
   if (working >= disks.majority()) return std::nullopt;
-  return fmt::format("no majority of disks: {} of {} can be used{}", working, disks.size(),
-                     faults) +
+  return fmt::format("no majority of disks: {} of {} can be used{}", working,
+                     disks.voting().count(), faults) +
          describe_wait_for_trust(disks);
 }
 
 std::optional<std::string> blame_for_expiry(const Disks& disks) {
   if (auto trouble = trouble_with(disks)) return trouble;
   std::string faults;
-  size_t blameless = disks.size();
-  for (size_t place = 0; place < disks.size(); ++place) {
+  size_t blameless = disks.voting().count();
+  for (const size_t place : places_in(disks.voting())) {
     const DiskStatus disk = status_of(disks, place);
     if (disk.state == State::kOk) continue;
     --blameless;

@@ -66,7 +66,7 @@ DiskSet Disks::taking_writes() const {
 }
 
 DiskSet Disks::keeping_up() const {
-  const DiskSet up = where([this](size_t d) { return links_[d].keeps_up(); });
+  const DiskSet up = in_use() & where([this](size_t d) { return links_[d].keeps_up(); });
   if (scheduler_.now() >= leave_.until) return up;
   const DiskSet sound = up & trusted() & taking_writes();
   return (leave_.needed & ~sound).none() ? up & (leave_.needed | ~laggards_) : up;
@@ -149,7 +149,9 @@ DiskSet Disks::later() const {
 
 Time Disks::blind_since() const {
   Time latest = kLongAgo;
-  for (const Link& link : links_) latest = std::max(latest, link.standing().blind_since());
+  for (size_t place = 0; place < size(); ++place) {
+    if (in_use()[place]) latest = std::max(latest, links_[place].standing().blind_since());
+  }
   return latest;
 }
 
@@ -180,7 +182,7 @@ DiskSet Disks::blank() const {
 DiskSet Disks::deserted() const {
   const DiskSet unshared = where([this](size_t d) { return links_[d].unshared(); });
   const DiskSet known = disowned() | deserted_before_;
-  if (!is_majority(unshared)) return known;
+  if (!could_be_a_majority(unshared)) return known;
   return known |
          (unshared & where([this](size_t d) { return !links_[d].standing().split().has_company; }));
 }
@@ -251,10 +253,11 @@ void Disks::ping_all() {
 
 Duration Disks::latency() const {
   std::array<Duration, kMaxDisks> latencies{};
-  const auto end = std::ranges::transform(links_, latencies.begin(), [](const Link& link) {
-                     return link.session() != 0 ? link.latency() : Duration::max();
-                   }).out;
-  std::sort(latencies.begin(), end);
+  for (size_t place = 0; place < kMaxDisks; ++place) {
+    const bool counts = voting()[place] && links_[place].session() != 0;
+    latencies[place] = counts ? links_[place].latency() : Duration::max();
+  }
+  std::ranges::sort(latencies);
   const Duration latency = latencies[majority() - 1];
   return latency != Duration::max() ? latency : 0us;
 }

@@ -49,7 +49,7 @@ class Disks {
   void set_unvouched(bool unvouched) { is_unvouched_ = unvouched; }
 
   size_t size() const { return links_.size(); }
-  size_t majority() const { return majority_of(size()); }
+  size_t majority() const { return majority_of(voting().count()); }
   Link& operator[](size_t place) { return links_[place]; }
   const Link& operator[](size_t place) const { return links_[place]; }
 
@@ -59,7 +59,12 @@ class Disks {
     for (size_t place = 0; place < size(); ++place) set[place] = test(place);
     return set;
   }
+  // Every place. Each is also an array that may have images, so drains go by this.
   DiskSet all() const { return (1U << size()) - 1; }
+  // The places that this host's majorities are made of.
+  DiskSet voting() const { return all(); }
+  // Those, and any other on which some host may count a write. An audit needs them all.
+  DiskSet in_use() const { return all(); }
   // Connected, and labelled as this cluster's disk for their place.
   DiskSet usable() const;
   // Usable, and neither failing nor silent.
@@ -122,7 +127,14 @@ class Disks {
   DiskSet settled_for_peers(Time time) const;
   // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
   bool is_everything(DiskSet set) const { return set == all(); }
-  bool is_majority(DiskSet set) const { return set.count() >= majority(); }
+  bool has_all_in_use(DiskSet set) const { return (in_use() & ~set).none(); }
+  // Whether they are enough for this host to read or write.
+  bool is_majority(DiskSet set) const { return (set & voting()).count() >= majority(); }
+  // Whether they may be enough for any host. Doubts go by this: a write can be on these alone.
+  bool could_be_a_majority(DiskSet set) const {
+    return is_majority(set) || (set & in_use()).count() >= majority_of(in_use().count());
+  }
+  bool meets_every_majority(DiskSet set) const { return !could_be_a_majority(all() & ~set); }
 
   // See Laggards.
   DiskSet laggards() const { return laggards_; }

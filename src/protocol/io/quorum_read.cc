@@ -54,7 +54,8 @@ class QuorumRead {
  private:
   bool asks_all() const { return options_.from == From::kAll || options_.from == From::kEvery; }
   // Those whose answers, come or awaited, count towards what is needed.
-  DiskSet counted() const { return needs_votes(options_.from) ? trusted_ : disks_.all(); }
+  DiskSet counted() const { return needs_votes(options_.from) ? trusted_ & places() : places(); }
+  DiskSet places() const { return asks_all() ? disks_.all() : disks_.voting(); }
   size_t asked() const { return ((reading_.answered() | pending_) & counted()).count(); }
   size_t answers() const { return (reading_.answered() & counted()).count(); }
   bool has_enough() const { return answers() >= needed_; }
@@ -165,7 +166,7 @@ class QuorumRead {
 
   DiskSet unasked() const {
     const DiskSet eligible = needs_votes(options_.from) ? disks_.trusted() : disks_.usable();
-    return eligible & ~(reading_.answered() & counted()) & ~pending_;
+    return eligible & places() & ~(reading_.answered() & counted()) & ~pending_;
   }
 
   // The random factor spreads the load over disks that are about as quick.

@@ -43,7 +43,7 @@ uint32_t Comparer::count(DiskSet reached) const {
 // A host that reaches every disk may put its own audit off, or give up on a slow disk.
 bool Comparer::is_needed(DiskSet reached) const {
   if (disks_.answering() != reached || !disks_.is_majority(reached)) return false;
-  return !disks_.is_everything(reached) ||
+  return !disks_.has_all_in_use(reached) ||
          (roster_.board().has_joined() && disks_.audited(true) != reached);
 }
 

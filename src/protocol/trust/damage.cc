@@ -15,7 +15,7 @@ Task<DiskSet> hiding_a_claim(Disks& disks, Roster& roster, HostId id) {
 
 Task<DiskSet> damaged_disks(Disks& disks, Roster& roster, const Reading& survey) {
   const Layout& layout = disks.layout();
-  const auto bad = [&](SectorNo sector) { return disks.all() & ~survey.intact(sector); };
+  const auto bad = [&](SectorNo sector) { return disks.in_use() & ~survey.intact(sector); };
   DiskSet damaged = bad(layout.marks());
   for (HostId id = 1; id <= roster.size(); ++id) {
     damaged |= bad(layout.notice_page(id));

@@ -133,8 +133,8 @@ Task<> Divergence::settle() {
 // A witness that has fallen silent may have been switched off, and must then get its verdict. But
 // not from the smaller side, which may just have lost sight of the larger.
 bool Divergence::has_split_from_peers() const {
-  if (disks_.is_majority(disks_.disowned())) return true;
-  return disks_.is_majority(disks_.where([this](size_t d) {
+  if (disks_.could_be_a_majority(disks_.disowned())) return true;
+  return disks_.could_be_a_majority(disks_.where([this](size_t d) {
     const bool outnumbered = are_most_hosts(witnesses_[d].size());
     const auto renews = [&](const auto& witness) {
       const auto& [id, first] = witness;

@@ -93,7 +93,7 @@ void Probation::look_for_an_outage() {
     silent_since_[place] = away[place] ? heard : kNever;
   }
   if (!scheduler_.defends("absent-disks-count")) away.reset();
-  if (has_a_new_return_ && returned_.any() && disks_.is_majority(returned_ | away)) {
+  if (has_a_new_return_ && returned_.any() && disks_.could_be_a_majority(returned_ | away)) {
     has_a_new_return_ = false;
     if (scheduler_.defends("hosts-check-in") && !has_outlasted_on_a_majority())
       begin(Sign::kBreak, last_connected(returned_));
@@ -127,7 +127,7 @@ void Probation::look_for_a_break() {
   }
   DiskSet away = disks_.all() & ~disks_.answering();
   if (!scheduler_.defends("absent-disks-count")) away.reset();
-  const bool is_a_sign = is_new && disks_.is_majority(reconnected_ | away) &&
+  const bool is_a_sign = is_new && disks_.could_be_a_majority(reconnected_ | away) &&
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
   if (is_a_sign) begin(Sign::kBreak, scheduler_.now());
@@ -140,8 +140,8 @@ DiskSet Probation::caught() const {
 
 void Probation::look_for_losses() {
   const DiskSet caught = this->caught();
-  if ((caught & ~std::exchange(caught_before_, caught)).any() && disks_.is_majority(caught) &&
-      scheduler_.defends("healing-outlasts-unseen-holders"))
+  if ((caught & ~std::exchange(caught_before_, caught)).any() &&
+      disks_.could_be_a_majority(caught) && scheduler_.defends("healing-outlasts-unseen-holders"))
     begin(Sign::kLoss, scheduler_.now());
 }
 
@@ -150,7 +150,7 @@ void Probation::begin(Sign sign, Time since) {
   scheduler_.reached("probation: saw a sign of a restore");
   may_hide_hosts_ = sign == Sign::kLoss || (is_open_ && may_hide_hosts_) ||
                     roster_.is_on_probation() || !roster_.board().has_joined() ||
-                    disks_.is_majority(caught());
+                    disks_.could_be_a_majority(caught());
   is_unvouched_ = is_unvouched_ || !roster_.is_enrolled();
   is_open_ = saw_a_sign_ = true;
   has_every_record_ = false;
@@ -203,7 +203,8 @@ Task<> Probation::listen_for_a_voter() {
     if (source_.own_id() == 0 && !is_served()) voters.name_a_survivor();
     const Time now = scheduler_.now();
     // A peer that votes on disks that have been caught has yet to hear of that.
-    if (owed && !(disks_.is_majority(caught()) && scheduler_.defends("no-word-on-caught-disks")))
+    if (owed &&
+        !(disks_.could_be_a_majority(caught()) && scheduler_.defends("no-word-on-caught-disks")))
       take_word(*owed);
     // After a power loss the whole fleet waits here, and nobody has anything to say until the end.
     if (now >= reset_by()) began = std::max(began, reset_by());
@@ -225,7 +226,7 @@ Task<> Probation::ask_stranded_peers() {
     co_return;
   const auto hear = [this]() -> Task<> {
     const DiskSet owed = co_await await_word_of_stranded_peers(disks_, roster_);
-    if (!disks_.is_majority(caught())) take_word(owed);
+    if (!disks_.could_be_a_majority(caught())) take_word(owed);
   };
   co_await unless(disks_.changed(), is_needless, hear());
 }
@@ -353,7 +354,7 @@ Task<> Probation::admit_newcomer() {
   co_await disks_.changed().until([this] { return is_served(); });
   if (has_every_record_) co_await await_quick_drains();
   const DiskSet unnamed = disks_.unnamed();
-  if (!shown_.empty() && disks_.size() > 1 && disks_.is_majority(unnamed) &&
+  if (!shown_.empty() && disks_.size() > 1 && disks_.could_be_a_majority(unnamed) &&
       scheduler_.defends("newcomers-compare-the-disks-again")) {
     co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
     if (!have_all_shown_left()) {

@@ -67,7 +67,8 @@ Time Recovery::blind_trust_from(size_t place) const {
 // One disk that is trusted blind makes every grant wait for drains. Of five, three others may do.
 bool Recovery::needs_blind_trust() const {
   return !disks_.is_majority(disks_.audited(true) & disks_.trusted() & disks_.taking_writes()) ||
-         disks_.is_everything(disks_.answering()) || !scheduler_.defends("no-needless-blind-trust");
+         disks_.has_all_in_use(disks_.answering()) ||
+         !scheduler_.defends("no-needless-blind-trust");
 }
 
 // Whether the disks that answer have passed those drains. It starts them.
@@ -99,11 +100,11 @@ Lane Recovery::audit_lane() const {
 
 // A disk that was only slow or stalled returns on its old connection.
 bool Recovery::could_end_blindness() const {
-  if (unproved().none() || !disks_.is_everything(disks_.answering())) return false;
+  if (unproved().none() || !disks_.has_all_in_use(disks_.answering())) return false;
   const auto is_older = [this](size_t d) {
     return disks_[d].session_opened() <= last_reads_.survey;
   };
-  return !disks_.is_everything(last_reads_.surveyed & disks_.where(is_older));
+  return !disks_.has_all_in_use(last_reads_.surveyed & disks_.where(is_older));
 }
 
 // No voucher can spare the fleet its audits of a stale disk, which are void once it has caught up.
@@ -158,7 +159,7 @@ Task<> Recovery::audit() {
     co_await look_at_pulses();
     note_roster_filled();
   }
-  if (disks_.is_everything(reading.answered())) {
+  if (disks_.has_all_in_use(reading.answered())) {
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
     const DiskSet passed = unproved() & unchanged() &
@@ -184,7 +185,7 @@ Task<> Recovery::audit() {
   Traces saved;
   const Time rings_asked = scheduler_.now();
   const auto last_disk_returned = [this, before = disks_.answering()] {
-    return !disks_.is_everything(before) && disks_.is_everything(disks_.answering());
+    return !disks_.has_all_in_use(before) && disks_.has_all_in_use(disks_.answering());
   };
   if (!co_await unless(
           disks_.changed(), last_disk_returned,
@@ -252,7 +253,7 @@ void Recovery::trust(size_t place, bool complete) {
 
 Task<> Recovery::await_another_chance(Duration rest) {
   const Time deadline = next_blind_trust();
-  const auto all_answer = [this] { return disks_.is_everything(disks_.answering()); };
+  const auto all_answer = [this] { return disks_.has_all_in_use(disks_.answering()); };
   // If they all seemed to answer and the audit failed anyway, one is slow, so there is no hurry.
   if (!all_answer()) rest = kShortestRest;
   co_await scheduler_.sleep(
@@ -493,7 +494,7 @@ Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
 Task<bool> Recovery::has_caught_up(size_t place) {
   const uint64_t session = disks_[place].session();
   const auto is_enough = [&](DiskSet disks) {
-    return disks_.is_majority(disks & sound()) || disks_.is_everything(disks);
+    return disks_.is_majority(disks & sound()) || disks_.has_all_in_use(disks);
   };
   if (!is_enough(disks_.answering())) co_return false;
   std::optional<Disks::Hurry> hurry;

@@ -97,7 +97,7 @@ Task<> await_unread_disks(Disks& disks, Roster& roster, LastReads last) {
       if (disks.blind_since() == kLongAgo) break;
     }
     const DiskSet read = last.survey >= latest_loss(disks) ? last.surveyed : DiskSet();
-    const DiskSet unread = disks.all() & ~read & ~compared_by_peers(disks, roster);
+    const DiskSet unread = disks.in_use() & ~read & ~compared_by_peers(disks, roster);
     const std::optional<std::string> who = who_reaches(disks, roster, unread);
     if (!who) {
       // The posts had landed before the pulse that tells of them was sent.

@@ -161,7 +161,7 @@ Task<> await_a_settled_peer(Disks& disks, Roster& roster, size_t place) {
 
 Task<> await_turn_to_reload(Disks& disks, Roster& roster, HostId own_id) {
   const DiskSet vouched = disks.vouched_for(false);
-  if (disks.is_everything(disks.answering()) || roster.live_ids().size() < 2 ||
+  if (disks.has_all_in_use(disks.answering()) || roster.live_ids().size() < 2 ||
       !disks.is_majority(vouched & disks.answering()) ||
       !disks.scheduler().defends("daemons-reload-by-turns")) {
     co_return;

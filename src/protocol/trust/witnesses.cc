@@ -82,7 +82,8 @@ bool may_hear_more(DiskSet theirs, DiskSet heard) { return (theirs & ~heard).any
 // A disk with a bad sector counts as heard, since no peer could read more there.
 DiskSet heard_of(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
   if (!may_run(roster, id)) return disks.all();
-  return answered | roster.renewals(id).heard_at_expiry() | disks.gone();
+  return answered | roster.renewals(id).heard_at_expiry() | disks.gone() |
+         (disks.all() & ~disks.in_use());
 }
 
 std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, DiskSet answered,
