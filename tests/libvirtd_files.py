@@ -117,7 +117,7 @@ class LostClient(RawClient):
 def definitions_at(socket):
     """Whether each guest's definition is "changing" or "ready" on that daemon's host."""
     with contextlib.closing(LostClient(socket)) as client:
-        leases, _ = client.ask_about(client.LIST_GUESTS)[2]
+        leases, *_ = client.ask_about(client.LIST_GUESTS)[2]
     return {each[7][0]: [None, "changing", "ready"][each[6]] for each in leases}
 
 

@@ -41,7 +41,6 @@ def test_a_cluster_is_not_healthy_while_a_guest_is_down(cluster, tmp_path):
     assert findings(beta, "guests-down") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S309: an open rescue is on no list")
 def test_nor_while_its_second_start_hangs(cluster, tmp_path, python):
     cluster.format("--renew", "1", "--fence", "10")
     alpha, beta = cluster.join("alpha", "beta")

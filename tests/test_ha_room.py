@@ -50,7 +50,7 @@ def test_free_huge_pages_are_room(cluster, default_pool):
 
 def is_known(host):
     with contextlib.closing(LostClient(host.socket)) as client:
-        guests, _ = client.ask_about(client.LIST_GUESTS)[2]
+        guests, *_ = client.ask_about(client.LIST_GUESTS)[2]
     return any(facts[5] for _, _, _, _, _, _, _, facts, *_ in guests)
 
 

@@ -16,6 +16,11 @@ struct GuestFacts {
   uint64_t memory_bytes = 0;
   std::vector<uint32_t> image_disks;  // Those of all its images.
   bool has_ordinary_pages = false;    // It is known to use no huge pages.
+  // Each of these is up to 255 bytes of UTF-8, and may be empty.
+  std::string needs;  // The labels that its host must have.
+  std::string apart;  // Its group, whose guests are kept on different hosts.
+  std::string
+      caveat;  // What may keep it from coming back. A guest with no definition has only this.
 
   bool operator==(const GuestFacts&) const = default;
 };
@@ -35,7 +40,11 @@ enum class Defined : uint8_t { kNone = 0, kChanging = 1, kReady = 2 };
 // "none", "changing" or "ready".
 const char* name_of(Defined defined);
 
-// A lease that was held alone when its host died, and has not been granted since.
+// The numbers are stable. At kStarting a live host has an open rescue of it.
+enum class GuestState : uint8_t { kLost = 0, kStarting = 1, kRunning = 2, kPaused = 3 };
+
+// A lease that was held alone when its host died, and has not been granted since. A list of
+// guests also has leases in other states, with their present grants and hosts.
 struct LostLease {
   std::string name;
   // These three are of the grant that was lost, or of the last rescue that failed.
@@ -54,6 +63,8 @@ struct LostLease {
   uint32_t pid = 0;  // Of its holder. Only guests_here() gives it.
   // For an image's lease or a libvirt guest's, what `tenure lost` shows of its path and its guest.
   std::string label;
+  GuestState state = GuestState::kLost;
+  std::string last_failure;  // Why the last rescue failed, if that is known.
 
   bool operator==(const LostLease&) const = default;
 };
@@ -61,17 +72,40 @@ struct LostLease {
 // A list reads a sector or two for each lease, so ask for no more than you need. While estates are
 // being watched on this host, a list of some goes by the verdicts that the watch has heard.
 struct LostQuery {
+  // A guest is a lease with a definition, or a libvirt guest's own lease.
+  enum class Scope : uint8_t {
+    kLost,
+    kGuestsDown,  // Those that are lost or starting.
+    kGuests,      // All of the fleet's. It reads the will of each ID that is asked for.
+    kGuestsHere,  // This host's. It reads no disk.
+  };
+
   std::vector<uint32_t> estates;   // By host ID. Empty means all.
   std::vector<std::string> names;  // The same. An image's path stands for its leases.
   bool only_defined = false;       // Those that are changing count.
   // Reads none of those sectors, and lists the leases as their hosts left them. So it also has
-  // those that have been granted since, and knows of no failed rescue.
+  // those that have been granted since, and knows of no failed rescue. Among guests, one that has
+  // just ended may pass for paused.
   bool unchecked = false;
+  Scope scope = Scope::kLost;  // A list of guests takes no `names` or `only_defined`.
+};
+
+// What a host's tenure-ha can offer to lost guests. Anybody may read it.
+struct HostFacts {
+  uint64_t memory_bytes = 0;  // What its guests may add up to.
+  std::string labels;         // As in "rack=r7,pool=gold". Up to 255 bytes.
+  bool starts_libvirt = false;
+  bool starts_commands = false;
+  uint32_t host_id = 0;  // Only a list gives it.
+
+  bool operator==(const HostFacts&) const = default;
 };
 
 struct LostList {
   std::vector<LostLease> leases;  // By name.
   uint64_t unlisted = 0;          // How many more leases their hosts had no room to list.
+  LostQuery::Scope scope = LostQuery::Scope::kLost;  // Release 0.4.1 knows no other.
+  std::vector<HostFacts> hosts;  // For kGuests: of the live hosts that run tenure-ha.
 };
 
 // A host ID under which some leases may be lost.
@@ -88,6 +122,7 @@ struct Estate {
 struct Estates {
   uint64_t token = 0;  // Of them all. It is never 0.
   std::vector<Estate> estates;
+  uint32_t rescues = 0;  // About so many more leases are being rescued. The token ignores them.
 };
 
 // A rescue on this host that has been neither settled nor given back.

@@ -1,10 +1,9 @@
 # S309. Status says `healthy` while a lost guest's start hangs
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py`
+- **Test:** `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py`; `GuestLists.AGuestIsDownUntilItsRescueIsSettled`, `GuestLists.TheEstatesCountAnOpenRescue` in `tools/sim/stories/guest_lists_test.cc`
 - **Found by:** a tester of [K622](K622.md)'s fix, who wrote none of the code
-- **Known issue:** A lost guest does not count as down while some host is starting it. If each start hangs for over 2 minutes, `TenureGuestsDown` does not fire either, for about the first hour. Set `start_timeout` below that, or watch `tenure-ha`'s log.
 
 ## How it showed
 
@@ -12,9 +11,13 @@ Each start hung for 20 s and failed, and the guest never ran. Status said `healt
 
 ## Cause
 
-An open rescue takes its lease off the list of lost leases, and status counts that list.
+An open rescue takes its lease off the list of lost leases, and status counted that list.
 
-## Left to try
+## Fix
 
-The estates' summaries already count open rescues, but neither `LostList` nor `Estate` passes that on. Both are public, so it should come with a list of all guests and their states.
-A wider window for the alert was not taken: above its 5 minutes, it would fire after every ordinary failover.
+Status, the doctor and the metric ask for the guests that are down, which has those with an open rescue. A guest is down until its rescue is settled.
+The estates' summaries already counted open rescues, and `Estates` now passes that on, so the cheap count of a large fleet does not stop at none.
+
+## Cost
+
+A status is `degraded` for as long as a start takes, where it was `healthy`. Nothing more is written or read.

@@ -153,7 +153,7 @@ groups:
           summary: "{{ $labels.name }} was found dead, and its leases may move."
           action: "`tenure lost` lists those that no other host has taken."
 
-      # A guest is not counted for the moment in which some host is trying to start it.
+      # A host leaves the metric out while the disks are slow to answer.
       - alert: TenureGuestsDown
         expr: max by (job) (max_over_time(tenure_guests_down[2m])) > 0
         for: 5m

@@ -84,12 +84,22 @@ Expected<Status> ask_for_hosts(const std::string& socket) {
   return status;
 }
 
+Expected<LostList> ask_for_guests(const std::string& socket, LostQuery::Scope scope, int seconds) {
+  const wire::AboutLost question{.id = 1, .query = {.scope = scope}};
+  Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
+  if (!reply) return tl::unexpected(reply.error());
+  // Release 0.4.1 lists the lost leases whatever it is asked, which will do for a count.
+  if (reply->list.scope == scope || scope == LostQuery::Scope::kGuestsDown)
+    return std::move(reply->list);
+  return tl::unexpected(
+      Error{ErrorCode::kUnavailable, "tenured is too old to list guests: run `tenure restart`"});
+}
+
 Expected<GuestsDown> ask_for_guests_down(const std::string& socket, int seconds) {
-  const wire::AboutLost question{.id = 1, .action = wire::AboutLost::Action::kList};
-  const Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
+  const Expected<LostList> reply = ask_for_guests(socket, LostQuery::Scope::kGuestsDown, seconds);
   // Disks that have no room for wills keep no guests.
   if (!reply && reply.error().message == kNoRoomForWills) return GuestsDown();
-  return reply.map([](const auto& lost) { return GuestsDown::among(lost.list.leases); });
+  return reply.map([](const auto& lost) { return GuestsDown::among(lost.leases); });
 }
 
 Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds) {
@@ -97,8 +107,8 @@ Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int 
   const Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
   if (!reply && reply.error().code != ErrorCode::kRefused) return tl::unexpected(reply.error());
   if (!reply) return ask_for_guests_down(socket, seconds);
-  size_t leases = 0;
-  GuestsDown most;
+  size_t leases = reply->estates.rescues;
+  GuestsDown most{.count = leases};
   for (const Estate& estate : reply->estates.estates) {
     leases += estate.leases;
     most.count += estate.defined;

@@ -18,6 +18,8 @@ Expected<Status> ask_status(const std::string& socket, std::vector<std::string> 
                             uint32_t most_listed = 0);
 // A status with no leases, which is far cheaper than one with all.
 Expected<Status> ask_for_hosts(const std::string& socket);
+// It waits that many seconds for the answer.
+Expected<LostList> ask_for_guests(const std::string& socket, LostQuery::Scope scope, int seconds);
 // These two wait that many seconds for each answer. The first may be a second behind the verdicts,
 // but costs little however many are lost: past a few thousand, it gives the most that there can be.
 Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds);

@@ -151,17 +151,18 @@ void Host::read_status(std::vector<std::string> leases, StatusScope scope,
 
 Result<> Host::list_lost(const LostQuery& query, bool privileged, LostCalls::Done<LostList> done) {
   const auto read = std::bind_front(&LostCalls::list, &lost(), query);
-  if (!query.names.empty() || query.estates.size() == 1) {
+  if (!query.names.empty() || query.estates.size() == 1 ||
+      query.scope == LostQuery::Scope::kGuestsHere) {
     read(std::move(done));
     return {};
   }
   return open_report().map([&] {
-    lost_lists_.ask(
-        fmt::format("{} {} {}", fmt::join(query.estates, ","), query.only_defined, query.unchecked),
-        privileged, read, [this, done = std::move(done)](Answered<LostList> list) {
-          --open_reports_;
-          done(std::move(list));
-        });
+    lost_lists_.ask(fmt::format("{} {} {} {}", fmt::join(query.estates, ","), query.only_defined,
+                                query.unchecked, static_cast<int>(query.scope)),
+                    privileged, read, [this, done = std::move(done)](Answered<LostList> list) {
+                      --open_reports_;
+                      done(std::move(list));
+                    });
   });
 }
 

@@ -36,6 +36,11 @@ Result<> check(const Definition& definition, size_t disks) {
     return text.size() <= most && utf8::is_valid(text.begin(), text.end()) &&
            text.find('\0') == std::string::npos;
   };
+  for (const std::string* text : {&guest.needs, &guest.apart, &guest.caveat}) {
+    if (is_text(*text, kMaxLeaseNameBytes)) continue;
+    return failure("a guest's needs, group and caveat must be UTF-8 with no NUL, of up to {} bytes",
+                   kMaxLeaseNameBytes);
+  }
   if (is_text(guest.name, kMaxLeaseNameBytes) && is_text(guest.kind, kMaxKindBytes)) return {};
   return failure("a guest's name and kind must be UTF-8 with no NUL, of up to {} and {} bytes",
                  kMaxLeaseNameBytes, kMaxKindBytes);
@@ -77,6 +82,9 @@ void LostCalls::list(LostQuery query, Done<LostList> done) {
     for (const std::string& name : query.names) {
       if (const Result<> named = check_lease_name(name); !named) co_return refuse(named.error());
     }
+    if (query.scope > LostQuery::Scope::kGuestsHere ||
+        (query.scope != LostQuery::Scope::kLost && (!query.names.empty() || query.only_defined)))
+      co_return refuse("a list of guests needs a known scope, and only host IDs narrow it");
     co_return co_await lost.list(query);
   };
   tasks_.spawn(answer(start, std::move(done), usual_patience()));
@@ -114,12 +122,14 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
 
 // Where there is no room for definitions, none can be stale.
 void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done,
-                     std::optional<Generation> own_rescue) {
+                     std::optional<Generation> own_rescue, std::string caveat) {
+  Definition why{{.caveat = std::move(caveat)}};
+  if (!check(why, disks_)) why = {};  // A refusal would leave a stale definition in use.
   if (leases_.is_open() && leases_.lost() == nullptr)
     done = [done = std::move(done)](const Answered<>&) { done({}); };
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
     if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
-    co_return co_await lost.change(lease, generation, {{defined}});
+    co_return co_await lost.change(lease, generation, {{defined, why}});
   };
   tasks_.spawn(answer(start, std::move(done)));
 }

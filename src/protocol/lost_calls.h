@@ -40,9 +40,9 @@ class LostCalls {
   // A caller that names `own_rescue`, if only as 0, has no say over another that awaits its taker.
   void define(std::string lease, Generation generation, Definition definition, Done<> done,
               std::optional<Generation> own_rescue = {});
-  // The same, with kNone or kChanging.
+  // The same, with kNone or kChanging. `caveat` is as in GuestFacts.
   void mark(std::string lease, Generation generation, Defined defined, Done<> done,
-            std::optional<Generation> own_rescue = {});
+            std::optional<Generation> own_rescue = {}, std::string caveat = {});
   void definition(std::string lease, Generation generation, Done<Definition> done);
   void settle(std::string lease, Generation generation, Done<> done) {
     settle_as_of(std::move(lease), generation, Time(), false, std::move(done));

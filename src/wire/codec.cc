@@ -110,27 +110,33 @@ auto fields(OneOf<Done> auto& v) { return std::tie(v.id, v.error); }
 auto fields(OneOf<StatusReply> auto& v) { return std::tie(v.id, v.status); }
 auto fields(OneOf<MetricsReply> auto& v) { return std::tie(v.id, v.text); }
 auto fields(OneOf<GuestFacts> auto& v) {
-  return std::tie(v.name, v.kind, v.priority, v.memory_bytes, v.image_disks, v.has_ordinary_pages);
+  return std::tie(v.name, v.kind, v.priority, v.memory_bytes, v.image_disks, v.has_ordinary_pages,
+                  v.needs, v.apart, v.caveat);
 }
 auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
 auto fields(OneOf<LostLease> auto& v) {
   return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
-                  v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid, v.label);
+                  v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid, v.label, v.state,
+                  v.last_failure);
 }
 auto fields(OneOf<LostQuery> auto& v) {
-  return std::tie(v.estates, v.names, v.only_defined, v.unchecked);
+  return std::tie(v.estates, v.names, v.only_defined, v.unchecked, v.scope);
 }
-auto fields(OneOf<LostList> auto& v) { return std::tie(v.leases, v.unlisted); }
+auto fields(OneOf<HostFacts> auto& v) {
+  return std::tie(v.memory_bytes, v.labels, v.starts_libvirt, v.starts_commands, v.host_id);
+}
+auto fields(OneOf<LostList> auto& v) { return std::tie(v.leases, v.unlisted, v.scope, v.hosts); }
 auto fields(OneOf<Estate> auto& v) {
   return std::tie(v.host_id, v.leases, v.defined, v.token, v.host_name);
 }
-auto fields(OneOf<Estates> auto& v) { return std::tie(v.token, v.estates); }
+auto fields(OneOf<Estates> auto& v) { return std::tie(v.token, v.estates, v.rescues); }
 auto fields(OneOf<OpenRescue> auto& v) {
   return std::tie(v.name, v.generation, v.taken, v.attended);
 }
 auto fields(OneOf<AboutLost> auto& v) {
   return std::tie(v.id, v.action, v.lease, v.generation, v.query, v.definition, v.image_disks,
-                  v.wait_us, v.power_cuts, v.up_at_us, v.was_held, v.own_rescue, v.images);
+                  v.wait_us, v.power_cuts, v.up_at_us, v.was_held, v.own_rescue, v.images, v.host,
+                  v.remark);
 }
 auto fields(OneOf<LostReply> auto& v) {
   return std::tie(v.id, v.list, v.estates, v.rescues, v.definition, v.generation);
@@ -182,11 +188,17 @@ constexpr size_t kOptionalFields<ForProcess> = 7;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
-constexpr size_t kOptionalFields<LostLease> = 3;
+constexpr size_t kOptionalFields<LostLease> = 5;
 template <>
-constexpr size_t kOptionalFields<GuestFacts> = 1;
+constexpr size_t kOptionalFields<LostQuery> = 1;
 template <>
-constexpr size_t kOptionalFields<AboutLost> = 5;
+constexpr size_t kOptionalFields<LostList> = 2;
+template <>
+constexpr size_t kOptionalFields<Estates> = 1;
+template <>
+constexpr size_t kOptionalFields<GuestFacts> = 4;
+template <>
+constexpr size_t kOptionalFields<AboutLost> = 7;
 template <>
 constexpr size_t kOptionalFields<Decisions> = 2;
 
@@ -195,7 +207,9 @@ constexpr size_t kOptionalFields<Decisions> = 2;
 
 MSGPACK_ADD_ENUM(tenure::Defined);
 MSGPACK_ADD_ENUM(tenure::ErrorCode);
+MSGPACK_ADD_ENUM(tenure::GuestState);
 MSGPACK_ADD_ENUM(tenure::Location::Kind);
+MSGPACK_ADD_ENUM(tenure::LostQuery::Scope);
 MSGPACK_ADD_ENUM(tenure::wire::AboutLost::Action);
 MSGPACK_ADD_ENUM(tenure::wire::ForProcess::Action);
 

@@ -1,16 +1,15 @@
 #pragma once
 
-// What the daemon and libvirt's lock library agree on, for the lease that each guest has from its
-// start to its exit: see journal/guest-lease.md.
+// What the daemon, libvirt's lock library and the command line agree on, for a guest's own lease.
 
-#include <string_view>
+#include "protocol/guests.h"
 
 namespace tenure::wire {
 
-// The guest's UUID follows. Its holder cannot let go of such a lease to name other image disks, so
-// a hold adds to those that it has.
-inline constexpr std::string_view kGuestLeasePrefix = "__LIBVIRT__GUESTS__/";
+using tenure::is_guest_lease;
+using tenure::kGuestLeasePrefix;
 
-inline bool is_guest_lease(std::string_view name) { return name.starts_with(kGuestLeasePrefix); }
+// The one caveat that is no fault.
+inline constexpr std::string_view kAsksForNoRestart = "its metadata says restart='no'";
 
 }  // namespace tenure::wire

@@ -258,6 +258,8 @@ struct AboutLost {
   bool was_held = false;
   std::optional<uint64_t> own_rescue;  // For a change of a definition: see LostCalls::define.
   std::vector<Located> images;         // For kList: those whose paths are among the names.
+  std::optional<HostFacts> host;       // For kAttend.
+  std::string remark;                  // For kGiveBack: why the start failed.
 };
 
 struct Decision {

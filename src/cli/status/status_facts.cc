@@ -8,8 +8,8 @@
 #include "base/lateness.h"
 #include "base/words.h"
 #include "images/leases.h"
+#include "protocol/guests.h"
 #include "protocol/timers.h"
-#include "wire/guest_leases.h"
 
 namespace tenure::cli {
 namespace {
@@ -69,11 +69,10 @@ Health health_of(const Status& status) {
   return {ok < all ? "degraded" : "healthy", disks};
 }
 
-// A libvirt guest counts even with no definition, as then only an operator can bring it back.
 GuestsDown GuestsDown::among(const std::vector<LostLease>& lost) {
   GuestsDown down;
   for (const LostLease& lease : lost) {
-    if (lease.defined == Defined::kNone && !wire::is_guest_lease(lease.name)) continue;
+    if (!is_guest(lease.name, lease.defined)) continue;
     if (++down.count > kMostNamed) continue;
     const ImageLabel label = ImageLabel::in(lease.name, lease.label).value_or(ImageLabel());
     const std::string& name = lease.guest.name.empty() ? label.guest : lease.guest.name;

@@ -19,7 +19,7 @@ struct Health {
 // Of the whole cluster, so ask before narrowing the status to some hosts. It leaves out the guests.
 Health health_of(const Status& status);
 
-// The guests that were lost with their hosts, and that no host runs or is starting.
+// The guests that were lost with their hosts, and that no host has finished starting.
 struct GuestsDown {
   size_t count = 0;
   std::vector<std::string> names;  // Of a few.

@@ -39,7 +39,7 @@ LostCalls::Done<T> LostRequests::answer(wire::Id id, T wire::LostReply::* field,
 
 Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
   const auto& [id, action, lease, generation, query, definition, image_disks, wait_us, power_cuts,
-               up_at_us, was_held, own_rescue, images] = request;
+               up_at_us, was_held, own_rescue, images, host, remark] = request;
   LostCalls& calls = host_.lost();
   std::erase_if(watches_, [](const auto& watch) { return watch.second.done(); });
   if (watches_.contains(id) || rescues_.contains(id)) return failure("that request ID is in use");
@@ -82,10 +82,12 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       calls.define(lease, generation, definition, confirm(id), own_rescue);
       return {};
     case Action::kMarkChanging:
-      calls.mark(lease, generation, Defined::kChanging, confirm(id), own_rescue);
+      calls.mark(lease, generation, Defined::kChanging, confirm(id), own_rescue,
+                 definition.guest.caveat);
       return {};
     case Action::kUndefine:
-      calls.mark(lease, generation, Defined::kNone, confirm(id), own_rescue);
+      calls.mark(lease, generation, Defined::kNone, confirm(id), own_rescue,
+                 definition.guest.caveat);
       return {};
     case Action::kRescue:
       return rescue(request, peer.pid());

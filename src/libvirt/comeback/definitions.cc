@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/in_quotes.h"
+#include "base/words.h"
 #include "client/core.h"
 #include "client/shared_connection.h"
 #include "libvirt/arrays.h"
@@ -21,6 +22,7 @@
 #include "platform/clock.h"
 #include "platform/small_files.h"
 #include "tenure/client.h"
+#include "wire/guest_leases.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -63,6 +65,18 @@ Result<> check_nothing_local(const GuestStatus& guest, const Settings& settings,
   return {};
 }
 
+std::string as_caveat(std::string_view why) {
+  return std::string(cut_to(printable(why), kMaxLeaseNameBytes));
+}
+
+// It may only be read, so other hosts may have copies.
+std::string caveat_of_local_images(const GuestStatus& guest, const Settings& settings) {
+  const auto is_local = [&](const std::string& image) { return settings.storage_of(image).local; };
+  const auto local = std::ranges::find_if(guest.read_only, is_local);
+  if (local == guest.read_only.end()) return "";
+  return as_caveat("it needs a host with its own copy of " + in_quotes(*local));
+}
+
 // A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
 // rescue that waits for another QEMU. `own` is as in Changes::rescue.
 Expected<> change(Client& client, wire::AboutLost request, uint64_t own,
@@ -79,14 +93,16 @@ Result<> unless_unheld(const Expected<>& outcome) {
   return failure("{}", outcome.error().message);
 }
 
-Expected<> mark(const Libvirtd& libvirtd, const Changes& changes, const std::string& name) {
+Expected<> mark(const Libvirtd& libvirtd, const Changes& changes, const std::string& name,
+                std::string_view why = {}) {
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!guest || !changes.is_running()) return {};
   await_daemon(Proxy(guest->pid));
-  const std::string lease = guest_lease(*guest);
-  return Client::connect().and_then([&](Client client) {
-    return change(client, {0, Action::kMarkChanging, lease}, changes.rescue());
-  });
+  const wire::AboutLost request{.action = Action::kMarkChanging,
+                                .lease = guest_lease(*guest),
+                                .definition = {{.caveat = as_caveat(why)}}};
+  return Client::connect().and_then(
+      [&](Client client) { return change(client, request, changes.rescue()); });
 }
 
 Result<> undefine(const std::string& lease, uint64_t rescue) {
@@ -131,9 +147,9 @@ class Publisher {
  private:
   // For when libvirtd may change the guest's disks with no mark.
   Result<> withdraw(const std::string& why) {
-    Expected<> answer = mark(libvirtd_, changes_, name_);
+    Expected<> answer = mark(libvirtd_, changes_, name_, why);
     while (!answer && answer.error().code == ErrorCode::kTimeout)
-      answer = mark(libvirtd_, changes_, name_);
+      answer = mark(libvirtd_, changes_, name_, why);
     const Result<> marked = unless_unheld(answer);
     return marked ? failure("{}", why) : marked;
   }
@@ -193,9 +209,11 @@ class Publisher {
     if (Result<> noted = changes_.note_running(); !noted) return noted;
     if (!wanted) targets_.clear();
     if (Result<> noted = changes_.note_disks(targets_); !noted) return noted;
+    const Definition none{
+        {.caveat = as_caveat(definition ? wire::kAsksForNoRestart : definition.error())}};
     const wire::AboutLost request{.action = wanted ? Action::kDefine : Action::kUndefine,
                                   .lease = guest_lease(guest),
-                                  .definition = wanted.value_or(Definition())};
+                                  .definition = wanted.value_or(none)};
     const Expected<> done = change(*client, request, changes_.rescue());
     if (done) return definition.map([](const auto&) {});
     if (done.error().code == ErrorCode::kRefused) return failure("{}", done.error().message);
@@ -323,6 +341,7 @@ Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const 
     return failure("the definition is {} bytes long, and the limit is {}", xml.size(),
                    kMaxDefinitionBytes);
   (*facts)->image_disks = arrays_needed_by(guest, settings);
+  (*facts)->caveat = caveat_of_local_images(guest, settings);
   return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
 }
 

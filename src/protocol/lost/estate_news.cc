@@ -212,6 +212,7 @@ void EstateNews::sum_up() {
       const bool is_old =
           known > summary.verdicts || estates_.clock() > summary.counted + kLookAnywayEvery.count();
       count = is_old ? summary.size.open : summary.size.lost;
+      all.rescues += summary.size.open.leases - count.leases;
       news += summary.size.last_trial + (count.leases > summary.size.lost.leases ? known : 0);
     }
     if (count.leases == 0) continue;

@@ -48,7 +48,7 @@ class Estates {
   Task<std::optional<Lost>> look_up(std::string lease);
   // As it would be listed if it had neither a trial nor a receipt.
   Lost as_lost(const Found& found) const {
-    return {found, judge(found.estate, found.item, nullptr).value()};
+    return {found, judge(found.estate, found.item, nullptr)};
   }
 
   struct Size {
@@ -105,6 +105,7 @@ class Estates {
   };
   struct Checked {
     std::vector<Lost> lost;
+    std::vector<Lost> starting;
     Head::Count open;  // Those that are being rescued too.
     uint64_t unlisted = 0;
   };
@@ -128,7 +129,7 @@ class Estates {
   bool may_have(const Known& known, Names::Hash name) const;
   Task<Slots> read_slots(HostId id, std::span<const Item> items);
   Task<Checked> check(HostId id, Wanted wanted, bool reads_receipts);
-  std::optional<LostLease> judge(HostId id, const Item& item, const Reading* slots) const;
+  LostLease judge(HostId id, const Item& item, const Reading* slots) const;
 
   Disks& disks_;
   Scheduler& scheduler_ = disks_.scheduler();

@@ -1,5 +1,6 @@
 // Which of the estates' items are lost. Unlike a grant, this waits until its reads are sure.
 
+#include "protocol/guests.h"
 #include "protocol/lost/estates.h"
 
 namespace tenure::wills {
@@ -17,33 +18,24 @@ bool is_later(const Estates::Lost& one, const Estates::Lost& other) {
 
 }  // namespace
 
-// Unset while a live host is rescuing it.
-std::optional<LostLease> Estates::judge(HostId id, const Item& item, const Reading* slots) const {
-  LostLease lease{.name = item.lease,
-                  .generation = item.generation,
-                  .host_id = id,
-                  .host_name = item.holder,
-                  .estate = id,
-                  .image_disks = places_in(item.image_disks),
-                  .defined = item.defined,
-                  .guest = item.defined == Defined::kNone ? GuestFacts() : item.guest,
-                  .hosts_lost = item.hosts_lost + 1U,
-                  .power_cuts = item.power_cuts,
-                  .label = item.label};
+// It is kStarting while a live host is rescuing it.
+LostLease Estates::judge(HostId id, const Item& item, const Reading* slots) const {
+  LostLease lease = item.as_lease(id, GuestState::kLost);
   const std::optional<Trial> trial =
       slots != nullptr ? last_trial(*slots, disks_.layout().will(id), item) : std::nullopt;
   if (!trial || trial->id == 0 || trial->id > roster_.size()) return lease;
-  if (!trial->given_back && !reader_.has_ended(trial->id, trial->revision, trial->epoch))
-    return std::nullopt;
+  const bool is_open =
+      !trial->given_back && !reader_.has_ended(trial->id, trial->revision, trial->epoch);
+  if (is_open) lease.state = GuestState::kStarting;
   lease.generation = trial->generation;
   lease.host_id = trial->id;
   lease.host_name = trial->host_name;
-  lease.tries = trial->tries;
+  lease.tries = trial->tries - (is_open ? 1 : 0);
   lease.power_cuts = trial->power_cuts;
-  lease.hosts_lost = trial->hosts_lost + (trial->given_back ? 0 : 1);
+  lease.hosts_lost = trial->hosts_lost + (trial->given_back || is_open ? 0 : 1);
   if (trial->ends_definition && scheduler_.defends("a-grants-trial-ends-the-definition")) {
     lease.defined = Defined::kNone;
-    lease.guest = {};
+    lease.guest = {.caveat = item.defined == Defined::kNone ? item.guest.caveat : ""};
   }
   return lease;
 }
@@ -119,15 +111,17 @@ Task<Estates::Checked> Estates::check(HostId id, Wanted wanted, bool reads_recei
       ++checked.unlisted;
       continue;
     }
-    if (std::optional<LostLease> lease = judge(id, item, slots.get())) {
-      item.defined = lease->defined;
-      checked.lost.push_back({{id, std::move(item)}, std::move(*lease)});
+    LostLease lease = judge(id, item, slots.get());
+    if (lease.state == GuestState::kLost) {
+      item.defined = lease.defined;
+      checked.lost.push_back({{id, std::move(item)}, std::move(lease)});
       continue;
     }
     const Trial open = last_trial(*slots, space, item).value();
     auto& rescuers = known_.at(id).rescuers;
     if (std::ranges::count(rescuers, std::pair(open.id, open.epoch)) == 0)
       rescuers.emplace_back(open.id, open.epoch);
+    checked.starting.push_back({{id, std::move(item)}, std::move(lease)});
   }
   co_return checked;
 }
@@ -165,11 +159,13 @@ Task<Estates::Listed> Estates::list(LostQuery query, bool is_watching) {
     if (names.empty()) return known.view->count().leases > 0;
     return std::ranges::any_of(hashes, [&](Names::Hash name) { return may_have(known, name); });
   };
+  const bool of_guests = query.scope != LostQuery::Scope::kLost;
   const Wanted matching = [&](const View& view) {
     std::vector<Item> items;
     std::ranges::copy_if(view.whole->index.items, std::back_inserter(items), [&](const Item& item) {
       return (names.empty() || names.contains(item.lease)) &&
-             (!query.only_defined || item.defined != Defined::kNone);
+             (!query.only_defined || item.defined != Defined::kNone) &&
+             (!of_guests || is_guest(item.lease, item.defined));
     });
     return items;
   };
@@ -184,6 +180,7 @@ Task<Estates::Listed> Estates::list(LostQuery query, bool is_watching) {
       if (!is_worth_reading(id, known)) continue;
       Checked checked = co_await check(id, matching, !query.unchecked);
       list.unlisted += checked.unlisted;
+      if (of_guests) std::ranges::move(checked.starting, std::back_inserter(checked.lost));
       for (Lost& lost : checked.lost) {
         lost.item = {.generation = lost.item.generation, .trial = lost.item.trial};
         Lost& kept = by_name[lost.lease.name];
@@ -196,6 +193,7 @@ Task<Estates::Listed> Estates::list(LostQuery query, bool is_watching) {
   co_await run_together(scheduler_, std::move(checkers));
   list.leases.reserve(by_name.size());
   for (auto& [name, lost] : by_name) {
+    if (of_guests && !is_guest(name, lost.lease.defined)) continue;
     if (lost.item.trial == kNoSlot) listed.without_trials.push_back(name);
     list.leases.push_back(std::move(lost.lease));
   }

@@ -1,5 +1,7 @@
 #include "protocol/lost/lost_leases.h"
 
+#include "protocol/guests.h"
+#include "protocol/lost/census.h"
 #include "protocol/lost/lifetimes.h"
 
 namespace tenure::wills {
@@ -100,10 +102,45 @@ Task<> LostLeases::hurry_through_takeovers() {
 }
 
 Task<LostList> LostLeases::list(LostQuery query) {
+  LostList list;
+  if (query.scope == LostQuery::Scope::kGuestsHere) {
+    list.leases = guests(false);
+  } else {
+    list =
+        co_await (query.scope == LostQuery::Scope::kGuests ? list_guests(query) : list_lost(query));
+  }
+  list.scope = query.scope;
+  co_return list;
+}
+
+Task<LostList> LostLeases::list_guests(LostQuery query) {
+  if (!query.unchecked) co_await estates_.read_verdicts();
+  Census census(disks_, reader_, query.estates);
+  LostList down = co_await list_lost(query);
+  LostList all = co_await census.count();
+  all.unlisted += down.unlisted;
+  std::ranges::move(down.leases, std::back_inserter(all.leases));
+  keep_the_latest(all.leases);
+  if (query.unchecked) co_return all;
+
+  // A paused guest's lease is on offer. That of one that has ended is not.
+  std::vector<std::string> resting;
+  for (const LostLease& guest : all.leases) {
+    if (guest.state == GuestState::kPaused) resting.push_back(guest.name);
+  }
+  if (resting.empty()) co_return all;
+  Taken taken = co_await find_taken_(std::move(resting));
+  std::erase_if(all.leases, [&](const LostLease& guest) {
+    return guest.state == GuestState::kPaused && taken[guest.name] != guest.generation;
+  });
+  co_return all;
+}
+
+Task<LostList> LostLeases::list_lost(LostQuery query) {
   Tasks hurrying;
   if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());
   std::set<std::string> sought;
-  std::set<std::string> taken;
+  Taken taken;
   // A taker's entry goes only after its receipt has come. So the receipts are read again.
   for (;;) {
     auto [list, without_trials] = co_await estates_.list(query, news_.is_watching());
@@ -662,16 +699,22 @@ Task<Answered<Definition>> LostLeases::definition(std::string lease, Generation 
   }
 }
 
-std::vector<LostLease> LostLeases::guests() const {
+std::vector<LostLease> LostLeases::guests(bool only_defined) const {
   std::vector<LostLease> guests;
   for (const auto& [lease, holding] : holdings_) {
     const bool is_rescue = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
+    const Item unlisted{.label = holding.label};
     const Item* item = is_rescue ? &rescues_.at(lease).found.item : will_.item(lease);
-    if (item == nullptr || item->defined == Defined::kNone) continue;
-    const Holder self = member_.as_holder(holding.generation);
-    guests.push_back({lease, self.generation, self.id, self.host_name, self.id,
-                      places_in(holding.image_disks), item->defined, item->guest});
-    if (const Entry* const entry = member_.ledger().find(lease)) guests.back().pid = entry->pid;
+    if (item == nullptr) item = &unlisted;
+    if (only_defined ? item->defined == Defined::kNone : !is_guest(lease, item->defined)) continue;
+    const GuestState held = holding.rests ? GuestState::kPaused : GuestState::kRunning;
+    LostLease& guest =
+        guests.emplace_back(item->as_lease(member_.id(), is_rescue ? GuestState::kStarting : held));
+    guest.name = lease;
+    guest.generation = holding.generation;
+    guest.host_name = member_.as_holder(holding.generation).host_name;
+    guest.image_disks = places_in(holding.image_disks);
+    if (const Entry* const entry = member_.ledger().find(lease)) guest.pid = entry->pid;
   }
   return guests;
 }

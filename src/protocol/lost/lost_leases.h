@@ -21,8 +21,10 @@ namespace tenure::wills {
 // - A lease leaves this host's will before any other host can be granted it, but see Migrations.
 class LostLeases {
  public:
-  // Those of the leases that a live host has to itself, or may just have won.
-  using FindTaken = std::function<Task<std::set<std::string>>(std::vector<std::string>)>;
+  // Those of the leases that a live host has to itself, or may just have won. Each comes with the
+  // generation that is on offer, or 0.
+  using Taken = std::map<std::string, Generation>;
+  using FindTaken = std::function<Task<Taken>(std::vector<std::string>)>;
 
   LostLeases(Disks& disks, Roster& roster, Membership& member, FindTaken find_taken);
   // Call it first, with what the last daemon left.
@@ -82,7 +84,7 @@ class LostLeases {
   }
   Task<Answered<>> note_pages(std::string lease, Generation generation, bool are_ordinary);
   bool is_relisting(const std::string& lease) const { return will_.is_relisting(lease); }
-  std::vector<LostLease> guests() const;
+  std::vector<LostLease> guests(bool only_defined = true) const;
   std::vector<OpenRescue> rescues() const;
 
   DiskSet unended() const { return pen_.unended(); }
@@ -116,6 +118,8 @@ class LostLeases {
   };
 
   Task<> hurry_through_takeovers();
+  Task<LostList> list_lost(LostQuery query);
+  Task<LostList> list_guests(LostQuery query);
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);
   Task<> sign(std::string lease, Generation generation);

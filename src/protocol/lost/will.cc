@@ -606,6 +606,14 @@ Task<Result<bool>> Will::change(std::string lease, Generation generation, Change
   co_return changed.map([] { return true; });
 }
 
+// A mark must never be refused, so it goes without its caveat if room is short.
+void Will::set_caveat(Own& item, std::string caveat) {
+  item_bytes_ -= item.bytes();
+  item.guest.caveat = std::move(caveat);
+  if (!space_.fits_an_index(item_bytes_ + item.bytes(), Room::kSpare)) item.guest.caveat.clear();
+  item_bytes_ += item.bytes();
+}
+
 // The old body keeps its sectors until no reader can be led to it.
 Result<> Will::redefine(Own& item, const Change& change) {
   needs_index_ = true;
@@ -615,7 +623,10 @@ Result<> Will::redefine(Own& item, const Change& change) {
   if (!change.defined) return {};
   if (std::exchange(item.part, nullptr)) spent_.emplace_back(hurry(), std::exchange(item.body, {}));
   item.defined = std::min(*change.defined, Defined::kChanging);
-  if (change.defined != Defined::kReady) return {};
+  if (change.defined != Defined::kReady) {
+    set_caveat(item, change.definition.guest.caveat);
+    return {};
+  }
 
   const std::string packed = compress(change.definition.body);
   Item next = item;

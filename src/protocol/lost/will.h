@@ -35,7 +35,7 @@ using Holdings = std::map<std::string, Holding>;
 //     absent --> there, but not sure --> listed --> dropped --> absent
 class Will {
  public:
-  // A new state of a definition. Only one that is ready has the rest.
+  // A new state of a definition. One that is not ready has only a caveat.
   struct Change {
     std::optional<Defined> defined;  // Unset: as it is.
     Definition definition;
@@ -128,6 +128,7 @@ class Will {
   void unlist(const std::string& lease, Item::State state);
   void unlist(Own& item, Item::State state);
   Result<> redefine(Own& item, const Change& change);
+  void set_caveat(Own& item, std::string caveat);
   void list_soon();
   // Returns the version that will carry all changes so far.
   uint64_t hurry();

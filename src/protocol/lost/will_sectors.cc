@@ -27,10 +27,17 @@ using PackedItem =
                Slot, std::optional<PackedDefinition>, std::optional<Slot>>;
 // Each is of the item at that place. Release 0.4.1 passes over them, and writes none.
 using PackedLabels = std::vector<std::pair<uint16_t, std::string>>;
-using PackedIndex = std::tuple<Slot, std::vector<PackedItem>, PackedLabels>;
+using PackedTexts = std::vector<std::tuple<uint16_t, std::string, std::string, std::string>>;
+using PackedIndex = std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts>;
 constexpr size_t kLabelOverhead = 7;
+constexpr size_t kTextsOverhead = 10;
 constexpr size_t kItemOverhead = 28;
 constexpr size_t kDefinitionOverhead = 47;
+
+size_t bytes_of_texts(const GuestFacts& guest) {
+  const size_t bytes = guest.needs.size() + guest.apart.size() + guest.caveat.size();
+  return bytes == 0 ? 0 : kTextsOverhead + bytes;
+}
 
 PackedItem pack(const Item& item) {
   const GuestFacts& guest = item.guest;
@@ -108,9 +115,24 @@ std::optional<FieldReader> fields_about(const Item& item, Kind kind, SectorView 
 }  // namespace
 
 size_t Item::bytes() const {
-  return kItemOverhead + lease.size() + holder.size() +
+  return kItemOverhead + lease.size() + holder.size() + bytes_of_texts(guest) +
          (label.empty() ? 0 : kLabelOverhead + label.size()) +
          (was_defined ? kDefinitionOverhead + guest.name.size() + guest.kind.size() : 0);
+}
+
+LostLease Item::as_lease(HostId id, GuestState now) const {
+  return {.name = lease,
+          .generation = generation,
+          .host_id = id,
+          .host_name = holder,
+          .estate = id,
+          .image_disks = places_in(image_disks),
+          .defined = defined,
+          .guest = defined == Defined::kNone ? GuestFacts{.caveat = guest.caveat} : guest,
+          .hosts_lost = hosts_lost + (now == GuestState::kLost ? 1U : 0U),
+          .power_cuts = power_cuts,
+          .label = label,
+          .state = now};
 }
 
 Names::Hash Names::hash(std::string_view lease) { return XXH3_64bits(lease.data(), lease.size()); }
@@ -169,12 +191,16 @@ std::string encode_index(const Index& index) {
   std::vector<PackedItem> items;
   items.reserve(index.items.size());
   PackedLabels labels;
+  PackedTexts texts;
   for (const Item& item : index.items) {
+    if (const GuestFacts& guest = item.guest; bytes_of_texts(guest) != 0)
+      texts.emplace_back(items.size(), guest.needs, guest.apart, guest.caveat);
     if (!item.label.empty()) labels.emplace_back(items.size(), item.label);
     items.push_back(pack(item));
   }
   msgpack::sbuffer bytes;
-  msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels)));
+  msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels),
+                                   std::move(texts)));
   return compress({bytes.data(), bytes.size()});
 }
 
@@ -184,9 +210,10 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   Index index;
   std::vector<PackedItem> items;
   PackedLabels labels;
+  PackedTexts texts;
   try {
     const msgpack::unpack_limit limit(Layout::kMostWillSectors, 0, kMaxLeaseNameBytes, 0, 0, 6);
-    std::tie(index.inherited_slots, items, labels) =
+    std::tie(index.inherited_slots, items, labels, texts) =
         msgpack::unpack(bytes->data(), bytes->size(), nullptr, nullptr, limit)->as<PackedIndex>();
   } catch (const std::exception&) {
     return std::nullopt;
@@ -202,6 +229,11 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   for (auto& [place, label] : labels) {
     if (place >= index.items.size()) return std::nullopt;
     index.items[place].label = std::move(label);
+  }
+  for (auto& [place, needs, apart, caveat] : texts) {
+    if (place >= index.items.size()) return std::nullopt;
+    GuestFacts& guest = index.items[place].guest;
+    std::tie(guest.needs, guest.apart, guest.caveat) = std::tie(needs, apart, caveat);
   }
   return index;
 }

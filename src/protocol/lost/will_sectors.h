@@ -46,7 +46,7 @@ struct Item {
   Defined defined = Defined::kNone;
   Slot receipt = kNoSlot;
   Slot trial = kNoSlot;      // A full will keeps one only for a guest.
-  bool was_defined = false;  // It has had a definition. Only then is the rest there.
+  bool was_defined = false;  // It has had a definition. Only then is the rest there, but a caveat.
   GuestFacts guest;
   Blob body;
   uint8_t power_cuts = 0;  // Among `hosts_lost`.
@@ -54,6 +54,8 @@ struct Item {
 
   // At least what it adds to an index.
   size_t bytes() const;
+  // As the will of that host ID has it.
+  LostLease as_lease(HostId id, GuestState now) const;
 };
 
 struct Index {

@@ -147,8 +147,8 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   co_return true;
 }
 
-Task<std::set<std::string>> find_taken(Disks& disks, Roster& roster, Areas& areas,
-                                       std::vector<std::string> leases) {
+Task<std::map<std::string, Generation>> find_taken(Disks& disks, Roster& roster, Areas& areas,
+                                                   std::vector<std::string> leases) {
   ClusterStatus status;
   while (!co_await read_hosts_and_leases(disks, roster, areas, leases, {.only_holders = true},
                                          status) ||
@@ -156,10 +156,10 @@ Task<std::set<std::string>> find_taken(Disks& disks, Roster& roster, Areas& area
     status = {};
     co_await disks.scheduler().sleep(kLookAgainAfter);
   }
-  std::set<std::string> taken;
+  std::map<std::string, Generation> taken;
   for (const LeaseStatus& lease : status.leases) {
     if (lease.holder || !std::ranges::all_of(lease.claimants, &Holder::shared))
-      taken.insert(lease.lease);
+      taken[lease.lease] = lease.holder && lease.offered ? lease.holder->generation : 0;
   }
   co_return taken;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,9 +14,9 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
                                  const std::vector<std::string>& leases, StatusScope scope,
                                  ClusterStatus& status);
 
-// Those of the leases that a live host has to itself, or may just have won. It reads until it is
-// sure.
-Task<std::set<std::string>> find_taken(Disks& disks, Roster& roster, Areas& areas,
-                                       std::vector<std::string> leases);
+// Those of the leases that a live host has to itself, or may just have won, each with the
+// generation that is on offer, or 0. It reads until it is sure.
+Task<std::map<std::string, Generation>> find_taken(Disks& disks, Roster& roster, Areas& areas,
+                                                   std::vector<std::string> leases);
 
 }  // namespace tenure

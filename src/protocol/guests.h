@@ -1,0 +1,23 @@
+#pragma once
+
+// Which leases stand for guests.
+
+#include <string_view>
+
+#include "tenure/lost.h"
+
+namespace tenure {
+
+// A libvirt guest has a lease of its own from its start to its exit: see journal/guest-lease.md.
+// The guest's UUID follows. Its holder cannot let go of such a lease to name other image disks, so
+// a hold adds to those that it has.
+inline constexpr std::string_view kGuestLeasePrefix = "__LIBVIRT__GUESTS__/";
+
+inline bool is_guest_lease(std::string_view name) { return name.starts_with(kGuestLeasePrefix); }
+
+// A libvirt guest counts even with no definition, as then only an operator can bring it back.
+inline bool is_guest(std::string_view lease, Defined defined) {
+  return defined != Defined::kNone || is_guest_lease(lease);
+}
+
+}  // namespace tenure
