@@ -250,6 +250,14 @@ def test_no_guest_is_blamed_for_a_power_cut(fleet):
     ("memory = 64", 'such as "480 GiB"'),
     ('memory = "64"', 'such as "480 GiB"'),
     ('memory = "-1 GiB"', 'such as "480 GiB"'),
+    ("reserve = 15", 'such as "15%"'),
+    ('reserve = "101%"', "up to 100"),
+    ('labels = "rack=r7 gpu"', "must be a list"),
+    ('labels = ["rack=r7, gpu"]', "give each its own quotes"),
+    ('labels = ["rack = r7"]', "no blanks"),
+    ('labels = ["rack="]', "like gpu or rack=r7"),
+    ('labels = ["rack=r7", "rack=r8"]', "more than one value"),
+    (f'labels = ["{"a" * 200}", "{"b" * 55}"]', "the limit is 255"),
     ("at_once = 0", "must be at least 1"),
     ("give_up_after = 1", "must be at least 2")])
 def test_bad_settings_are_refused_at_once(bin_dir, tmp_path, setting, said):
@@ -259,7 +267,7 @@ def test_bad_settings_are_refused_at_once(bin_dir, tmp_path, setting, said):
     assert done.returncode == 2 and said in done.stderr
 
 
-@pytest.mark.parametrize("story", ["chaos", "power-loss"])
+@pytest.mark.parametrize("story", ["chaos", "capacity", "power-loss"])
 def test_guests_come_back_once_in_the_lab(bin_dir, tmp_path, story):
     done = subprocess.run([ROOT / "scripts/guests", story, "--hosts=6", "--fence=10", "--out",
                            tmp_path], env={**os.environ, "TENURE_BUILD": str(bin_dir.parent)},
@@ -279,10 +287,12 @@ def test_the_labs_check_sees_each_wrong(steps, wrong):
     history = [{"t": 0, "ev": event, "host": int(host), "boot": 0, "guest": "vm",
                 "version": int(event == "changed")}
                for host, event in map(str.split, f"0 create, 0 defined, {steps}".split(","))]
-    verdict = judge(history, room=1)
+    verdict = judge(history, lambda host: 1)
     found = verdict.breaches + ["lost"] * len(verdict.lost)
     assert [wrong in line for line in found] == [True] if wrong else not found
-    assert "start" not in steps or any("no room" in line for line in judge(history, 0).breaches)
+    picky = [{**record, "guest": "2_gpu__vm"} for record in history]
+    for breach in "no room", "lacks its label":
+        assert "start" not in steps or breach in str(judge(picky, lambda host: 1).breaches)
 
 
 def test_the_demo(bin_dir, tmp_path):

@@ -132,11 +132,21 @@ def test_a_device_with_no_storage_needs_no_mark(vm):
     vm.await_published("second")
 
 
-@pytest.mark.parametrize("options", ["restart='no'", "restart='never'", "priority='high'"])
+@pytest.mark.parametrize("options", ["restart='no'", "restart='never'", "priority='high'",
+                                     "needs='pool='", "apart='web '"])
 def test_metadata_that_forbids_a_restart_or_is_malformed_leaves_no_definition(vm, options):
     vm.becomes("second", options)
     vm.change("settings ").end()
     eventually(lambda: vm.state() is None)
+
+
+def test_needs_and_a_group_in_its_metadata_are_among_its_facts(vm):
+    vm.becomes("second", "needs='pool=gold, gpu' apart='web &amp; mail'")
+    vm.change("settings ").end()
+    vm.await_published("second")
+    with contextlib.closing(LostClient(vm.host.socket)) as client:
+        [guest] = client.ask_about(client.LIST_GUESTS)[2][0]
+    assert guest[7][6:8] == ["gpu,pool=gold", "web & mail"]
 
 
 @pytest.mark.parametrize("reason, left", [("destroyed", None), ("saved", None), ("failed", "ready")])

@@ -144,10 +144,15 @@ class AsyncClient {
   Expected<> note_pages(std::string lease, uint64_t generation, bool are_ordinary, OnDone done);
   // Refused while a process holds the lease. It succeeds if that rescue has ended already.
   Expected<> give_back(std::string lease, uint64_t generation, OnDone done);
+  // The same, and keeps up to 200 bytes of `why` as its LostLease::last_failure.
+  Expected<> give_back_as_failed(std::string lease, uint64_t generation, std::string why,
+                                 OnDone done);
   Expected<> open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done);
   // Says that this client will see its rescues through, so that `tenure run` settles none. It must
   // then say so again within 30 s, or those that nobody has taken are given back.
   Expected<> attend_rescues(OnDone done);
+  // The same, and tells the other hosts what this one can take, for 30 s or until this client goes.
+  Expected<> offer_room(HostFacts facts, OnDone done);
   // This host's own leases that have a definition, open rescues included. It reads no disk.
   Expected<> guests_here(std::function<void(Expected<std::vector<LostLease>>)> done);
   // Takes a lease off the list for good. It fails as kOutdated if the lease is not lost.

@@ -3,11 +3,11 @@ add_library(status_view STATIC
 target_link_libraries(status_view PUBLIC base images libtenure nlohmann_json::nlohmann_json)
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
-  ask_daemon.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
+  ask_daemon.cc capacity.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
   lost.cc main.cc maintain.cc messages.cc metrics.cc observe.cc path_names.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/page_notes.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc
   can_stop.cc events/events.cc events/history.cc serve/api.cc serve/serve.cc)
-target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests holder_ledger http_server image_question inspection libtenure status_view wire)
+target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests ha holder_ledger http_server image_question inspection libtenure status_view wire)
 
 tenure_test(cli_test SOURCES status/status_view_test.cc LIBRARIES status_view)

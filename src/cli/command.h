@@ -28,6 +28,7 @@ void add_maintain(CLI::App& app, Invocation& invocation);
 void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_who(CLI::App& app, Invocation& invocation);
 void add_lost(CLI::App& app, Invocation& invocation);
+void add_capacity(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_events(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);

@@ -58,6 +58,7 @@ int main(int argc, char** argv) {
   add_run_and_elect(app, invocation);
   add_who(app, invocation);
   add_lost(app, invocation);
+  add_capacity(app, invocation);
   add_status(app, invocation);
   add_events(app, invocation);
   add_dump(app, invocation);

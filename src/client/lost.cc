@@ -132,8 +132,14 @@ Expected<> AsyncClient::note_pages(std::string lease, uint64_t generation, bool 
 }
 
 Expected<> AsyncClient::give_back(std::string lease, uint64_t generation, OnDone done) {
-  return impl_->call(wire::AboutLost{0, Action::kGiveBack, std::move(lease), generation},
-                     std::move(done));
+  return give_back_as_failed(std::move(lease), generation, "", std::move(done));
+}
+
+Expected<> AsyncClient::give_back_as_failed(std::string lease, uint64_t generation, std::string why,
+                                            OnDone done) {
+  wire::AboutLost request{0, Action::kGiveBack, std::move(lease), generation};
+  request.remark = std::move(why);
+  return impl_->call(std::move(request), std::move(done));
 }
 
 Expected<> AsyncClient::open_rescues(std::function<void(Expected<std::vector<OpenRescue>>)> done) {
@@ -143,6 +149,11 @@ Expected<> AsyncClient::open_rescues(std::function<void(Expected<std::vector<Ope
 
 Expected<> AsyncClient::attend_rescues(OnDone done) {
   return impl_->call(wire::AboutLost{0, Action::kAttend}, std::move(done));
+}
+
+Expected<> AsyncClient::offer_room(HostFacts facts, OnDone done) {
+  return impl_->call(wire::AboutLost{.action = Action::kAttend, .host = std::move(facts)},
+                     std::move(done));
 }
 
 Expected<> AsyncClient::guests_here(std::function<void(Expected<std::vector<LostLease>>)> done) {

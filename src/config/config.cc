@@ -14,6 +14,7 @@
 #include <locale>
 
 #include "base/env.h"
+#include "base/labels.h"
 #include "base/names.h"
 #include "base/printable.h"
 #include "config/typing.h"
@@ -175,13 +176,44 @@ Result<> read_libvirt(const toml::node& node, Config& config) {
 }
 
 // A bare number is refused, since nobody means bytes.
-Result<> read_memory(const toml::node& node, Config& config) {
-  const std::string text = node.value_or(std::string());
+std::optional<uint64_t> size_with_a_unit(const std::string& text) {
   const std::optional<uint64_t> bytes = parse_size(text);
-  if (!bytes || !std::isalpha(text.back(), std::locale::classic()))
-    return failure(R"(must be a whole number and a unit in quotes, such as "480 GiB")");
-  config.ha.memory = bytes;
+  return bytes && std::isalpha(text.back(), std::locale::classic()) ? bytes : std::nullopt;
+}
+
+Result<> read_memory(const toml::node& node, Config& config) {
+  config.ha.memory = size_with_a_unit(node.value_or(std::string()));
+  if (config.ha.memory) return {};
+  return failure(R"(must be a whole number and a unit in quotes, such as "480 GiB")");
+}
+
+Result<> read_reserve(const toml::node& node, Config& config) {
+  const std::string text = node.value_or(std::string());
+  uint32_t percent = 0;
+  const char* const end = text.data() + text.size();
+  const auto [unit, error] = std::from_chars(text.data(), end, percent);
+  const std::string_view rest(unit, end);
+  if (error == std::errc() && percent <= 100 && (rest == "%" || rest == " %")) {
+    config.ha.reserve = {.percent = percent};
+  } else if (const std::optional<uint64_t> bytes = size_with_a_unit(text)) {
+    config.ha.reserve = {.bytes = *bytes};
+  } else {
+    return failure(R"(must be a whole number in quotes, such as "15%" (up to 100) or "32 GiB")");
+  }
   return {};
+}
+
+Result<> read_labels(const toml::node& node, Config& config) {
+  std::vector<std::string> labels;
+  if (Result<> read = read_value(node, labels); !read) return read;
+  for (const std::string& label : labels) {
+    if (labels_in(label).size() != 1)
+      return failure(
+          R"(has "{}": give each its own quotes and no blanks, as in ["rack=r7", "gpu"])", label);
+  }
+  return parse_labels(fmt::to_string(fmt::join(labels, ",")))
+      .map([&](std::string list) { config.ha.labels = std::move(list); })
+      .map_error([](const std::string& why) { return "cannot be used: " + why; });
 }
 
 template <auto field, uint32_t least>
@@ -213,6 +245,8 @@ constexpr std::array kKeys = {
     Key{"ha.start", read_start},
     Key{"ha.libvirt", read_libvirt},
     Key{"ha.memory", read_memory},
+    Key{"ha.reserve", read_reserve},
+    Key{"ha.labels", read_labels},
     Key{"ha.at_once", count_into_ha<&HaConfig::at_once, 1>},
     Key{"ha.start_timeout", count_into_ha<&HaConfig::start_timeout, 1>},
     Key{"ha.give_up_after", count_into_ha<&HaConfig::give_up_after, 2>},

@@ -17,12 +17,22 @@ namespace tenure {
 
 // For tenure-ha.
 struct HaConfig {
+  // The memory that it gives to no guest. One of the two is 0.
+  struct Reserve {
+    uint64_t bytes = 0;
+    uint32_t percent = 0;
+
+    bool operator==(const Reserve&) const = default;
+  };
+
   std::vector<std::string> start;
   std::string libvirt = "qemu:///system";
   std::optional<uint64_t> memory;  // In bytes.
   uint32_t at_once = 8;
   uint32_t start_timeout = 300;  // In seconds.
   uint32_t give_up_after = 3;
+  std::optional<Reserve> reserve;
+  std::string labels;  // As in base/labels.h.
 
   bool operator==(const HaConfig&) const = default;
 };

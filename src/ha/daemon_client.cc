@@ -44,8 +44,9 @@ Task<Expected<>> DaemonClient::settle(std::string lease, uint64_t generation, Su
                            start.at.time_since_epoch(), start.was_held);
 }
 
-Task<Expected<>> DaemonClient::give_back(std::string lease, uint64_t generation) {
-  return client_.ask<void>(&AsyncClient::give_back, std::move(lease), generation);
+Task<Expected<>> DaemonClient::give_back(std::string lease, uint64_t generation, std::string why) {
+  return client_.ask<void>(&AsyncClient::give_back_as_failed, std::move(lease), generation,
+                           std::move(why));
 }
 
 Task<Expected<std::vector<OpenRescue>>> DaemonClient::open_rescues() {
@@ -54,6 +55,10 @@ Task<Expected<std::vector<OpenRescue>>> DaemonClient::open_rescues() {
 
 Task<Expected<>> DaemonClient::record_rescue(LostLease guest, bool runs) {
   return client_.ask<void>(&AsyncClient::record_rescue, std::move(guest), runs);
+}
+
+Task<Expected<>> DaemonClient::offer_room(HostFacts facts) {
+  return client_.ask<void>(&AsyncClient::offer_room, std::move(facts));
 }
 
 }  // namespace tenure::ha

@@ -18,9 +18,10 @@ class DaemonClient final : public LocalDaemon {
   Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) override;
   Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override;
   Task<Expected<>> settle(std::string lease, uint64_t generation, Success start) override;
-  Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
+  Task<Expected<>> give_back(std::string lease, uint64_t generation, std::string why) override;
   Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
   Task<Expected<>> record_rescue(LostLease guest, bool runs) override;
+  Task<Expected<>> offer_room(HostFacts facts) override;
 
  private:
   Task<> keep_attending();

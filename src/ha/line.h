@@ -31,6 +31,8 @@ class Line {
   size_t place_for(const LostLease& guest, std::optional<double> depth) const;
   // At most its place for any guest.
   size_t least_place() const { return seat_ ? 0 : place_of_crew(); }
+  // The places that are kept for the guests' own host, if it may be booting.
+  size_t kept_for_home() const { return seats_ > 0 ? 0 : kept_; }
   bool is_dealt_to_others() const { return seats_ > 0 && !seat_; }
 
  private:
@@ -46,6 +48,17 @@ class Line {
   std::optional<size_t> seat_;                    // This one among them.
   std::vector<std::pair<HostId, DiskSet>> crew_;  // Its other hosts, and the disks that they lack.
 };
+
+// Hosts that read each other's wills, and pack the guests of some failed hosts among themselves.
+// That costs the square of their number, so a team is no larger than a crew.
+struct Team {
+  std::vector<HostId> hosts;
+  std::vector<HostId> failed;
+};
+// In a small fleet there is one. In a large one, each failed host has its own, which is at the head
+// of its line. No host is in two, so no room is counted twice. `survivors` are in order of name.
+std::vector<Team> teams_of(const std::vector<HostId>& survivors, const std::vector<HostId>& failed,
+                           bool is_an_outage);
 
 // The arrays that a host must reach to run it.
 DiskSet arrays_of(const LostLease& guest);

@@ -32,9 +32,10 @@ class LocalDaemon {
   virtual Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) = 0;
   virtual Task<Expected<Definition>> definition(std::string lease, uint64_t generation) = 0;
   virtual Task<Expected<>> settle(std::string lease, uint64_t generation, Success start) = 0;
-  virtual Task<Expected<>> give_back(std::string lease, uint64_t generation) = 0;
+  virtual Task<Expected<>> give_back(std::string lease, uint64_t generation, std::string why) = 0;
   virtual Task<Expected<std::vector<OpenRescue>>> open_rescues() = 0;
   virtual Task<Expected<>> record_rescue(LostLease guest, bool runs) = 0;
+  virtual Task<Expected<>> offer_room(HostFacts facts) = 0;
 };
 
 class Hypervisor {
@@ -45,6 +46,8 @@ class Hypervisor {
   // The memory that is left, if guests have been promised `promised`, and those that are yet to
   // start have `unclaimed` of that.
   virtual uint64_t room(uint64_t promised, uint64_t unclaimed) const = 0;
+  // What they may add up to. The other hosts are told of each change, so it should be steady.
+  virtual uint64_t limit(uint64_t promised) const { return promised + room(promised, 0); }
   // The guest is to take the lease itself, which this host has rescued at that generation.
   virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) = 0;
   // Whether a guest whose start has just succeeded is known to hold that lease. It asks no daemon.

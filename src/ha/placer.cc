@@ -1,10 +1,12 @@
-// What a placer knows. Its decisions are in placer_plan.cc.
+// What a placer knows. Its decisions are in placer_plan.cc, and its packing in placer_shares.cc.
 
 #include "ha/placer.h"
 
 #include <algorithm>
 #include <unordered_map>
 #include <unordered_set>
+
+#include "base/labels.h"
 
 namespace tenure::ha {
 namespace {
@@ -47,21 +49,33 @@ Duration Placer::turn() const {
   return kLeastTurn + kTurnPerGuest * lost_guests_ + kDelaysPerTurn * delay_;
 }
 
+// A line may also keep two places for the guest's own host.
+size_t Placer::crew_size() const { return std::min(view_.others.size() + 3, Line::kCrew); }
+
+// Each guest of its group that is here already puts this host behind the crew once more. But a host
+// that has booted again takes its own guests back as they were.
+size_t Placer::place_beside(const Guest& guest, const Means& means) const {
+  const LostLease& lost = guest.lost;
+  if (lost.guest.apart.empty() || packed_for(lost) == view_.self.id ||
+      estates_.at(lost.estate).estate.host_name == view_.self.name)
+    return guest.place;
+  return guest.place + std::min(means.groups.count(lost.guest.apart), kMostSetbacks) * crew_size();
+}
+
 // Each failure puts this host behind the crew once more, so that all the others try first.
 size_t Placer::place_for(const Guest& guest) const {
   const LostLease& lost = guest.lost;
-  // A line may also keep two places for the guest's own host.
-  const size_t crew = std::min(view_.others.size() + 3, Line::kCrew);
   const auto failed = failed_starts_.find({lost.estate, lost.name});
-  return estates_.at(lost.estate).line.place_for(lost, guest.depth) +
-         (failed == failed_starts_.end() ? 0 : std::min(failed->second, kMostSetbacks) * crew);
+  return place_in_line(guest) + (failed == failed_starts_.end()
+                                     ? 0
+                                     : std::min(failed->second, kMostSetbacks) * crew_size());
 }
 
 // What is left of earlier deaths says nothing about this one.
 bool Placer::is_an_outage() const {
   const size_t wave = std::ranges::count_if(
       estates_, [this](const auto& each) { return each.second.first_found >= wave_began_; });
-  return 2 * std::max(wave, view_.silent) > view_.renewing + 1;
+  return ha::is_an_outage(std::max(wave, view_.silent), view_.renewing);
 }
 
 // After an outage, turns do not count while the guests' own host may still be joining. Nor do
@@ -218,15 +232,16 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
   for (auto& [name, lease] : news) {
     const Watched& watched = estates_.at(lease.estate);
     const bool is_first_list = query.unchecked && watched.listed == kLongAgo;
-    guests_.push_back({.lost = lease,
-                       .arrays = arrays_of(lease),
-                       .depth = query.unchecked
-                                    ? std::optional(numbers.at(name) / counts.at(lease.estate))
-                                    : std::nullopt,
-                       .patience = {is_first_list ? watched.patience.turns : 0},
-                       .found = now,
-                       .paused_until = pause_ends(lease),
-                       .checked = query.unchecked ? kLongAgo : now});
+    guests_.push_back(
+        {.lost = lease,
+         .arrays = arrays_of(lease),
+         .has_its_labels = std::ranges::includes(rules_.labels, labels_in(lease.guest.needs)),
+         .depth = query.unchecked ? std::optional(numbers.at(name) / counts.at(lease.estate))
+                                  : std::nullopt,
+         .patience = {is_first_list ? watched.patience.turns : 0},
+         .found = now,
+         .paused_until = pause_ends(lease),
+         .checked = query.unchecked ? kLongAgo : now});
     guests_.back().place = place_for(guests_.back());
   }
   if (!news.empty()) sort_guests();
@@ -250,6 +265,7 @@ void Placer::sort_guests() {
 
 void Placer::note_end(const LostLease& claim, End end, Time now) {
   claimed_.erase(claim.name);
+  packing_.shares.erase(claim.name);
   if (end == End::kFailed) {
     if (now > std::exchange(last_failed_, now) + 2 * kLongestPause) failed_starts_.clear();
     ++failed_starts_[{claim.estate, claim.name}];

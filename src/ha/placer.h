@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "ha/line.h"
@@ -13,9 +14,10 @@ namespace tenure::ha {
 struct Means {
   uint64_t memory = 0;
   size_t starts = 0;
-  std::vector<DiskSet> claims;       // The arrays of each guest that it is trying for.
-  std::unordered_set<DiskSet> late;  // Those for which a try has lately taken too long.
-  bool has_a_suspect = false;        // It has just started a guest on its last chance.
+  std::vector<DiskSet> claims;        // The arrays of each guest that it is trying for.
+  std::unordered_set<DiskSet> late;   // Those for which a try has lately taken too long.
+  bool has_a_suspect = false;         // It has just started a guest on its last chance.
+  std::multiset<std::string> groups;  // Of the guests that it has, or is trying for.
 };
 
 // What to do next.
@@ -36,9 +38,13 @@ struct Plan {
 // Line. Only time in which it could have started the guest counts. So a busy or a full fleet does
 // not end up with every host racing for every guest.
 //
-// No host knows what room the others have. So before it gives room to a guest, it keeps enough for
-// those that come before that one, by priority and then by size, and whose turn here is near. That
-// room is free again as soon as they are seen to have gone elsewhere.
+// After a death, the hosts of a Team each work out the same packing, which puts one of them at the
+// head of each guest's line. The rest of the line is for when that host does not take it.
+//
+// After a power cut, and for what is left over, no host knows what room the others have. So before
+// it gives room to such a guest, it keeps enough for those that come before that one, by priority
+// and then by size, and whose turn here is near. That room is free again as soon as they are seen
+// to have gone elsewhere.
 class Placer {
  public:
   // A host leaves this long between two guests that are on their last chance.
@@ -47,6 +53,7 @@ class Placer {
   struct Rules {
     uint32_t give_up_after = 0;
     std::function<bool(const std::string& kind)> can_start;
+    std::vector<std::string> labels;  // This host's, in order.
   };
 
   explicit Placer(Rules rules) : rules_(std::move(rules)) {}
@@ -62,6 +69,13 @@ class Placer {
   // Makes do with a view of this host alone, and takes it that so many are booting.
   void guess_view(View own, size_t hosts);
   bool has_estates() const { return !estates_.empty(); }
+
+  // Whether its view is from before some host failed.
+  bool has_missed_a_death() const;
+  // The hosts whose wills it needs to read for a packing, if one is due. Pass pack() their guests
+  // and facts, if those can be had.
+  std::vector<HostId> to_survey(Time now);
+  void pack(const LostList& fleet);
 
   // The estates in which this host's turn may have come, or for whose guests it may have to keep
   // room, and whose guests it has yet to list.
@@ -81,7 +95,12 @@ class Placer {
   enum class End : uint8_t { kNotWon, kFailed, kRuns };
   void note_end(const LostLease& claim, End end, Time now);
 
-  bool is_on_its_last_chance(const LostLease& guest) const;
+  static bool is_the_last_chance(uint32_t deaths, uint32_t give_up_after) {
+    return deaths > 1 && deaths + 1 == give_up_after;
+  }
+  bool is_on_its_last_chance(const LostLease& guest) const {
+    return is_the_last_chance(deaths_of(guest), rules_.give_up_after);
+  }
   // How many of its hosts' deaths are not held against it, the last one included.
   uint32_t power_cuts_of(const LostLease& guest) const {
     return view_.lifetimes.power_cuts_of(guest);
@@ -104,7 +123,7 @@ class Placer {
   };
   struct Watched {
     Estate estate;
-    bool is_of_an_outage;  // Most of the fleet went at once, so it has likely lost its power.
+    bool is_of_an_outage;
     Line line;
     Time first_found;
     Time found;  // With its present token. Each failed start changes that.
@@ -117,6 +136,7 @@ class Placer {
   struct Guest {
     LostLease lost;
     DiskSet arrays;
+    bool has_its_labels;          // This host has.
     std::optional<double> depth;  // As in Line.
     size_t place = 0;
     Patience patience;
@@ -126,8 +146,31 @@ class Placer {
     Time reported = kLongAgo;
     bool is_near = false;  // Its turn here has been near, since this host last tried for it.
   };
+  struct Packing {
+    struct Share {
+      Generation generation;
+      HostId estate;
+      HostId host;
+      uint64_t memory;
+    };
+    Time made = kLongAgo;
+    std::vector<HostId> failed;  // As the view had them then.
+    Team team;
+    std::unordered_map<std::string, Share> shares;  // By lease.
+    size_t head_start = 0;                          // In turns.
+  };
   class KeptRoom;
-  enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kArray, kRoom };
+  enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kLabel, kArray, kRoom };
+
+  bool needs_a_packing(const Watched& watched) const;
+  // The host that the packing gives it to, or 0.
+  HostId packed_for(const LostLease& guest) const;
+  size_t place_in_line(const Guest& guest) const;
+  uint64_t room_for_shares(const Means& means, Time now, Plan& plan) const;
+  size_t place_beside(const Guest& guest, const Means& means) const;
+  size_t crew_size() const;
+  size_t backlog_for(const Guest& guest, size_t place, const Means& means) const;
+  bool may_have_failed_again(const Guest& guest) const;
 
   size_t place_for(const Guest& guest) const;
   void sort_guests();
@@ -153,6 +196,7 @@ class Placer {
   std::map<HostId, Watched> hidden_;  // Those that went lately, at `found`. They have no token.
   size_t lost_guests_ = 0;            // At most so many, in all the estates.
   std::vector<Guest> guests_;         // The most important first, and then by this host's place.
+  Packing packing_;
   std::set<std::string> claimed_;
   std::map<std::pair<HostId, std::string>, size_t> failed_starts_;  // Here, by estate and lease.
   Time last_failed_ = kLongAgo;

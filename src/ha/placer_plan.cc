@@ -90,8 +90,20 @@ Time Placer::Patience::run(Time from, size_t place, Duration turn) {
   return from + from_seconds((static_cast<double>(place) - turns) * to_seconds(turn)) + 1ms;
 }
 
-bool Placer::is_on_its_last_chance(const LostLease& guest) const {
-  return deaths_of(guest) > 1 && deaths_of(guest) + 1 == rules_.give_up_after;
+// Claims that are made together share a ballot. After an outage no other host is idle anyway. And a
+// share that waited for a start would be taken by a host that has other uses for the room.
+size_t Placer::backlog_for(const Guest& guest, size_t place, const Means& means) const {
+  if (packed_for(guest.lost) == view_.self.id) return guests_.size();
+  if (place > 0) return 0;
+  return estates_.at(guest.lost.estate).is_of_an_outage ? guests_.size() : means.starts;
+}
+
+// A host that has failed at it would otherwise wait out its many turns, only to hear of a later
+// failure and wait again.
+bool Placer::may_have_failed_again(const Guest& guest) const {
+  const LostLease& lost = guest.lost;
+  return !failed_starts_.empty() && guest.checked < estates_.at(lost.estate).found &&
+         failed_starts_.contains({lost.estate, lost.name});
 }
 
 Plan Placer::plan(Means means, Time now) {
@@ -102,6 +114,7 @@ Plan Placer::plan(Means means, Time now) {
   });
 
   KeptRoom kept;
+  uint64_t for_shares = room_for_shares(means, now, plan);
   for (Guest& guest : guests_) {
     const GuestFacts& facts = guest.lost.guest;
     guest.patience.stop(now);
@@ -119,29 +132,32 @@ Plan Placer::plan(Means means, Time now) {
       continue;
     }
 
-    // Claims that are made together share a ballot. After an outage no other host is idle anyway.
-    const size_t backlog = guest.place > 0          ? 0
-                           : estate.is_of_an_outage ? guests_.size()
-                                                    : means.starts;
-    const bool can_begin = has_a_start_for(means, guest.arrays, backlog);
-    if (guest.patience.turns < static_cast<double>(guest.place)) {
+    const bool is_a_share = packed_for(guest.lost) == view_.self.id;
+    const size_t place = place_beside(guest, means);
+    const bool can_begin = has_a_start_for(means, guest.arrays, backlog_for(guest, place, means));
+    const auto has_room = [&] {
+      return is_a_share || kept.admits(facts, means.memory - std::min(means.memory, for_shares));
+    };
+    const bool is_its_turn = guest.patience.turns >= static_cast<double>(place);
+    if ((is_its_turn && guest.checked == kLongAgo) || may_have_failed_again(guest)) {
+      ask_about(guest.lost, plan.check);
+    } else if (!is_its_turn) {
       // Nobody can win the lease before its arrays have drained.
       const Time from = std::max({now, estate.found + view_.drain, opens_at(estate)});
-      if (can_begin) wake_by(guest.patience.run(from, guest.place, turn()));
+      if (can_begin) wake_by(guest.patience.run(from, place, turn()));
       // A new view can put this host far down the line, behind hosts that have kept no room.
       guest.is_near |= guest.place < kKeepers || turn() * guest.place <= kKeepRoomFor;
-      if (guest.is_near) kept.await(guest, estate.is_back);
-    } else if (guest.checked == kLongAgo) {
-      ask_about(guest.lost, plan.check);
-    } else if (!kept.admits(facts, means.memory) || !can_begin || !plan.check.names.empty() ||
-               now < estate.claims_open) {
+      if (guest.is_near && !is_a_share) kept.await(guest, estate.is_back);
+    } else if (!has_room() || !can_begin || !plan.check.names.empty() || now < estate.claims_open) {
       if (now < estate.claims_open) wake_by(estate.claims_open);
-      kept.await(guest, false);
+      if (!is_a_share) kept.await(guest, false);
     } else {
       plan.claims.push_back(guest.lost);
       claimed_.insert(guest.lost.name);
       means.claims.push_back(guest.arrays);
       means.memory -= facts.memory_bytes;
+      if (is_a_share) for_shares -= facts.memory_bytes;
+      means.groups.insert(facts.apart);
       means.has_a_suspect |= is_suspect;
     }
   }
@@ -177,6 +193,7 @@ Placer::Obstacle Placer::obstacle_to(const Guest& guest, const Means& means) con
   if (is_given_up(guest.lost)) return Obstacle::kKiller;
   if (view_.cordoned) return Obstacle::kCordon;
   if (!rules_.can_start(guest.lost.guest.kind)) return Obstacle::kKind;
+  if (!guest.has_its_labels) return Obstacle::kLabel;
   if ((guest.arrays & view_.self.lacks).any()) return Obstacle::kArray;
   return guest.lost.guest.memory_bytes > means.memory ? Obstacle::kRoom : Obstacle::kNone;
 }
@@ -222,6 +239,8 @@ std::string Placer::describe(Obstacle obstacle, const Guest& guest, const Means&
     case Obstacle::kKind:
       return waits(guest.lost.guest.kind == kLibvirt ? "this host has no virsh"
                                                      : "this host's [ha] has no start command");
+    case Obstacle::kLabel:
+      return waits("this host does not have " + in_quotes(guest.lost.guest.needs));
     case Obstacle::kArray:
       return waits(fmt::format("this host does not reach the array of disk {}",
                                fmt::join(places_in(guest.arrays & view_.self.lacks), " or ")));

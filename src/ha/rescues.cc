@@ -61,11 +61,15 @@ Means Rescues::means(const std::vector<LostLease>& here) const {
   for (const auto& [name, rescue] : rescues_) {
     unclaimed += rescue.guest.guest.memory_bytes;
     if (rescue.started == kNever) means.claims.push_back(arrays_of(rescue.guest));
+    means.groups.insert(rescue.guest.guest.apart);
     means.has_a_suspect |= placer_.is_on_its_last_chance(rescue.guest);
   }
   uint64_t promised = unclaimed;
-  for (const LostLease& guest : here)
-    promised += rescues_.contains(guest.name) ? 0 : guest.guest.memory_bytes;
+  for (const LostLease& guest : here) {
+    if (rescues_.contains(guest.name)) continue;
+    promised += guest.guest.memory_bytes;
+    if (!guest.guest.apart.empty()) means.groups.insert(guest.guest.apart);
+  }
   means.memory = hypervisor_.room(promised, unclaimed);
   return means;
 }
@@ -85,7 +89,7 @@ Task<> Rescues::rescue(LostLease guest) {
     } else {
       scheduler_.log(LogLevel::kWarning, "failed to start {}: {}", title, started.error());
     }
-    runs = co_await conclude(guest.name, *won, started ? std::optional(*started) : std::nullopt);
+    runs = co_await conclude(guest.name, *won, started);
     if (runs) scheduler_.log(LogLevel::kInfo, "started {}", title);
     if (runs) record(guest, true);
     if (started && !runs)
@@ -201,14 +205,15 @@ Task<bool> Rescues::await_taker(std::string lease, uint64_t generation) {
 
 // Settles the rescue if a process holds its lease once the guest is up or has proved to run, and
 // gives it back if none does. Returns whether the guest runs.
-Task<bool> Rescues::conclude(std::string lease, uint64_t generation, std::optional<Success> start) {
+Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Result<Success> start) {
   const Time proved = start ? start->at : proved_alive(lease, scheduler_.now());
   const Success success = start.value_or(Success());
   while (const std::optional<OpenRescue> open = co_await find_open(lease, generation)) {
     if (!open->taken) {
       // A QEMU that has ended leaves its grant for the next.
       if (success.was_held && co_await daemon_.settle(lease, generation, success)) co_return true;
-      if (co_await daemon_.give_back(lease, generation)) co_return false;
+      const std::string why = start ? "it ended at once" : start.error();
+      if (co_await daemon_.give_back(lease, generation, why)) co_return false;
     } else if (scheduler_.now() >= proved) {
       if (co_await daemon_.settle(lease, generation, success)) co_return true;
     }
@@ -222,7 +227,8 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, std::option
 // An earlier copy of this program was starting these when it ended.
 Task<> Rescues::adopt_open_rescues() {
   const auto adopt = [](Rescues& self, OpenRescue open) -> Task<> {
-    if (!co_await self.conclude(open.name, open.generation, std::nullopt)) co_return;
+    const Result<Success> unknown = failure("tenure-ha ended during its start");
+    if (!co_await self.conclude(open.name, open.generation, unknown)) co_return;
     self.scheduler_.log(LogLevel::kInfo, "found that {} has started", in_quotes(open.name));
     self.record({.name = open.name, .generation = open.generation}, true);
   };

@@ -42,7 +42,7 @@ class Rescues {
   Task<Result<Success>> start(Rescue& rescue, uint64_t generation);
   Task<bool> has_room_for(const LostLease& guest);
   Task<bool> await_taker(std::string lease, uint64_t generation);
-  Task<bool> conclude(std::string lease, uint64_t generation, std::optional<Success> start);
+  Task<bool> conclude(std::string lease, uint64_t generation, Result<Success> start);
   Task<> adopt_open_rescues();
   Task<std::optional<OpenRescue>> find_open(std::string lease, uint64_t generation);
   size_t starting() const;

@@ -1,6 +1,8 @@
 #include "ha/service.h"
 
+#include "base/labels.h"
 #include "ha/insist.h"
+#include "ha/wording.h"
 
 namespace tenure::ha {
 namespace {
@@ -11,6 +13,9 @@ constexpr Duration kViewForPlacing = 5s;
 constexpr Duration kLongestRest = 30s;
 constexpr Duration kGuessLasts = 1min;
 constexpr Duration kRestAfterError = 1s;
+constexpr Duration kOfferEvery = 5s;
+// After the drain. On disks that are slower still, guests go by their lines alone.
+constexpr Duration kPatienceWithSurveys = 3s;
 
 }  // namespace
 
@@ -18,7 +23,10 @@ Service::Service(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervis
                  const HaConfig& config)
     : scheduler_(scheduler),
       daemon_(daemon),
-      placer_({config.give_up_after, std::bind_front(&Hypervisor::can_start, &hypervisor)}),
+      hypervisor_(hypervisor),
+      labels_(config.labels),
+      placer_({config.give_up_after, std::bind_front(&Hypervisor::can_start, &hypervisor),
+               labels_in(labels_)}),
       rescues_(scheduler, daemon, hypervisor, placer_, config, [this] { wake(); }) {
   tasks_.spawn(serve());
 }
@@ -37,10 +45,33 @@ Task<> Service::watch_estates() {
   }
 }
 
+Task<uint64_t> Service::limit() {
+  uint64_t promised = 0;
+  for (const LostLease& guest : co_await rescues_.guests_here())
+    promised += guest.guest.memory_bytes;
+  co_return hypervisor_.limit(promised);
+}
+
+// The daemon writes only what has changed. One of release 0.4.1 writes nothing, and then no packing
+// counts on this host.
+Task<> Service::keep_offering() {
+  for (;;) {
+    const uint64_t memory = co_await limit();
+    offered_ = {memory, offered_[0]};
+    HostFacts facts{.memory_bytes = memory,
+                    .labels = labels_,
+                    .starts_libvirt = hypervisor_.can_start(std::string(kLibvirt)),
+                    .starts_commands = hypervisor_.can_start("command")};
+    std::ignore = co_await daemon_.offer_room(std::move(facts));
+    co_await scheduler_.sleep(kOfferEvery);
+  }
+}
+
 Task<> Service::serve() {
   // The watch answers once this host has joined. Until then, a view would only slow the joins.
   tasks_.spawn(watch_estates());
   co_await changed_.until([this] { return woken_; });
+  tasks_.spawn(keep_offering());
   // A host that has guests already has not just booted.
   const bool has_booted = (co_await rescues_.guests_here()).empty();
   if (has_booted) placer_.note_boot();
@@ -79,8 +110,10 @@ Task<Time> Service::take_a_step(bool is_needed) {
   const bool is_placing =
       rescues_.was_refused() || is_needed || placer_.must_place(scheduler_.now());
   // If it fails, the old view will do.
-  if (age >= view_lasts_ || (is_placing && age >= std::max(kViewForPlacing, 5 * placer_.turn())))
+  if (age >= view_lasts_ || (is_needed && placer_.has_missed_a_death()) ||
+      (is_placing && age >= std::max(kViewForPlacing, 5 * placer_.turn())))
     std::ignore = co_await look_around();
+  co_await survey();
   if (std::vector<HostId> estates = placer_.to_list(scheduler_.now()); !estates.empty()) {
     LostQuery list{.estates = std::move(estates), .only_defined = true, .unchecked = true};
     co_await ask(std::move(list));
@@ -98,6 +131,22 @@ Task<Time> Service::take_a_step(bool is_needed) {
     co_return std::min(plan.next, now + std::min(view_lasts_, kLongestRest));
   co_await ask(std::move(plan.check));
   co_return now;
+}
+
+Task<> Service::survey() {
+  LostQuery query{.estates = placer_.to_survey(scheduler_.now()),
+                  .unchecked = true,
+                  .scope = LostQuery::Scope::kGuests};
+  if (query.estates.empty()) co_return;
+  const Time deadline = scheduler_.now() + placer_.view().drain + kPatienceWithSurveys;
+  const std::optional<Expected<LostList>> fleet =
+      co_await with_deadline(scheduler_, deadline, daemon_.lost(std::move(query)));
+  // If much of this host's room has just gone, its team may have read either offer, and so differ.
+  // A share that it took could then be the room of a guest that matters more.
+  if (co_await limit() < std::ranges::max(offered_) / 8 * 7) co_return;
+  if (fleet && *fleet) co_return placer_.pack(**fleet);
+  scheduler_.log(LogLevel::kWarning, "placing guests without knowing the other hosts' room: {}",
+                 fleet ? printable(fleet->error().message) : "the disks are too slow");
 }
 
 Task<Expected<Time>> Service::look_around() {

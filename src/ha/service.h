@@ -13,7 +13,10 @@ class Service {
 
  private:
   Task<> watch_estates();
+  Task<uint64_t> limit();
+  Task<> keep_offering();
   Task<> serve();
+  Task<> survey();
   Task<Time> take_a_step(bool is_needed);
   Task<bool> guess_at_an_outage();
   Task<Expected<Time>> look_around();
@@ -22,7 +25,10 @@ class Service {
 
   Scheduler& scheduler_;
   LocalDaemon& daemon_;
+  const Hypervisor& hypervisor_;
+  const std::string labels_;
   Placer placer_;
+  std::array<uint64_t, 2> offered_{};  // The memory in its last offers, the newest first.
   Time viewed_ = kLongAgo;
   Duration view_lasts_ = Duration::max();
   std::optional<Estates> news_;

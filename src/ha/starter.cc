@@ -18,7 +18,7 @@ namespace tenure::ha {
 namespace {
 
 // For the host itself, and for what each guest needs beyond its own memory.
-constexpr uint64_t kPercentKeptBack = 10;
+constexpr uint32_t kPercentKeptBack = 10;
 
 uint64_t less(uint64_t whole, uint64_t part) { return whole - std::min(whole, part); }
 
@@ -104,14 +104,27 @@ const std::vector<std::string>& Starter::command_for(const std::string& kind) co
 
 bool Starter::can_start(const std::string& kind) const { return !command_for(kind).empty(); }
 
+uint64_t Starter::most() const {
+  const uint64_t whole = config_.memory ? *config_.memory : meminfo("MemTotal:");
+  const HaConfig::Reserve reserve =
+      config_.reserve.value_or(HaConfig::Reserve{.percent = config_.memory ? 0 : kPercentKeptBack});
+  const uint64_t most = less(whole, reserve.bytes + whole / 100 * reserve.percent);
+  // The host itself can use no huge page.
+  return config_.memory ? most : std::max(most, meminfo("Hugetlb:"));
+}
+
 // What is available counts too, since other programs, and guests with no definition, use memory.
 uint64_t Starter::room(uint64_t promised, uint64_t unclaimed) const {
-  if (config_.memory) return less(*config_.memory, promised);
-  // Linux counts no huge page as available, and the host itself can use none.
-  const uint64_t most =
-      std::max(meminfo("MemTotal:") / 100 * (100 - kPercentKeptBack), meminfo("Hugetlb:"));
-  return std::min(less(most, promised),
+  if (config_.memory) return less(most(), promised);
+  // Linux counts no huge page as available.
+  return std::min(less(most(), promised),
                   less(meminfo("MemAvailable:") + free_in_huge_pages(), unclaimed));
+}
+
+// What is available changes all the time, so it is rounded down to a hundredth of the whole.
+uint64_t Starter::limit(uint64_t promised) const {
+  const uint64_t exact = promised + room(promised, 0);
+  return exact >= most() ? most() : exact - exact % (most() / 100 + 1);
 }
 
 Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {

@@ -67,6 +67,7 @@ Generation TestFleet::next_generation() {
 
 void TestFleet::kill(HostId id) {
   host(id).service.reset();
+  host(id).offer.reset();
   const auto most_are_down = [this] {
     return 2 * std::ranges::count(hosts, true, &Host::is_up) < std::ssize(hosts);
   };
@@ -84,12 +85,15 @@ void TestFleet::kill(HostId id) {
 void TestFleet::boot(HostId id) {
   Host& booted = host(id);
   if (!std::exchange(booted.is_up, true)) booted.joined_at = next_generation();
+  HaConfig own = config;
+  own.labels = booted.labels;
   if (!booted.service)
-    booted.service = std::make_unique<Service>(env.scheduler(), booted, booted, config);
+    booted.service = std::make_unique<Service>(env.scheduler(), booted, booted, own);
 }
 
 void TestFleet::stop_service(HostId id) {
   host(id).service.reset();
+  host(id).offer.reset();
   for (Guest& guest : guests) {
     if (guest.host == id && guest.state == Guest::kRescued) lose(guest);
   }
@@ -111,6 +115,29 @@ Task<> TestFleet::sweep() {
     ++token_;
     changed_.notify();
   }
+}
+
+LostList TestFleet::list_guests(const std::vector<HostId>& ids) const {
+  std::map<std::string, LostLease> latest;
+  LostList list{.scope = LostQuery::Scope::kGuests};
+  const auto is_wanted = [&](HostId id) { return ids.empty() || std::ranges::count(ids, id) > 0; };
+  for (const auto& [id, will] : wills_) {
+    if (!is_wanted(id)) continue;
+    for (const LostLease& lease : will.leases) latest[lease.name] = lease;
+  }
+  for (const Host& host : hosts) {
+    if (!is_wanted(host.id)) continue;
+    if (host.offer) list.hosts.push_back(*host.offer);
+    for (const Guest* guest : host.guests) {
+      if (guest->state != Guest::kRunning) continue;
+      LostLease& lease = latest[guest->lease.name] = guest->lease;
+      lease.state = GuestState::kRunning;
+      lease.estate = lease.host_id = host.id;
+      lease.host_name = host.name;
+    }
+  }
+  for (auto& [name, lease] : latest) list.leases.push_back(std::move(lease));
+  return list;
 }
 
 size_t TestFleet::count(Guest::State state) const {
@@ -145,6 +172,10 @@ Task<Expected<Estates>> TestFleet::Host::watch_estates(uint64_t seen) {
 
 Task<Expected<LostList>> TestFleet::Host::lost(LostQuery query) {
   co_await fleet_.round_trip();
+  if (query.scope == LostQuery::Scope::kGuests && !is_old) {
+    fleet_.wills_read += query.estates.size();
+    co_return fleet_.list_guests(query.estates);
+  }
   LostList list;
   for (const HostId estate : query.estates) {
     if (query.unchecked && fleet_.wills_.contains(estate))
@@ -159,19 +190,30 @@ Task<Expected<LostList>> TestFleet::Host::lost(LostQuery query) {
   co_return list;
 }
 
+Task<Expected<>> TestFleet::Host::offer_room(HostFacts facts) {
+  facts.host_id = id;
+  if (!is_old) offer = std::move(facts);
+  co_return {};
+}
+
 Task<Expected<Status>> TestFleet::Host::own_status() {
   co_await fleet_.round_trip();
+  co_return status_now(false);
+}
+
+Task<Expected<Status>> TestFleet::Host::status() {
+  co_await fleet_.round_trip();
+  ++fleet_.statuses;
+  co_return status_now(true);
+}
+
+Status TestFleet::Host::status_now(bool with_hosts) const {
   Status status{.host_name = name, .host_id = id};
   status.timers = {1, 34, 36, to_seconds(kDrainTime)};
   for (size_t disk = 0; disk < 3; ++disk)
     status.disks.push_back({.state = lacks[disk] ? "unreachable" : "ok"});
   status.host_ids = fleet_.hosts.size();
-  co_return status;
-}
-
-Task<Expected<Status>> TestFleet::Host::status() {
-  Status status = (co_await own_status()).value();
-  ++fleet_.statuses;
+  if (!with_hosts) return status;
   for (const Host& host : fleet_.hosts) {
     status.hosts.push_back(
         {.id = host.id,
@@ -180,11 +222,11 @@ Task<Expected<Status>> TestFleet::Host::status() {
          .renewed_ago_s = host.is_silent ? 35.0 : 0.0,
          .lacks = places_in(host.lacks),
          .cordoned = host.cordoned,
-         .leases = 1,
+         .leases = host.counted_leases,
          .joined_at = host.joined_at,
          .renewed_at = host.is_up ? Generation(fleet_.env.elapsed().count()) : host.died_at});
   }
-  co_return status;
+  return status;
 }
 
 Task<Expected<std::vector<LostLease>>> TestFleet::Host::guests_here() {
@@ -230,7 +272,8 @@ Task<Expected<>> TestFleet::Host::settle(std::string lease, uint64_t /*generatio
   co_return {};
 }
 
-Task<Expected<>> TestFleet::Host::give_back(std::string lease, uint64_t /*generation*/) {
+Task<Expected<>> TestFleet::Host::give_back(std::string lease, uint64_t /*generation*/,
+                                            std::string /*why*/) {
   Guest& guest = *fleet_.by_name_[lease];
   if (guest.state != Guest::kRescued) co_return error(ErrorCode::kRefused);
   fleet_.lose(guest);

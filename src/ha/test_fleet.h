@@ -39,15 +39,17 @@ class TestFleet {
     Task<Expected<uint64_t>> rescue(LostLease lease, Duration wait) override;
     Task<Expected<Definition>> definition(std::string lease, uint64_t generation) override;
     Task<Expected<>> settle(std::string lease, uint64_t generation, Success start) override;
-    Task<Expected<>> give_back(std::string lease, uint64_t generation) override;
+    Task<Expected<>> give_back(std::string lease, uint64_t generation, std::string why) override;
     Task<Expected<std::vector<OpenRescue>>> open_rescues() override;
     Task<Expected<>> record_rescue(LostLease /*guest*/, bool /*runs*/) override { co_return {}; }
+    Task<Expected<>> offer_room(HostFacts facts) override;
 
     bool can_start(const std::string& /*kind*/) const override { return true; }
     uint64_t room(uint64_t promised, uint64_t unclaimed) const override;
     Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) override;
 
     uint64_t used() const;
+    Status status_now(bool with_hosts) const;
 
     const HostId id;
     const std::string name = fmt::format("host-{}", id);
@@ -58,7 +60,11 @@ class TestFleet {
     Generation died_at = 0;
     bool cordoned = false;
     bool fails_starts = false;
+    bool is_old = false;          // Its daemon keeps no facts of it, and reads none of others.
+    uint32_t counted_leases = 1;  // At its last renewal.
     DiskSet lacks;
+    std::string labels;  // Its service reads them as it starts.
+    std::optional<HostFacts> offer;
     std::set<Guest*> guests;
     std::unique_ptr<Service> service;
 
@@ -79,6 +85,8 @@ class TestFleet {
   void stop_service(HostId id);
   void stop(Guest& guest);
 
+  // What the wills of those IDs have, or of all.
+  LostList list_guests(const std::vector<HostId>& ids = {}) const;
   size_t count(Guest::State state) const;
   // Returns how long that took.
   Duration run_until_none_is_lost(Duration limit = 10min);
@@ -94,6 +102,7 @@ class TestFleet {
   size_t ballots = 0;
   size_t names_checked = 0;
   size_t statuses = 0;
+  size_t wills_read = 0;
 
  private:
   struct Will {

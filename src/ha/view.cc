@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "ha/line.h"
+
 namespace tenure::ha {
 
 View View::of(const Status& status) {
   View view{.self = {*status.host_id, status.host_name},
-            .drain = from_seconds(status.timers->drain_s)};
+            .drain = from_seconds(status.timers->drain_s),
+            .fence = from_seconds(status.timers->fence_s)};
   DiskSet gone;  // No lease waits for their arrays.
   for (size_t disk = 0; disk < status.disks.size(); ++disk) {
     const std::string& state = status.disks[disk].state;
@@ -25,11 +28,13 @@ View View::of(const Status& status) {
     }
     view.lifetimes.add(host.id, renews, host.joined_at, host.renewed_at);
     if (host.state == "live") ++(renews ? view.renewing : view.silent);
-    if (!renews && host.leases > 0 && host.renewed_ago_s < 2 * status.timers->fence_s)
-      view.failed.push_back(host.id);
+    if (renews || host.renewed_ago_s >= 2 * status.timers->fence_s) continue;
+    view.maybe_failed.push_back(host.id);
+    if (host.leases > 0) view.failed.push_back(host.id);
   }
   std::ranges::sort(view.others, {}, &Peer::name);
   std::ranges::sort(view.failed);
+  std::ranges::sort(view.maybe_failed);
   return view;
 }
 
@@ -37,6 +42,16 @@ HostId View::find(const std::string& name) const {
   if (name == self.name) return self.id;
   const auto found = std::ranges::lower_bound(others, name, {}, &Peer::name);
   return found != others.end() && found->name == name ? found->id : 0;
+}
+
+std::vector<View::Peer> View::takers() const {
+  std::vector<Peer> all = others;
+  if (!cordoned) all.insert(std::ranges::lower_bound(all, self.name, {}, &Peer::name), self);
+  return all;
+}
+
+const std::vector<HostId>& View::to_be_packed() const {
+  return others.size() < Line::kCrew ? maybe_failed : failed;
 }
 
 DiskSet set_of(const std::vector<uint32_t>& disks) {

@@ -25,7 +25,10 @@ struct View {
   size_t renewing = 0;         // With this one, and those that are cordoned.
   size_t silent = 0;           // Those that have no verdict yet.
   std::vector<HostId> failed;  // Those that have just gone silent or died, in order.
+  // The same, with those that held no lease at their last renewal. They may have had one since.
+  std::vector<HostId> maybe_failed;
   Duration drain{};
+  Duration fence{};
   wills::Lifetimes lifetimes;
   Generation joined_at = 0;  // This host's.
 
@@ -33,7 +36,14 @@ struct View {
   static View of(const Status& status);
   // The ID of this host or another with that name, or 0.
   HostId find(const std::string& name) const;
+  // The others, with this one unless it is cordoned, by name.
+  std::vector<Peer> takers() const;
+  // The failed hosts whose guests are packed. In a large fleet, each takes up a team.
+  const std::vector<HostId>& to_be_packed() const;
 };
+
+// Most of the fleet went at once, so it has likely lost its power.
+inline bool is_an_outage(size_t failed, size_t renewing) { return 2 * failed > renewing + 1; }
 
 DiskSet set_of(const std::vector<uint32_t>& disks);
 

@@ -16,4 +16,10 @@ inline std::string title_of(const LostLease& lost) {
   return fmt::format("{} (lease {})", in_quotes(lost.guest.name), in_quotes(lost.name));
 }
 
+// Rounded up, as a need.
+inline std::string size_of(uint64_t bytes) {
+  const uint64_t mib = (bytes >> 20) + (bytes % (1 << 20) == 0 ? 0 : 1);
+  return mib % 1024 == 0 ? fmt::format("{} GiB", mib >> 10) : fmt::format("{} MiB", mib);
+}
+
 }  // namespace tenure::ha

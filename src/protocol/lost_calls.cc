@@ -1,5 +1,7 @@
 #include "protocol/lost_calls.h"
 
+#include "base/labels.h"
+#include "base/words.h"
 #include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/refusal.h"
@@ -10,6 +12,7 @@ namespace {
 using wills::LostLeases;
 
 constexpr size_t kMaxKindBytes = 32;
+constexpr size_t kMaxFailureBytes = 200;
 constexpr Duration kPatienceWithObstacles = 3s;
 // A client gives up on the daemon after 30 s.
 constexpr Duration kPatience = 25s;
@@ -174,6 +177,20 @@ void LostCalls::give_back(std::string lease, Generation generation, Done<> done)
     co_return {};
   };
   tasks_.spawn(answer(start, std::move(done)));
+}
+
+void LostCalls::note_failure(const std::string& lease, Generation generation,
+                             std::string_view why) {
+  if (leases_.lost() != nullptr)
+    leases_.lost()->note_failure(lease, generation, cut_to(why, kMaxFailureBytes));
+}
+
+Result<> LostCalls::offer_room(std::optional<HostFacts> facts) {
+  if (facts && parse_labels(facts->labels) != facts->labels)
+    return failure("labels must be in order, with commas between, in up to {} bytes",
+                   kMaxLabelsBytes);
+  if (leases_.lost() != nullptr) leases_.lost()->offer_room(std::move(facts));
+  return {};
 }
 
 // A grant takes a lease off the list, and one that writes to no image waits for no drain.

@@ -51,6 +51,10 @@ class LostCalls {
                     Done<> done);
   void note_pages(std::string lease, Generation generation, bool are_ordinary, Done<> done);
   void give_back(std::string lease, Generation generation, Done<> done);
+  // Call it before that.
+  void note_failure(const std::string& lease, Generation generation, std::string_view why);
+  // With none, it takes the last offer back.
+  Result<> offer_room(std::optional<HostFacts> facts);
   // The second takes what the first has returned. It has no effect once the lease is forgotten.
   uint64_t forget(std::string lease, Done<> done);
   void stop_forgetting(uint64_t request);

@@ -8,9 +8,12 @@ from pathlib import Path
 
 from .check import judge
 from .fleet import BIN, Fleet, Json
+from .shapes import GOLD, draw_shape, shape_of
 
 GUESTS_PER_HOST = 10
-ROOM = 25
+MOST_GIB = 8
+# Each host has room for this many times the average of what the hosts begin with.
+ROOM = 2.5
 STEP = 0.1
 # In each step, for each host.
 CHANCES = {"change": 0.02, "offer": 0.005, "stop": 0.002, "kill": 0.005, "restart": 0.05}
@@ -57,10 +60,19 @@ def run(out: Path, hosts: int, seed: int, fence: float) -> tuple[str, list[str]]
                                     f"--seed={seed}", "--renew=1", f"--fence={fence}"])
     cluster, *events = map(json.loads, text.splitlines())
     del cluster["duration"]
-    # Here it is not the guests that kill the hosts.
-    settings: Json = {"memory": f"{ROOM} GiB", "give_up_after": 1000}
+    draw = random.Random(seed)
+    gold = draw.sample(range(hosts), hosts - hosts // 3)
+    labels = [[GOLD] * (host in gold) for host in range(hosts)]
+    guests = [[draw_shape(draw, MOST_GIB, labels[host]).name(host, number)
+               for number in range(GUESTS_PER_HOST)] for host in range(hosts)]
+    room = int(ROOM * sum(shape_of(name).gib for names in guests for name in names) / hosts)
+
+    def settings(host: int) -> Json:
+        # Here it is not the guests that kill the hosts.
+        return {"memory": f"{room} GiB", "labels": labels[host], "give_up_after": 1000}
+
     with Fleet(out, cluster, settings, fail_one_in=8) as fleet:
-        fleet.create_guests([GUESTS_PER_HOST] * hosts)
+        fleet.create_guests(guests)
         operator = Operator(fleet, seed)
         began = time.monotonic()
         last_fault = max(event["at"] for event in events if event["do"] == "start_host")
@@ -74,7 +86,8 @@ def run(out: Path, hosts: int, seed: int, fence: float) -> tuple[str, list[str]]
             fleet.play(event)
 
         deadline = time.monotonic() + PATIENCE
-        while (verdict := judge(fleet.history(), ROOM)).lost and time.monotonic() < deadline:
+        while ((verdict := judge(fleet.history(), lambda host: room, labels.__getitem__)).lost
+               and time.monotonic() < deadline):
             for boot in fleet.boots.values():
                 if not boot.service_runs():
                     boot.start_service()

@@ -1,9 +1,11 @@
 """Judges a history of guests by what tenure-ha promises."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .fleet import Json
+from .shapes import shape_of
 
 Place = tuple[int, int]  # A host, and which boot of it.
 
@@ -24,8 +26,9 @@ class Verdict:
     starts: int = 0
 
 
-def judge(history: list[Json], room: int) -> Verdict:
-    """`room` is how many guests tenure-ha may fill a host up to."""
+def judge(history: list[Json], room: Callable[[int], int],
+          labels: Callable[[int], list[str]] = lambda host: []) -> Verdict:
+    """`room` gives the GiB that tenure-ha may fill a host up to."""
     verdict = Verdict()
     guests: dict[str, Guest] = defaultdict(Guest)
     running: dict[Place, set[str]] = defaultdict(set)
@@ -45,7 +48,7 @@ def judge(history: list[Json], room: int) -> Verdict:
                 wrongs.append(f"runs twice: it is on host {guest.place[0]} too")
             guest.place = place
             running[place].add(name)
-            by_hand[place] += event == "arrive"
+            by_hand[place] += shape_of(name).gib if event == "arrive" else 0
         if event == "start":
             verdict.starts += 1
             guest.must_run = True
@@ -53,8 +56,11 @@ def judge(history: list[Json], room: int) -> Verdict:
                 wrongs.append(f"is started at version {record['version']}, not {guest.version}")
             if guest.stopped:
                 wrongs.append("is started, though it was stopped on purpose")
-            if len(running[place]) > room + by_hand[place]:
+            used = sum(shape_of(other).gib for other in running[place])
+            if used > room(place[0]) + by_hand[place]:
                 wrongs.append("is started where there is no room")
+            if shape_of(name).needs not in ["", *labels(place[0])]:
+                wrongs.append("is started on a host that lacks its label")
         elif event == "ended":
             guest.place = None
             running[place].discard(name)

@@ -1,12 +1,15 @@
 """Times how long guests take to come back after some hosts, or all, lose their power."""
 
 import json
+import os
+import subprocess
 import time
 from collections import Counter
 from pathlib import Path
 
 from .check import judge
-from .fleet import START_SECONDS, Fleet, Json
+from .fleet import BIN, START_SECONDS, Fleet, Json
+from .shapes import plain_guests
 
 ARRAY = {"latency_ms": 0.5, "jitter_ms": 0.2, "iops": 50000, "mib_s": 1000}
 GUESTS_PER_HOST = 75
@@ -15,6 +18,28 @@ ROOM = 160
 SETTLE = 15
 PATIENCE = 300
 DRAIN = 2
+HOSTS_PER_RACK = 20
+AFTER_THE_FIRST_GRANT = 50
+FORECAST_SECONDS = 2
+FORECAST_MIB = 200
+
+
+def time_forecast(fleet: Fleet, *words: str) -> tuple[str, list[str]]:
+    socket = fleet.run(0, "/usr/bin/printenv", "TENURE_SOCKET").stdout.strip()
+    began = time.monotonic()
+    with open(fleet.out / "capacity.txt", "a") as out:
+        child = subprocess.Popen([BIN / "tenure", "capacity", "--socket", socket, *words],
+                                 stdout=out, stderr=out)
+    # Linux would count this process's memory too, as the child's before its exec.
+    peak = 0
+    while not os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        _, _, rest = Path(f"/proc/{child.pid}/status").read_text().partition("VmHWM:")
+        peak = max(peak, int(rest.split()[0]) >> 10 if rest else 0)
+        time.sleep(0.005)
+    took = time.monotonic() - began
+    name = " ".join(["capacity", *words])
+    return (f"{name} exits with {child.wait()} in {took:.2f} s and {peak} MiB",
+            [f"{name} MISSED its target"] * (took > FORECAST_SECONDS or peak > FORECAST_MIB))
 
 
 def run(out: Path, hosts: int, victims: int, timers: str | Json,
@@ -24,9 +49,14 @@ def run(out: Path, hosts: int, victims: int, timers: str | Json,
     counts = [GUESTS_PER_VICTIM if host < victims and not is_outage else GUESTS_PER_HOST
               for host in range(hosts)]
     cluster = {"hosts": hosts, "disk": ARRAY, "timers": timers}
-    with Fleet(out, cluster, {"memory": f"{ROOM} GiB"}) as fleet:
-        lost = [guest for guests in fleet.create_guests(counts)[:victims] for guest in guests]
+    guests = plain_guests(counts)
+    lost = [guest for names in guests[:victims] for guest in names]
+    with Fleet(out, cluster, lambda host: {
+            "memory": f"{ROOM} GiB", "labels": [f"rack=r{host // HOSTS_PER_RACK}"]}) as fleet:
+        fleet.create_guests(guests)
         time.sleep(SETTLE)
+        forecasts = [] if is_outage else [time_forecast(fleet),
+                                          time_forecast(fleet, "--lose", "rack")]
         fleet.play({"do": "kill_host", "hosts": list(range(victims)),
                     "after_renewal": victims == 1}, wait=True)
         booted = time.monotonic()
@@ -37,8 +67,9 @@ def run(out: Path, hosts: int, victims: int, timers: str | Json,
         time.sleep(SETTLE)
         history = fleet.history()
 
-    verdict = judge(history, ROOM)
+    verdict = judge(history, lambda host: ROOM)
     wrongs = verdict.breaches + fleet.broken_promises()
+    wrongs += [wrong for _, missed in forecasts for wrong in missed]
     if verdict.lost or verdict.starts != len(lost):
         return f"{verdict.starts} starts of {len(lost)} guests", [
             *wrongs, f"{len(verdict.lost)} stay lost"]
@@ -46,7 +77,10 @@ def run(out: Path, hosts: int, victims: int, timers: str | Json,
     starts = [record for record in history if record["ev"] == "start"]
     last = starts[-1]["t"] + START_SECONDS
     if is_outage:
-        late, since = last - booted, "the boot"
+        late = last - booted
+        since = f"the boot, and {last - starts[0]['t']:.2f} s after the first start"
+        if last - starts[0]["t"] > AFTER_THE_FIRST_GRANT:
+            wrongs.append(f"MISSED {AFTER_THE_FIRST_GRANT} s")
     else:
         died = max(record["t"] for record in history if record.get("why") == "killed")
         failover = json.loads((out / "report.json").read_text())["cluster"]["fence"] + DRAIN
@@ -55,4 +89,5 @@ def run(out: Path, hosts: int, victims: int, timers: str | Json,
     resets = sum(record.get("why") == "reset" for record in history)
     summary = (f"{len(lost)} guests run {late:.2f} s after {since}; on {len(spread)} hosts, at "
                f"most {max(spread.values())} on one; {resets} resets")
+    summary += "".join(f"; {timing}" for timing, _ in forecasts)
     return summary, wrongs + ([f"MISSED {allowed} s"] if late > allowed else [])

@@ -9,7 +9,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -83,7 +83,9 @@ class Boot:
 class Fleet:
     """For a `with` block. All its times are by the machine's monotonic clock."""
 
-    def __init__(self, out: Path, cluster: Json, settings: Json, fail_one_in: int = 0):
+    def __init__(self, out: Path, cluster: Json, settings: Callable[[int], Json],
+                 fail_one_in: int = 0):
+        """`settings` gives each host's [ha]."""
         self.out = out
         self.records: list[Json] = []
         self.boots: dict[int, Boot] = {}
@@ -126,16 +128,17 @@ class Fleet:
     def play(self, event: Json, wait: bool = False) -> None:
         self._ask({"event": event}, wait)
 
-    def create_guests(self, counts: list[int]) -> list[list[str]]:
-        """That many on each host. Returns their names, once each has its definition."""
+    def run(self, host: int, program: str, *words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([BIN / "tenure-lab", "exec", self.out, str(host), "--",
+                               BIN / program, *words], capture_output=True, text=True)
+
+    def create_guests(self, names: list[list[str]]) -> None:
+        """Those of each host. Returns once each has its definition."""
         self.tend()
-        names = [[f"guest-{host}-{number}" for number in range(count)]
-                 for host, count in enumerate(counts)]
         for host, guests in enumerate(names):
             self.boots[host].order(*(f"create {guest}" for guest in guests))
         if left := self.await_each("defined", itertools.chain(*names), 300):
             raise RuntimeError(f"{len(left)} guests could not be created: see {self.out}")
-        return names
 
     def tend(self) -> list[Json]:
         """Starts the programs of the hosts that have booted, and returns the new records."""
@@ -147,7 +150,7 @@ class Fleet:
                 for process in last.processes if last else []:
                     process.poll()
                 self.boots[host["host"]] = Boot(self.out, host["host"], host["boot"],
-                                                self._settings, self._fail_one_in)
+                                                self._settings(host["host"]), self._fail_one_in)
         news = [record for boot in [*self._past, *self.boots.values()]
                 for record in boot.new_records()]
         self.records += news

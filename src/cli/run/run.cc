@@ -9,6 +9,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/labels.h"
 #include "cli/command.h"
 #include "cli/observe.h"
 #include "cli/run/job.h"
@@ -138,11 +139,17 @@ Definition definition_for(const LeaseRequest& lease, const CLI::App& command) {
     throw CLI::ValidationError(fmt::format("a definition may have {} bytes", kMaxDefinitionBytes));
   if (!file.eof())
     throw CLI::ValidationError(fmt::format("cannot read {}: {}", in_quotes(path), strerror(errno)));
+  const Result<std::string> needs =
+      parse_labels(fmt::to_string(fmt::join(command.get_option("--needs")->results(), ",")));
+  if (!needs) throw CLI::ValidationError("--needs: " + needs.error());
+  const auto group = checked(command.get_option("--apart")->results(), check_group_name);
   return {{.name = lease.name,
            .kind = "command",
            .priority = command.get_option("--priority")->as<int32_t>(),
            .memory_bytes = command.get_option("--memory")->as<uint64_t>(),
-           .image_disks = lease.image_disks.value_or(std::vector<uint32_t>())},
+           .image_disks = lease.image_disks.value_or(std::vector<uint32_t>()),
+           .needs = *needs,
+           .apart = group.empty() ? "" : group.front()},
           std::move(body)};
 }
 
@@ -238,6 +245,15 @@ void add_run(CLI::App& app, Invocation& invocation) {
   command.add_option("--memory", "What the guest needs, such as 4GiB")
       ->transform(size_in_bytes())
       ->option_text("SIZE")
+      ->needs(definition);
+  command.add_option("--needs", "A label that a host must have to restart it. Repeatable")
+      ->option_text("LABEL")
+      ->take_all()
+      ->needs(definition);
+  command
+      .add_option("--apart",
+                  "Restart it on a host with no other guest of this group, if any has room")
+      ->option_text("GROUP")
       ->needs(definition);
   add_json_flag(command, "Write Tenure's own messages on stderr as JSON lines");
   command.footer(

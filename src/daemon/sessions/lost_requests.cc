@@ -71,10 +71,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       return {};
     }
     case Action::kAttend:
-      attends_ = true;
-      host_.rescuers().attend(client_);
-      send_(wire::Done{id});
-      return {};
+      return attend(id, host);
     case Action::kRead:
       calls.definition(lease, generation, answer(id, &wire::LostReply::definition, peer.user()));
       return {};
@@ -98,6 +95,7 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       calls.note_pages(lease, generation, definition.guest.has_ordinary_pages, confirm(id));
       return {};
     case Action::kGiveBack:
+      calls.note_failure(lease, generation, remark);
       calls.give_back(lease, generation, confirm(id));
       return {};
     case Action::kForget:
@@ -105,6 +103,16 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       return {};
   }
   return failure("tenured does not know that request");
+}
+
+Result<> LostRequests::attend(wire::Id id, const std::optional<HostFacts>& offer) {
+  if (Result<> offered = offer ? host_.lost().offer_room(offer) : Result<>(); !offered)
+    return offered;
+  offers_room_ |= offer.has_value();
+  attends_ = true;
+  host_.rescuers().attend(client_);
+  send_(wire::Done{id});
+  return {};
 }
 
 Task<> LostRequests::watch(wire::Id id, uint64_t seen) {
@@ -185,6 +193,7 @@ void LostRequests::end_all(const Error& error) {
   while (!watches_.empty()) end(watches_.begin()->first, error);
   while (!rescues_.empty()) end(rescues_.begin()->first, error);
   host_.rescuers().leave(client_);
+  if (std::exchange(offers_room_, false)) std::ignore = host_.lost().offer_room(std::nullopt);
 }
 
 }  // namespace tenure

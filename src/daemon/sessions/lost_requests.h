@@ -36,6 +36,7 @@ class LostRequests {
 
  private:
   Result<> start(wire::AboutLost& request, Peer& peer);
+  Result<> attend(wire::Id id, const std::optional<HostFacts>& offer);
   Task<> watch(wire::Id id, uint64_t seen);
   Task<> await_relisted(std::vector<std::string> leases, std::function<void()> done);
   Result<> rescue(const wire::AboutLost& request, int pid);
@@ -52,6 +53,7 @@ class LostRequests {
   std::list<uint64_t> forgets_;
   uint64_t client_ = 0;
   bool attends_ = false;
+  bool offers_room_ = false;
   Tasks tasks_;
   Lifetime lifetime_;
 };

@@ -6,7 +6,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "base/in_quotes.h"
+#include "base/labels.h"
 #include "libvirt/comeback/metadata.h"
 
 namespace tenure::libvirt {
@@ -32,6 +32,12 @@ Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
   if (error != std::errc() || end != priority.end())
     return failure("priority is {} in its metadata, and must be a whole number",
                    in_quotes(priority));
+  const Result<std::string> needs = parse_labels(options.attribute("needs").value());
+  if (!needs) return failure("needs is wrong in its metadata: {}", needs.error());
+  facts.needs = *needs;
+  facts.apart = options.attribute("apart").value();
+  if (const Result<> named = check_group_name(facts.apart); !named && !facts.apart.empty())
+    return failure("apart is wrong in its metadata: {}", named.error());
   return facts;
 }
 

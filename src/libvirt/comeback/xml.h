@@ -13,7 +13,7 @@
 
 namespace tenure::libvirt {
 
-// Its name, priority and memory. Unset if its metadata says that it is not to be restarted.
+// All but its arrays. Unset if its metadata says that it is not to be restarted.
 Result<std::optional<GuestFacts>> facts_in(const std::string& definition);
 
 // The definition within a running guest's status. Empty if that cannot be read.

@@ -69,6 +69,7 @@ Task<> Census::count_host(HostId id, std::optional<Head> head) {
   if (!index) co_return;
 
   found_.unlisted += head->unlisted;
+  if (index->host) found_.hosts.emplace_back(*index->host).host_id = id;
   for (const Item& item : index->items) {
     if (item.inherited || item.state == Item::State::kDropped ||
         !is_guest(item.lease, item.defined))

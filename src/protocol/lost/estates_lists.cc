@@ -32,6 +32,7 @@ LostLease Estates::judge(HostId id, const Item& item, const Reading* slots) cons
   lease.host_name = trial->host_name;
   lease.tries = trial->tries - (is_open ? 1 : 0);
   lease.power_cuts = trial->power_cuts;
+  lease.last_failure = trial->failure;
   lease.hosts_lost = trial->hosts_lost + (trial->given_back || is_open ? 0 : 1);
   if (trial->ends_definition && scheduler_.defends("a-grants-trial-ends-the-definition")) {
     lease.defined = Defined::kNone;

@@ -114,6 +114,8 @@ Task<LostList> LostLeases::list(LostQuery query) {
 }
 
 Task<LostList> LostLeases::list_guests(LostQuery query) {
+  Tasks hurrying;
+  if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());
   if (!query.unchecked) co_await estates_.read_verdicts();
   Census census(disks_, reader_, query.estates);
   LostList down = co_await list_lost(query);

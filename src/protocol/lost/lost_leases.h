@@ -75,6 +75,10 @@ class LostLeases {
   void note_run(const std::string& lease, Time began, Time ended);
   void note_start(const std::string& lease, Generation generation, Time up_at, bool was_held);
   void note_attendance(const std::string& lease, Generation generation);
+  void note_failure(const std::string& lease, Generation generation, std::string_view why) {
+    if (Rescue* const rescue = find_rescue(lease, generation)) rescue->trial.failure = why;
+  }
+  void offer_room(std::optional<HostFacts> facts) { will_.offer_room(std::move(facts)); }
   bool was_taken(const std::string& lease) const {
     return is_rescuing(lease) && rescues_.at(lease).was_taken;
   }

@@ -17,6 +17,8 @@ constexpr Duration kListAfter = 20ms;
 constexpr Duration kListEvery = 1s;
 constexpr int kStepsToSlowest = 16;
 constexpr Duration kForgiveAfter = 10min;
+// A tenure-ha that hangs, or that ended while the daemon was away, takes no guest.
+constexpr Duration kOfferLasts = 30s;
 
 // Since when a guest has run, if it has deaths to be forgiven.
 struct Date {
@@ -81,6 +83,7 @@ void Will::start(const Holdings& kept) {
     if (!held_.contains(lease)) add(lease, holding);
   }
   tasks_.spawn(keep_writing());
+  if (host_) offer_room(host_);
 }
 
 void Will::start_from(const Head& head, std::string packed, Index index, bool is_own) {
@@ -91,6 +94,8 @@ void Will::start_from(const Head& head, std::string packed, Index index, bool is
   if (!packed.empty()) index_->extent = encode_blob(disks_.cluster(), self_.id, head.index, packed);
   unnoted_index_ = std::move(packed);
   needs_index_ = true;
+  if (is_own) host_ = std::move(index.host);
+  item_bytes_ += bytes_of(host_);
   for (Item& found : index.items) {
     Own& item = items_[found.receipt] = {found};
     item_bytes_ += item.bytes();
@@ -240,7 +245,7 @@ void Will::make_index() {
     order.push_back(&item);
   }
   std::ranges::sort(order, {}, &Own::lease);
-  Index index{space_.inherited_slots()};
+  Index index{.inherited_slots = space_.inherited_slots(), .host = host_};
   head_.names = {};
   for (Own* item : order) {
     item->place = index.items.size();
@@ -295,6 +300,23 @@ void Will::free(const Own& item) {
   if (item.body.bytes != 0) space_.free(item.body);
   if (head_.unlisted > 0) list_soon();
   item_bytes_ -= item.bytes();
+}
+
+// What this will inherits comes first, since that must fit.
+Task<> Will::show(std::optional<HostFacts> facts) {
+  co_await await_ready();
+  set_host(std::move(facts));
+  co_await scheduler_.sleep(kOfferLasts);
+  set_host(std::nullopt);
+}
+
+void Will::set_host(std::optional<HostFacts> facts) {
+  item_bytes_ -= bytes_of(host_);
+  if (!space_.fits_an_index(item_bytes_ + bytes_of(facts), Room::kNew)) facts.reset();
+  item_bytes_ += bytes_of(facts);
+  if (std::exchange(host_, facts) == facts) return;
+  needs_index_ = true;
+  list_soon();
 }
 
 Task<> Will::keep_tidying() {

@@ -79,6 +79,11 @@ class Will {
   // Returns once it is durable, or false if that grant has ended. Changes keep their order.
   Task<Result<bool>> change(std::string lease, Generation generation, Change change);
 
+  // The index has those facts for a while, if it has room. With none, it soon has none.
+  void offer_room(std::optional<HostFacts> facts) {
+    offering_.emplace().spawn(show(std::move(facts)));
+  }
+
   // The definition that is set aside, if that is in memory.
   std::optional<Definition> recall(const std::string& lease) const;
   const Item* item(const std::string& lease) const {
@@ -110,6 +115,8 @@ class Will {
   void make_index();
   void count_items();
   void note_durable();
+  Task<> show(std::optional<HostFacts> facts);
+  void set_host(std::optional<HostFacts> facts);
   Task<> keep_tidying();
   Task<> drop_what_was_granted();
   void drop_inherited(Slot slot);
@@ -143,7 +150,8 @@ class Will {
   WillSpace space_{disks_.layout().will_sectors};
 
   std::map<Slot, Own> items_;  // By receipt.
-  size_t item_bytes_ = 0;
+  std::optional<HostFacts> host_;
+  size_t item_bytes_ = 0;   // With that.
   std::set<Slot> lenders_;  // Those items that have a trial's slot, and may give it up.
   std::unordered_map<std::string, Slot> held_;    // Those of grants that have not ended.
   std::map<std::string, Slot> superseded_;        // Listed until their successors are.
@@ -167,6 +175,7 @@ class Will {
   Signal written_{scheduler_};
   WillCopies copies_;
   Tasks tasks_;
+  std::optional<Tasks> offering_;
 };
 
 }  // namespace tenure::wills

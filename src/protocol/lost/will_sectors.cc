@@ -28,7 +28,10 @@ using PackedItem =
 // Each is of the item at that place. Release 0.4.1 passes over them, and writes none.
 using PackedLabels = std::vector<std::pair<uint16_t, std::string>>;
 using PackedTexts = std::vector<std::tuple<uint16_t, std::string, std::string, std::string>>;
-using PackedIndex = std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts>;
+using PackedHost = std::optional<std::tuple<uint64_t, std::string, bool, bool>>;
+using PackedIndex =
+    std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts, PackedHost>;
+constexpr size_t kHostOverhead = 16;
 constexpr size_t kLabelOverhead = 7;
 constexpr size_t kTextsOverhead = 10;
 constexpr size_t kItemOverhead = 28;
@@ -120,6 +123,10 @@ size_t Item::bytes() const {
          (was_defined ? kDefinitionOverhead + guest.name.size() + guest.kind.size() : 0);
 }
 
+size_t bytes_of(const std::optional<HostFacts>& host) {
+  return host ? kHostOverhead + host->labels.size() : 0;
+}
+
 LostLease Item::as_lease(HostId id, GuestState now) const {
   return {.name = lease,
           .generation = generation,
@@ -198,9 +205,12 @@ std::string encode_index(const Index& index) {
     if (!item.label.empty()) labels.emplace_back(items.size(), item.label);
     items.push_back(pack(item));
   }
+  PackedHost host;
+  if (const auto& facts = index.host)
+    host.emplace(facts->memory_bytes, facts->labels, facts->starts_libvirt, facts->starts_commands);
   msgpack::sbuffer bytes;
   msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels),
-                                   std::move(texts)));
+                                   std::move(texts), std::move(host)));
   return compress({bytes.data(), bytes.size()});
 }
 
@@ -211,13 +221,15 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   std::vector<PackedItem> items;
   PackedLabels labels;
   PackedTexts texts;
+  PackedHost host;
   try {
     const msgpack::unpack_limit limit(Layout::kMostWillSectors, 0, kMaxLeaseNameBytes, 0, 0, 6);
-    std::tie(index.inherited_slots, items, labels, texts) =
+    std::tie(index.inherited_slots, items, labels, texts, host) =
         msgpack::unpack(bytes->data(), bytes->size(), nullptr, nullptr, limit)->as<PackedIndex>();
   } catch (const std::exception&) {
     return std::nullopt;
   }
+  if (host) index.host = std::apply([](auto&... facts) { return HostFacts{facts...}; }, *host);
   index.items.reserve(items.size());
   for (size_t place = 0; place < items.size(); ++place) {
     Item& item = index.items.emplace_back(unpack(std::move(items[place])));
@@ -289,6 +301,7 @@ Extent encode_trial(const Cluster& cluster, HostId id, const Item& item, const T
       .put(trial.hosts_lost)
       .put<uint8_t>(trial.ends_definition)
       .put(trial.power_cuts)
+      .put_text(trial.failure)
       .finish();
 }
 
@@ -304,7 +317,8 @@ std::optional<Trial> decode_trial(SectorView sector, const Item& item) {
                .tries = fields->get<uint32_t>(),
                .hosts_lost = fields->get<uint8_t>(),
                .ends_definition = fields->get<uint8_t>() != 0,
-               .power_cuts = fields->get<uint8_t>()};
+               .power_cuts = fields->get<uint8_t>(),
+               .failure = std::string(fields->get_text())};
 }
 
 }  // namespace tenure::wills

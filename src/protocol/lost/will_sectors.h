@@ -59,9 +59,12 @@ struct Item {
 };
 
 struct Index {
-  Slot inherited_slots = 0;  // Other hosts may have written to those below this one.
-  std::vector<Item> items;   // By lease.
+  Slot inherited_slots = 0;       // Other hosts may have written to those below this one.
+  std::vector<Item> items;        // By lease.
+  std::optional<HostFacts> host;  // Of its writer, while that runs tenure-ha.
 };
+// At least what they add to an index.
+size_t bytes_of(const std::optional<HostFacts>& host);
 
 // A Bloom filter of an index's names.
 class Names {
@@ -119,6 +122,7 @@ struct Trial {
   // An ordinary grant may have been made, by this trial or an earlier one.
   bool ends_definition = false;
   uint8_t power_cuts = 0;  // Among `hosts_lost`.
+  std::string failure;     // Why it was given back, if its rescuer said.
 
   auto order() const { return std::pair(generation, given_back); }
 };

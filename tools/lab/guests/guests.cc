@@ -16,6 +16,17 @@ constexpr uint64_t kMemory = 1 << 30;
 uint32_t number_in(const std::string& name) { return std::stoul(name.substr(name.rfind('-') + 1)); }
 uint32_t array_of(const std::string& name) { return number_in(name) % 3; }
 
+// Its size in GiB, its needs and its group may come first, as in 8_pool=gold_web_guest-3-7.
+GuestFacts facts_of(const std::string& name) {
+  GuestFacts facts{
+      name, "command", static_cast<int32_t>(number_in(name) % 4), kMemory, {array_of(name)}};
+  if (name.find('_') == std::string::npos) return facts;
+  facts.memory_bytes *= std::stoul(name);
+  std::istringstream parts(name.substr(name.find('_') + 1));
+  std::getline(std::getline(parts, facts.needs, '_'), facts.apart, '_');
+  return facts;
+}
+
 }  // namespace
 
 void Guests::note(std::string_view event, const std::string& name, const Guest& guest) {
@@ -75,9 +86,7 @@ Task<> Guests::run(std::string verb, std::string name, Guest given) {
 
 Task<> Guests::define(std::string name) {
   const Guest guest = running_.at(name);
-  const Definition definition{
-      {name, "command", static_cast<int32_t>(number_in(name) % 4), kMemory, {array_of(name)}},
-      fmt::format("{}\n", guest.version)};
+  const Definition definition{facts_of(name), fmt::format("{}\n", guest.version)};
   if (co_await client_.ask(&AsyncClient::define, name, guest.generation, definition))
     note("defined", name, guest);
 }

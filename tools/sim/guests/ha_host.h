@@ -68,7 +68,7 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
   Task<Expected<>> settle(std::string lease, uint64_t generation, ha::Success /*start*/) override {
     return call<void>(&LostCalls::settle, std::move(lease), generation);
   }
-  Task<Expected<>> give_back(std::string lease, uint64_t generation) override {
+  Task<Expected<>> give_back(std::string lease, uint64_t generation, std::string /*why*/) override {
     return call<void>(&LostCalls::give_back, std::move(lease), generation);
   }
   Task<Expected<std::vector<OpenRescue>>> open_rescues() override {
@@ -76,6 +76,10 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
   }
 
   Task<Expected<>> record_rescue(LostLease /*guest*/, bool /*runs*/) override { co_return {}; }
+  Task<Expected<>> offer_room(HostFacts facts) override {
+    EXPECT_TRUE(node_.lost().offer_room(std::move(facts)));
+    co_return {};
+  }
 
   bool can_start(const std::string& /*kind*/) const override { return true; }
   uint64_t room(uint64_t /*promised*/, uint64_t /*unclaimed*/) const override { return 0; }
