@@ -1,10 +1,10 @@
 """What an operator is told of guests that are down, or that would stay so."""
 
 import json
+import time
 
-import pytest
 from libvirtd_files import Libvirtd, guest_lease
-from small_cluster import eventually
+from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_definitions import vm  # noqa: F401
 from test_libvirt_guests import libvirtd  # noqa: F401
 from test_libvirt_library import library_path  # noqa: F401
@@ -99,3 +99,23 @@ def test_a_libvirt_guest_with_no_definition_is_down_under_its_name(cluster, libr
     text = beta.tenure("lost").stdout
     assert 'guest "uefi"; it has no definition' in text and 'image "rbd://pool/swap"' in text
     assert "1 guest is down (uefi)" in beta.status()["health_detail"]
+
+
+def test_it_counts_among_thousands_of_lost_locks(cluster, library_path, monkeypatch, python):
+    """S500."""
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta = cluster.join("alpha", "beta")
+    libvirtd = Libvirtd(alpha, library_path)
+    monkeypatch.setenv("TENURE_LIBVIRT_ROOT", str(libvirtd.root))
+    libvirtd.start("uefi")
+    assert libvirtd.hook("uefi", "started").returncode == 0
+    holder = python(alpha, """
+        held = client.acquire_all([f"lock-{number}" for number in range(2100)], wait=60)
+        print("held")
+        input()
+        """)
+    assert holder.stdout.readline() == "held\n"
+    time.sleep(WRONG_RELEASE_SHOWS)  # A lease is listed up to a second after its grant.
+    alpha.daemon.kill()
+    eventually(lambda: len(lost(beta)) > 2100)
+    eventually(lambda: metrics(beta).get("guests_down") == 1)

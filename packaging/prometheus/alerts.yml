@@ -160,7 +160,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} of the guests that were lost with their hosts have not come back."
-          action: "`tenure lost` lists them. Start each by hand, make room, or forget it."
+          action: "`tenure guests --problems` says why. Start each by hand, make room, or forget it."
+
+      # A definition is marked as changing for as long as a snapshot or a block job takes.
+      - alert: TenureGuestsAtRisk
+        expr: tenure_guests{restart="no"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the guests on {{ $labels.instance }} would stay down if it died."
+          action: "`tenure guests --problems` says why. Mend that, or give the guest restart='no'."
 
       - alert: TenureLeaseKept
         expr: tenure_lease_kept_seconds > 60

@@ -321,4 +321,19 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "1 of the guests that were lost with their hosts have not come back."
-              action: "`tenure lost` lists them. Start each by hand, make room, or forget it."
+              action: "`tenure guests --problems` says why. Start each by hand, make room, or forget it."
+
+  # Nor does a snapshot, or a guest that asks not to be restarted.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_guests{instance="a",restart="no"}', values: '2x70'}
+      - {series: 'tenure_guests{instance="b",restart="no"}', values: '0x40 1x30'}
+      - {series: 'tenure_guests{instance="b",restart="off"}', values: '1x70'}
+    alert_rule_test:
+      - alertname: TenureGuestsAtRisk
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, restart: "no"}
+            exp_annotations:
+              summary: "2 of the guests on a would stay down if it died."
+              action: "`tenure guests --problems` says why. Mend that, or give the guest restart='no'."

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cerrno>
+#include <random>
 
 #include "client/daemon_link.h"
 #include "client/distinct_names.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr int kStatusSeconds = 15;
 // Within Prometheus's default timeout.
 constexpr int kMetricsSeconds = 5;
+constexpr int kGuestsSeconds = 30;  // The daemon gives the disks 25 s.
 constexpr int kRestartSeconds = 60;
 // Nobody should wait long to hear more of a cluster that is known to be in trouble.
 constexpr int kSecondsInTrouble = 2;
@@ -95,6 +97,22 @@ Expected<LostList> ask_for_guests(const std::string& socket, LostQuery::Scope sc
       Error{ErrorCode::kUnavailable, "tenured is too old to list guests: run `tenure restart`"});
 }
 
+Expected<std::shared_ptr<const LostList>> ask_for_the_fleets_guests(const std::string& socket,
+                                                                    const Status& hosts) {
+  if (!hosts.host_id)
+    return tl::unexpected(Error{ErrorCode::kUnavailable, "this host has not joined"});
+  if (!hosts.problem.empty()) return tl::unexpected(Error{ErrorCode::kUnavailable, hosts.problem});
+  return ask_for_guests(socket, LostQuery::Scope::kGuests, kGuestsSeconds).map([](LostList&& list) {
+    return std::make_shared<const LostList>(std::move(list));
+  });
+}
+
+Expected<GuestReport> ask_for_guest_report(const Config& config, const Status& hosts) {
+  return ask_for_the_fleets_guests(config.socket, hosts).map([&](const auto& list) {
+    return report_on(list, hosts, config.ha.give_up_after);
+  });
+}
+
 Expected<GuestsDown> ask_for_guests_down(const std::string& socket, int seconds) {
   const Expected<LostList> reply = ask_for_guests(socket, LostQuery::Scope::kGuestsDown, seconds);
   // Disks that have no room for wills keep no guests.
@@ -102,7 +120,8 @@ Expected<GuestsDown> ask_for_guests_down(const std::string& socket, int seconds)
   return reply.map([](const auto& lost) { return GuestsDown::among(lost.leases); });
 }
 
-Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds) {
+Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int seconds,
+                                                 bool insists) {
   const wire::AboutLost question{.id = 1, .action = wire::AboutLost::Action::kWatch};
   const Expected<wire::LostReply> reply = ask<wire::LostReply>(socket, question, seconds);
   if (!reply && reply.error().code != ErrorCode::kRefused) return tl::unexpected(reply.error());
@@ -113,7 +132,9 @@ Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int 
     leases += estate.leases;
     most.count += estate.defined;
   }
-  if (leases == 0 || leases > kMostLostToList) return most;
+  if (leases == 0 || (leases > kMostLostToList && most.count > 0)) return most;
+  if (!insists && std::random_device()() % leases >= kMostLostToList)
+    return tl::unexpected(Error{ErrorCode::kUnavailable, "too many leases are lost to list them"});
   return ask_for_guests_down(socket, seconds);
 }
 
@@ -122,7 +143,7 @@ Health ask_health(const std::string& socket, const Status& status) {
   if (status.state != "joined" || health.word == "unavailable") return health;
   const int seconds = health.word == "healthy" ? kStatusSeconds : kSecondsInTrouble;
   return with_guests(std::move(health), status.hosts.size() > kFewHosts
-                                            ? ask_cheaply_for_guests_down(socket, seconds)
+                                            ? ask_cheaply_for_guests_down(socket, seconds, true)
                                             : ask_for_guests_down(socket, seconds));
 }
 

@@ -29,6 +29,8 @@ void add_run_and_elect(CLI::App& app, Invocation& invocation);
 void add_who(CLI::App& app, Invocation& invocation);
 void add_lost(CLI::App& app, Invocation& invocation);
 void add_capacity(CLI::App& app, Invocation& invocation);
+void add_guests(CLI::App& app, Invocation& invocation);
+void add_top(CLI::App& app, Invocation& invocation);
 void add_status(CLI::App& app, Invocation& invocation);
 void add_events(CLI::App& app, Invocation& invocation);
 void add_doctor(CLI::App& app, Invocation& invocation);

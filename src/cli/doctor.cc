@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>
 
+#include "base/in_quotes.h"
 #include "base/words.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
@@ -10,6 +11,7 @@
 #include "cli/doctor/lease_checks.h"
 #include "cli/doctor/member_checks.h"
 #include "cli/doctor/timer_checks.h"
+#include "cli/guests/guest_view.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 #include "inspect/observer.h"
@@ -22,14 +24,33 @@ struct Arguments : Config {
   std::optional<std::string> state_dir;
 };
 
+void check_guests_of_the_fleet(const Config& config, const Status& status,
+                               doctor::Findings& findings) {
+  if (status.state != "joined" || health_of(status).word == "unavailable") return;
+  const std::string remedy = "See: tenure guests --problems";
+  doctor::Check down(findings, "guests-down");
+  const Expected<GuestReport> report = ask_for_guest_report(config, status);
+  if (!report && report.error().message == kNoRoomForWills) return;
+  if (!report)
+    return down.warn("cannot tell whether guests are down: " + report.error().message, remedy);
+  const std::vector<Guest>& guests = report->guests;
+  if (const size_t count = std::ranges::count_if(guests, &Guest::is_down); count > 0)
+    down.warn("no host has started " + counted(count, "lost guest"), remedy);
+  if (const auto first = std::ranges::find_if(guests, &Guest::is_at_risk); first != guests.end()) {
+    doctor::Check(findings, "guests-at-risk")
+        .warn(fmt::format("a host's death would put {} at risk. {} {}",
+                          counted(std::ranges::count_if(guests, &Guest::is_at_risk), "guest"),
+                          in_quotes(first->name), describe_restart(*first)),
+              remedy);
+  }
+}
+
 // The checks of the programs and of the labels have reported what cannot be reached.
 void check_cluster(const Config& config, HostId all_ids, doctor::Findings& findings) {
   if (const Expected<Status> status = ask_status(config.socket, {})) {
     doctor::check_disk_health(*status, findings);
     doctor::check_peers(*status, findings);
-    if (const size_t down = ask_health(config.socket, *status).guests_down.value_or(0); down > 0)
-      doctor::Check(findings, "guests-down")
-          .warn("no host has started " + counted(down, "lost guest"), "See: tenure lost");
+    check_guests_of_the_fleet(config, *status, findings);
     for (const std::string& setting : status->unapplied)
       doctor::Check(findings, "settings")
           .warn("not applied: " + setting, "Do that, or undo the edit");

@@ -5,6 +5,7 @@
 
 #include "base/in_quotes.h"
 #include "base/printable.h"
+#include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/path_names.h"
 #include "cli/status/status_json.h"
@@ -25,9 +26,11 @@ std::string describe(const LostLease& lease) {
   if (!lease.guest.name.empty()) text += ", guest " + in_quotes(lease.guest.name);
   if (lease.defined == Defined::kNone && wire::is_guest_lease(lease.name))
     text += "; it has no definition, so start it by hand";
+  if (!lease.guest.caveat.empty()) text += "; " + printable(lease.guest.caveat);
   if (lease.defined == Defined::kReady) text += fmt::format(", priority {}", lease.guest.priority);
   if (lease.defined == Defined::kChanging) text += "; its definition was being changed";
   if (lease.tries > 0) text += fmt::format("; failed rescues: {}", lease.tries);
+  if (!lease.last_failure.empty()) text += "; the last: " + printable(lease.last_failure);
   if (lease.hosts_lost > 1) text += fmt::format("; hosts lost with it: {}", lease.hosts_lost);
   return text + "\n";
 }
@@ -110,12 +113,46 @@ int forget(Client& client, const std::vector<std::string>& names, const Config& 
   return code;
 }
 
+// People know a libvirt guest by its name, and not by its lease.
+Expected<std::string> lease_of_guest(const Config& config, const std::string& name) {
+  const Expected<GuestReport> report =
+      ask_for_hosts(config.socket)
+          .and_then(std::bind_front(ask_for_guest_report, std::cref(config)));
+  if (!report) return tl::unexpected(report.error());
+  const std::vector<const Guest*> found = select(*report, {.names = {name}});
+  if (found.size() == 1) return found.front()->lease->name;
+  if (found.empty())
+    return tl::unexpected(Error{ErrorCode::kOutdated, "no guest of that name is lost, or runs"});
+  return tl::unexpected(
+      Error{ErrorCode::kRefused,
+            fmt::format("{} guests have that name: give a UUID, as `tenure guests --json` shows",
+                        found.size())});
+}
+
+int print_definition(Client& client, const Config& config, const std::string& name) {
+  Expected<Definition> found = client.definition(name, 0);
+  if (!found && found.error().code == ErrorCode::kOutdated) {
+    found = lease_of_guest(config, name).and_then([&](const std::string& lease) {
+      Expected<Definition> own = client.definition(lease, 0);
+      if (!own && own.error().code == ErrorCode::kOutdated)
+        own.error().message = "it is not lost: ask on its host, which `tenure guests` shows";
+      return own;
+    });
+  }
+  if (found) return print(found->body) ? kOk : kFailed;
+  found.error().message = fmt::format("{}: {}", in_quotes(name), found.error().message);
+  return report(found.error());
+}
+
 int lost(const Config& config, const CLI::App& command, const Invocation& invocation) {
   const std::vector<std::string> names = lease_names(command, invocation.after_dashes);
   const bool forgets = is_on(command, "--forget");
   if (forgets && names.empty()) throw CLI::ValidationError("--forget takes LEASE...");
+  const bool reads = is_on(command, "--definition");
+  if (reads && names.size() != 1) throw CLI::ValidationError("--definition takes one guest");
   Expected<Client> client = Client::connect(config.socket);
   if (!client) return report(client.error());
+  if (reads) return print_definition(*client, config, names.front());
   if (forgets) return forget(*client, names, config);
   if (is_on(command, "--watch")) return watch(*client, names);
   const Expected<LostList> list = client->lost({.names = names});
@@ -130,16 +167,22 @@ void add_lost(CLI::App& app, Invocation& invocation) {
   allow_lease_names(command, "[LEASE...]");
   CLI::Option* watch =
       command.add_flag("--watch")->description("Print the list now, and then each change");
-  command.add_flag("--forget")->description("Take those leases off the list")->excludes(watch);
+  CLI::Option* forget =
+      command.add_flag("--forget")->description("Take those leases off the list")->excludes(watch);
   add_json_flag(command, "Print a JSON line for each lease");
+  command.add_flag("--definition")
+      ->description("Print the definition of one guest, which is lost or runs here")
+      ->excludes(watch, forget, command.get_option("--json"));
   command.footer(
       "A lease stays listed until it is next granted or is forgotten. One that was released or\n"
       "offered is never listed, nor is a share.\n\n"
       "Examples:\n"
       "  tenure lost\n"
       "  tenure lost --watch --json | jq -r 'select(.lost) | .name'\n"
+      "  tenure lost db --definition >db.xml\n"
       "  tenure lost --forget vm-1\n\n"
-      "Exit status: 0 done, 69 if the disks cannot say, 76 if a lease to forget is not lost.");
+      "Exit status: 0 done, 69 if the disks cannot say, 76 if what is to be forgotten or printed "
+      "is\nnot lost.");
   with_config(command, invocation,
               [&](const Config& config) { return lost(config, command, invocation); });
 }

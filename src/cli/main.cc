@@ -60,6 +60,8 @@ int main(int argc, char** argv) {
   add_lost(app, invocation);
   add_capacity(app, invocation);
   add_status(app, invocation);
+  add_guests(app, invocation);
+  add_top(app, invocation);
   add_events(app, invocation);
   add_dump(app, invocation);
   add_metrics(app, invocation);

@@ -13,15 +13,27 @@ namespace {
 
 using Response = monitor::HttpServer::Response;
 
+// Every host is scraped, so each counts only its own, from its daemon's memory.
+void count_own_guests(const std::string& socket, monitor::Exposition& page) {
+  Expected<LostList> list = ask_for_guests(socket, LostQuery::Scope::kGuestsHere, 1);
+  if (!list) return;
+  std::array<size_t, kRestarts.size()> counts{};
+  for (const Guest& guest : report_on(std::make_shared<const LostList>(std::move(*list))).guests)
+    counts.at(static_cast<size_t>(guest.restart)) += guest.is_down() ? 0 : 1;
+  page.gauge("guests", "This host's guests, by whether their definitions let them come back.");
+  for (size_t i = 0; i < counts.size(); ++i) page.add(counts.at(i), {{"restart", kRestarts.at(i)}});
+}
+
 std::string page_of(const std::string& socket, const Expected<std::string>& answer) {
   monitor::Exposition own;
   own.gauge("up", "1 if tenured answered.").add(answer.has_value());
   if (!answer) return own.text();
   // It alone needs the disks, and the rest matter most when those do not answer.
   constexpr int kSecondsForTheDisks = 1;
-  own.gauge("guests_down", "Guests that were lost with their hosts, and that no host has started.");
-  if (const auto down = ask_cheaply_for_guests_down(socket, kSecondsForTheDisks))
+  own.gauge("guests_down", "Guests that were lost with their hosts, and that run nowhere yet.");
+  if (const auto down = ask_cheaply_for_guests_down(socket, kSecondsForTheDisks, false))
     own.add(down->count);
+  count_own_guests(socket, own);
   return own.text() + *answer;
 }
 

@@ -5,6 +5,7 @@
     scripts/guests one-host          a host with 150 guests dies, among 800 with 60,000
     scripts/guests forty-hosts       one host in twenty does
     scripts/guests power-loss        every host loses its power, and boots
+    scripts/guests looks             times `tenure guests` and its kin, and checks it in a failover
 
 Exits 1 if a promise broke or a target was missed.
 """
@@ -14,10 +15,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import chaos, deaths, forecasts
+from . import chaos, deaths, forecasts, looks
 from .fleet import Json
 
-STORIES = ["chaos", "capacity", "one-host", "forty-hosts", "power-loss"]
+STORIES = ["chaos", "capacity", "one-host", "forty-hosts", "power-loss", "looks"]
 
 
 def play(story: str, out: Path, options: argparse.Namespace) -> tuple[str, list[str]]:
@@ -27,6 +28,8 @@ def play(story: str, out: Path, options: argparse.Namespace) -> tuple[str, list[
         return forecasts.run(out, options.hosts, options.seed, options.fence or 10)
     hosts = options.hosts or 800
     timers: str | Json = {"renew": 1, "fence": options.fence} if options.fence else "default"
+    if story == "looks":
+        return looks.run(out, hosts, timers)
     victims, allowed = {"one-host": (1, 1.5), "forty-hosts": (max(hosts // 20, 2), 6),
                         "power-loss": (hosts, 90)}[story]
     return deaths.run(out, hosts, victims, timers, allowed)

@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "cli/ask_daemon.h"
 #include "cli/events/history.h"
+#include "cli/guests/guest_view.h"
 #include "cli/metrics.h"
 #include "cli/status/status_json.h"
 #include "tenure/client.h"
@@ -17,6 +18,7 @@ using Names = std::vector<std::string>;
 
 constexpr std::chrono::seconds kPatience = 15s;
 constexpr Duration kBetweenTurns = 50ms;
+constexpr Duration kGuestsLastEachHost = 10ms;  // A list of them reads every host's will.
 
 enum HttpStatus : unsigned { kFound = 200, kBad = 400, kNoSuchPage = 404, kNotNow = 503 };
 
@@ -112,6 +114,25 @@ Expected<Json> lost(const std::string& socket, const Names& names) {
   });
 }
 
+Result<GuestFilter> guest_filter_in(const Api::Request& request) {
+  GuestFilter filter;
+  for (const auto& [key, value] : request.query) {
+    Result<> valid;
+    if (key == "name") {
+      valid = check_lease_name(filter.names.emplace_back(value));
+    } else if (key == "host") {
+      valid = check_host_name(filter.hosts.emplace_back(value));
+    } else if (key == "problems") {
+      filter.only_problems = value == "true";
+      if (value != "true" && value != "false") valid = failure("problems is true or false");
+    } else {
+      valid = failure("{} takes no {}", request.path, in_quotes(key));
+    }
+    if (!valid) return tl::unexpected(valid.error());
+  }
+  return filter;
+}
+
 Result<EventQuery> event_query_in(const Api::Request& request) {
   EventQuery query;
   std::string since = kDefaultSince;
@@ -143,9 +164,9 @@ Expected<Json> history(const std::string& socket, const EventQuery& query) {
 
 }  // namespace
 
-Api::Api(const std::string& socket)
-    : socket_(socket),
-      metrics_(metrics_page(socket)),
+Api::Api(const Config& config)
+    : config_(config),
+      metrics_(metrics_page(socket_)),
       hosts_([this] { return as_response(hosts(socket_)); }),
       leases_([this] { return as_response(leases(socket_, {})); }),
       lost_([this] { return as_response(lost(socket_, {})); }) {}
@@ -162,6 +183,21 @@ Expected<Json> Api::in_turn(const std::function<Expected<Json>()>& ask) {
   return ask();
 }
 
+Api::Response Api::guests(const Request& request) {
+  const Result<GuestFilter> filter = guest_filter_in(request);
+  if (!filter) return error_response(kBad, {ErrorCode::kRefused, filter.error()});
+  const std::scoped_lock lock(guests_mutex_);
+  if (host_now() >= guests_last_until_) {
+    const Expected<Status> status = ask_for_hosts(socket_);
+    guests_ = status.and_then(std::bind_front(ask_for_guest_report, std::cref(config_)));
+    const auto hosts = guests_ ? std::ssize(status->hosts) : 0;
+    guests_last_until_ =
+        host_now() + std::max(monitor::SharedPage::kLasts, hosts * kGuestsLastEachHost);
+  }
+  if (!guests_) return error_response(kNotNow, guests_.error());
+  return {kFound, "application/json", guests_as_json(*guests_, select(*guests_, *filter))};
+}
+
 Api::Response Api::answer(const Request& request) {
   struct Route {
     std::string_view path;
@@ -169,6 +205,7 @@ Api::Response Api::answer(const Request& request) {
     Expected<Json> (*by_name)(const std::string& socket, const Names& names);
   };
   if (request.path == "/metrics") return metrics_.get();
+  if (request.path == "/v1/guests") return guests(request);
   if (request.path == "/v1/events") {
     const Result<EventQuery> query = event_query_in(request);
     if (!query) return error_response(kBad, {ErrorCode::kRefused, query.error()});
@@ -183,10 +220,9 @@ Api::Response Api::answer(const Request& request) {
     if (names->empty() && route.whole != nullptr) return route.whole->get();
     return as_response(in_turn([&] { return route.by_name(socket_, *names); }));
   }
-  return error_response(
-      kNoSuchPage,
-      {ErrorCode::kRefused,
-       "the pages are /v1/hosts, /v1/leases, /v1/lost, /v1/leaders, /v1/events and /metrics"});
+  return error_response(kNoSuchPage, {ErrorCode::kRefused,
+                                      "the pages are /v1/hosts, /v1/guests, /v1/leases, /v1/lost, "
+                                      "/v1/leaders, /v1/events and /metrics"});
 }
 
 }  // namespace tenure::cli

@@ -4,7 +4,9 @@
 #include <mutex>
 #include <string>
 
+#include "cli/guests/guest_report.h"
 #include "cli/json.h"
+#include "config/config.h"
 #include "monitor/shared_page.h"
 #include "tenure/types.h"
 
@@ -17,18 +19,23 @@ class Api {
   using Request = monitor::HttpServer::Request;
   using Response = monitor::HttpServer::Response;
 
-  explicit Api(const std::string& socket);
+  explicit Api(const Config& config);
 
   Response answer(const Request& request);
 
  private:
   Expected<Json> in_turn(const std::function<Expected<Json>()>& ask);
+  Response guests(const Request& request);
 
-  const std::string socket_;
+  const Config config_;
+  const std::string& socket_ = config_.socket;
   monitor::SharedPage metrics_;
   monitor::SharedPage hosts_;
   monitor::SharedPage leases_;
   monitor::SharedPage lost_;
+  std::mutex guests_mutex_;
+  Expected<GuestReport> guests_;  // Every filter is served from it.
+  Time guests_last_until_ = kLongAgo;
   std::timed_mutex turn_;
   std::chrono::steady_clock::time_point next_turn_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "base/lateness.h"
@@ -69,14 +70,21 @@ Health health_of(const Status& status) {
   return {ok < all ? "degraded" : "healthy", disks};
 }
 
+std::string guest_name_of(const LostLease& lease) {
+  if (!lease.guest.name.empty()) return lease.guest.name;
+  const ImageLabel label = ImageLabel::in(lease.name, lease.label).value_or(ImageLabel());
+  return label.guest.empty() ? lease.name : label.guest;
+}
+
+bool is_before_by_name(const std::string& one, const std::string& other) {
+  return strverscmp(one.c_str(), other.c_str()) < 0;
+}
+
 GuestsDown GuestsDown::among(const std::vector<LostLease>& lost) {
   GuestsDown down;
   for (const LostLease& lease : lost) {
     if (!is_guest(lease.name, lease.defined)) continue;
-    if (++down.count > kMostNamed) continue;
-    const ImageLabel label = ImageLabel::in(lease.name, lease.label).value_or(ImageLabel());
-    const std::string& name = lease.guest.name.empty() ? label.guest : lease.guest.name;
-    down.names.push_back(name.empty() ? lease.name : name);
+    if (++down.count <= kMostNamed) down.names.push_back(guest_name_of(lease));
   }
   return down;
 }
@@ -90,7 +98,7 @@ Health with_guests(Health health, const Expected<GuestsDown>& down) {
     return health;
   }
   health.why += fmt::format(
-      "; {} down{}: see `tenure lost`",
+      "; {} down{}: see `tenure guests --problems`",
       counted(down->count, "guest") + (down->count == 1 ? " is" : " are"),
       down->names.empty() ? "" : fmt::format(" ({})", some_of(down->names, down->count)));
   return health;

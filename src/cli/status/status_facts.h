@@ -19,6 +19,11 @@ struct Health {
 // Of the whole cluster, so ask before narrowing the status to some hosts. It leaves out the guests.
 Health health_of(const Status& status);
 
+// Its definition's name, or else its label's, or else its lease's.
+std::string guest_name_of(const LostLease& lease);
+// As people count: hv-9 comes before hv-10.
+bool is_before_by_name(const std::string& one, const std::string& other);
+
 // The guests that were lost with their hosts, and that no host has finished starting.
 struct GuestsDown {
   size_t count = 0;

@@ -17,13 +17,6 @@ namespace {
 
 constexpr size_t kMostNamed = 4;  // Of a lease's readers, or of a disk's bad sectors.
 
-std::string roughly(double seconds) {
-  if (seconds < 120) return fmt::format("~{:.0f} s", seconds);
-  if (seconds < 2 * 3600) return fmt::format("~{:.0f} min", seconds / 60);
-  if (seconds < 48 * 3600) return fmt::format("~{:.0f} h", seconds / 3600);
-  return fmt::format("~{:.0f} d", seconds / (24 * 3600));
-}
-
 std::string this_host(const Status& status) {
   if (status.state == "outside") return "has not joined, and reads the disks itself";
   std::string text = fmt::format("{}, {}", printable(status.host_name), status.state);
@@ -313,6 +306,13 @@ std::string lease_table(const Status& status, const StatusStyle& style) {
 }
 
 }  // namespace
+
+std::string roughly(double seconds) {
+  if (seconds < 120) return fmt::format("~{:.0f} s", seconds);
+  if (seconds < 2 * 3600) return fmt::format("~{:.0f} min", seconds / 60);
+  if (seconds < 48 * 3600) return fmt::format("~{:.0f} h", seconds / 3600);
+  return fmt::format("~{:.0f} d", seconds / (24 * 3600));
+}
 
 std::string describe(const LeaseHolder& holder, std::string_view generation) {
   const std::string host = fmt::format("{} (ID {})", printable(holder.host_name), holder.host_id);

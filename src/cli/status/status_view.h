@@ -8,6 +8,8 @@
 
 namespace tenure::cli {
 
+// "~9 min"
+std::string roughly(double seconds);
 // "host-7 (ID 12), generation 4", safe for a terminal.
 std::string describe(const LeaseHolder& holder, std::string_view generation = "generation");
 // ", process 2320", or nothing if that is unknown.

@@ -29,9 +29,11 @@ bool Census::is_live(HostId id, const Head& head) const {
   return head.revision >= disks_.cluster().revision && head.epoch > ended_.at(id);
 }
 
-Task<LostList> Census::count() {
+Task<LostList> Census::count(LostList down) {
   const Layout layout = disks_.layout();
-  if (ended_.empty()) co_return LostList();
+  if (ended_.empty()) co_return down;
+  found_.unlisted = down.unlisted;
+  for (LostLease& guest : std::exchange(down.leases, {})) add(std::move(guest));
   Ranges all;
   for (const auto& [id, ended] : ended_) all.add(layout.will_heads(id));
   const Reading heads = co_await read(disks_, all, {From::kWhole, Lane::kHint});
@@ -45,6 +47,8 @@ Task<LostList> Census::count() {
   std::vector<Task<>> counters;
   std::generate_n(std::back_inserter(counters), kWillsAtOnce, std::ref(count_some));
   co_await run_together(disks_.scheduler(), std::move(counters));
+  found_.leases.reserve(guests_.size());
+  for (auto& [name, guest] : std::exchange(guests_, {})) found_.leases.push_back(std::move(guest));
   co_return std::move(found_);
 }
 
@@ -75,17 +79,16 @@ Task<> Census::count_host(HostId id, std::optional<Head> head) {
         !is_guest(item.lease, item.defined))
       continue;
     const bool rests = item.state == Item::State::kResting;
-    found_.leases.push_back(item.as_lease(id, rests ? GuestState::kPaused : GuestState::kRunning));
+    add(item.as_lease(id, rests ? GuestState::kPaused : GuestState::kRunning));
   }
 }
 
-void keep_the_latest(std::vector<LostLease>& guests) {
-  std::ranges::sort(guests, [](const LostLease& one, const LostLease& other) {
-    if (const auto order = one.name <=> other.name; order != 0) return order < 0;
-    return std::pair(one.generation, stage_of(one.state)) >
-           std::pair(other.generation, stage_of(other.state));
-  });
-  guests.erase(std::ranges::unique(guests, {}, &LostLease::name).begin(), guests.end());
+void Census::add(LostLease guest) {
+  const auto [kept, is_new] = guests_.try_emplace(guest.name);
+  const auto order = [](const LostLease& row) {
+    return std::pair(row.generation, stage_of(row.state));
+  };
+  if (is_new || order(guest) > order(kept->second)) kept->second = std::move(guest);
 }
 
 }  // namespace tenure::wills

@@ -119,10 +119,7 @@ Task<LostList> LostLeases::list_guests(LostQuery query) {
   if (!query.unchecked) co_await estates_.read_verdicts();
   Census census(disks_, reader_, query.estates);
   LostList down = co_await list_lost(query);
-  LostList all = co_await census.count();
-  all.unlisted += down.unlisted;
-  std::ranges::move(down.leases, std::back_inserter(all.leases));
-  keep_the_latest(all.leases);
+  LostList all = co_await census.count(std::move(down));
   if (query.unchecked) co_return all;
 
   // A paused guest's lease is on offer. That of one that has ended is not.

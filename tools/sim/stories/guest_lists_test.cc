@@ -1,5 +1,7 @@
 // What `tenure guests` is told.
 
+#include <random>
+
 #include "sim/stories/lost_stage.h"
 
 namespace tenure::sim {
@@ -146,6 +148,89 @@ TEST(GuestLists, AreWholeWithADiskDown) {
   cluster.lose_sight(kWitness, kB);
   EXPECT_EQ(guests(cluster, kWitness).size(), 2);
 }
+
+// The witness asks for list after list, while the busy host keeps writing over its will.
+class GuestListsUnderFaults : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr HostNumber kBusy = 3;
+
+  void keep_looking() {
+    cluster_.clients(kWitness).call_lost<LostList>(
+        [](LostCalls& calls, auto done) { calls.list({.scope = Scope::kGuests}, done); },
+        [this, before = home_](const Answered<LostList>& list) {
+          if (list) check(*list, before);
+          if (is_looking_) keep_looking();
+        });
+  }
+  void check(const LostList& list, std::optional<HostId> home_before) {
+    ++lists_;
+    ASSERT_THAT(list.leases, testing::SizeIs(2));
+    EXPECT_EQ(list.leases[0].state, kRunning);
+    const LostLease& vm = list.leases[1];
+    EXPECT_TRUE(vm.state == kRunning ? vm.host_id == home_before || vm.host_id == home_
+                                     : is_in_trouble_ || home_before != home_);
+  }
+  void hurt_something(const Storage& old_a) {
+    const auto disk = static_cast<DiskNumber>(random_() % 3);
+    switch (random_() % 5) {
+      case 0:
+        return cluster_.crash_disk(disk, 1ms, 50s);
+      case 1:
+        return cluster_.swap_disk(kA, old_a);
+      case 2:
+        return cluster_.freeze(kWitness, Part::kWholeHost, 5s);
+      case 3:
+        return cluster_.hide(kWitness, {disk}, 50s);
+      default:
+        return cluster_.hide(kBusy, {disk}, 50s);
+    }
+  }
+  void look_for(Duration time) {
+    for (; time > 0s; time -= 1s) {
+      is_looking_ = true;
+      keep_looking();
+      for (int i = 0; i < 3; ++i) cluster_.start_define(kBusy, "busy", std::to_string(random_()));
+      cluster_.wait(10ms);
+      is_looking_ = false;
+      cluster_.wait(990ms);
+    }
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  std::optional<HostId> home_;  // Unset from the verdict until its rescue is being settled.
+  bool is_in_trouble_ = false;
+  bool is_looking_ = false;
+  size_t lists_ = 0;
+  LostStage cluster_{{.seed = GetParam(), .hosts = 4}};
+};
+
+TEST_P(GuestListsUnderFaults, HaveEachGuestOnceAndWhereItIs) {
+  const Storage old_a = cluster_.contents(kA);
+  cluster_.run_guest(kBusy, "busy", "x");
+  cluster_.run_guest(kHolder, "vm", "x");
+  home_ = cluster_.id_of(kHolder);
+  for (const auto& [from, to] : {std::pair(kHolder, kRival), std::pair(kRival, kHolder)}) {
+    ASSERT_TRUE(cluster_.start_all());
+    look_for(2min);
+    hurt_something(old_a);
+    look_for(10s);
+    is_in_trouble_ = true;
+    cluster_.kill_host(from);
+    look_for(90s);
+    home_.reset();
+    look_for(2s);
+    ASSERT_THAT(cluster_.await(cluster_.start_rescue(to, cluster_.list(to).at(0))), granted());
+    home_ = cluster_.id_of(to);
+    const auto settled = cluster_.start_settle(to, "vm");
+    is_looking_ = true;
+    keep_looking();
+    ASSERT_TRUE(cluster_.finish<void>(settled));
+    look_for(2s);
+    is_in_trouble_ = false;
+  }
+  EXPECT_GT(lists_, 400);
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, GuestListsUnderFaults, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace tenure::sim

@@ -1,0 +1,42 @@
+# Listing the fleet's guests
+
+## The problem
+
+An operator could list leases, and lost leases, but not guests. Nothing said that a running guest would stay down if its host died, but one line in that host's syslog.
+Wills had been the largest source of bugs, so a list should add no rule to them.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Join a full status with the lost leases | Areas have no memory, priority or definition. `status --json` of 60,000 leases takes 147 MiB, and a libvirt guest has three or four. |
+| Read the wills in the command line, as `dump` does | It needs the right to read the disks, and a second copy of the rules for which copy counts. |
+| Read live wills through `Estates`, as it reads dead ones | Grants search all that it knows, so a look would have changed what they read. |
+| Have each host publish a summary of its guests | A new sector and a new write, to keep in step with the will. |
+| **A `Census` that reads each live will once, and keeps nothing** | Chosen. The guests that are down come from the list of lost leases, unchanged but for its open rescues. |
+
+The only new thing on the disks is a guest's *caveat*, a sentence in its will's index. It rides on the write that withdraws or publishes the definition, and a mark goes without it if room is short.
+
+## What a will does not say
+
+- **Paused or ended.** Both leave an item that is not listed, and a release often writes no new index. So the list looks those few up in the areas, and keeps the ones on offer.
+- **When its host died.** The last renewal of its ID tells that, until the ID is used again. An heir could record it, but that is one more thing to inherit. The list gives a least time, with a `+`.
+- **Whether the guest works.** `running` means that it holds its lease. While its host is silent, the list says that instead.
+
+## Order of the reads
+
+A rescuer lists the guest in its own will, and then writes the receipt. A list that reads live wills first can miss both. So it reads the estates first, and takes each host for live that was so before that.
+Reading again until no verdict has come was not built: through a mass death it might never end.
+
+## Load
+
+Every host is scraped, so `tenure_guests` counts only the host's own guests, from memory. That leaves other hosts' room out of the metric.
+`top` and `serve` rest in proportion to the fleet, and so need no cache in the daemon, which would have held 25 MiB for 60,000 guests.
+
+Past 2,000 lost leases, the count of guests that are down went by the estates' counts of definitions. With none of those it said 0, though a libvirt guest with no definition might be among them.
+A status now makes the list in that case. A scrape makes it with a chance of 2,000 in that many, which keeps the fleet's load as it was, and otherwise leaves the metric out.
+
+## The terminal
+
+ncurses is in Debian 12 and 13. FTXUI, which would have done the layout, is not in 12. The layout is a function from a look and a size to lines, so it is tested at every size without a terminal.
+In tmux at 80 columns, the first version cut off the one column that mattered, the reason. A narrow screen now leaves out the memory and the priority.
