@@ -106,7 +106,7 @@ def named(path, flags=0):
 class LostClient(RawClient):
     REQUESTS = [*RawClient.REQUESTS[:16], "gone", "cordon", "lost"]
     REPLIES = [*RawClient.REPLIES[:6], "metrics", "leader", "lost"]
-    LIST_GUESTS, LIST_RESCUES, READ, UNDEFINE = 2, 3, 4, 7
+    LIST, LIST_GUESTS, LIST_RESCUES, READ, UNDEFINE = 0, 2, 3, 4, 7
 
     def ask_about(self, action, name=""):
         self.send("lost", 1, action, name, 0, [[], [], False, False], [["", "", 0, 0, []], b""],

@@ -1,11 +1,13 @@
 """Labels, groups and `tenure capacity` on real processes."""
 
+import contextlib
 import json
 import os
 import signal
 
 import pytest
 from lab import wait_until
+from libvirtd_files import LostClient
 from test_ha import fleet  # noqa: F401
 
 
@@ -80,6 +82,21 @@ def test_a_host_counts_only_while_its_service_runs(fleet, end):  # noqa: F811
     os.kill(fleet.services[1], end)
     await_uncounted(fleet, 0, 1, 2)
     assert "no host is left" in stay_down(fleet)["host-0"]["vm"]
+
+
+def test_any_host_can_read_why_a_start_failed(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    alpha, beta, gamma = cluster.join("alpha", "beta", "gamma")
+    config = cluster.folder / "ha.toml"
+    config.write_text('[ha]\nstart = ["/bin/sh", "-c", "exit 7"]\n')
+    alpha.hold("vm", "--wait", "30", "--definition", config)
+    cluster.start(cluster.bin_dir / "tenure-ha", "--config", config, env=beta.environment)
+    alpha.daemon.kill()
+
+    def lost():
+        with contextlib.closing(LostClient(gamma.socket)) as client:
+            return str(client.ask_about(client.LIST))
+    wait_until(lambda: "/bin/sh exited with 7" in lost(), "the reason", 120)
 
 
 @pytest.mark.parametrize("words, said", [

@@ -8,6 +8,32 @@
 
 namespace tenure::ha {
 
+// Tells whether a guest is sure to find room, wherever its rivals go first.
+class Forecast::Odds {
+ public:
+  // With it, there are so many guests, of so much memory.
+  Odds(const Wants& guest, size_t guests, uint64_t memory)
+      : needed_(guest.memory), rivals_(guests - 1), rivals_memory_(memory - guest.memory) {}
+
+  // A host that suits it. To spoil that one takes a rival, and all of the room beyond this guest's.
+  void add(uint64_t free) {
+    if (free < needed_) return;
+    ++hosts_;
+    spare_ += free - needed_ + 1;
+  }
+  bool is_possible() const { return hosts_ > 0; }
+  bool is_sure() const {
+    return is_possible() && (needed_ == 0 || hosts_ > rivals_ || spare_ > rivals_memory_);
+  }
+
+ private:
+  uint64_t needed_;
+  size_t rivals_;
+  uint64_t rivals_memory_;
+  size_t hosts_ = 0;
+  uint64_t spare_ = 0;
+};
+
 Forecast::Forecast(const Status& status, const LostList& fleet, uint32_t give_up_after)
     : view_(View::of(status)),
       give_up_after_(give_up_after),
@@ -99,7 +125,8 @@ void Forecast::judge_leftovers(std::vector<Wants> guests, const Room& room,
   }
 }
 
-Odds Forecast::odds_of(const Wants& guest, const Room& room, size_t guests, uint64_t memory) const {
+Forecast::Odds Forecast::odds_of(const Wants& guest, const Room& room, size_t guests,
+                                 uint64_t memory) const {
   Odds odds(guest, guests, memory);
   for (const Berth* host : roomiest_first_) {
     if (host->free < guest.memory || odds.is_sure()) break;

@@ -27,6 +27,7 @@ class Forecast {
   std::vector<HostId> hosts() const;
 
  private:
+  class Odds;
   // The survivors' room, by ID, and with nothing for any other.
   using Room = std::vector<std::optional<uint64_t>>;
 

@@ -230,16 +230,4 @@ std::vector<HostId> pack(std::span<const Berth* const> team, std::vector<Wants>&
   return hosts;
 }
 
-bool is_tight(std::span<const Berth* const> team, std::span<const Wants> guests) {
-  uint64_t memory = 0;
-  for (const Wants& guest : guests) memory += guest.memory;
-  return std::ranges::any_of(guests, [&](const Wants& guest) {
-    Odds odds(guest, guests.size(), memory);
-    for (const Berth* host : team) {
-      if (host->suits(guest)) odds.add(host->free);
-    }
-    return odds.is_possible() && !odds.is_sure();
-  });
-}
-
 }  // namespace tenure::ha

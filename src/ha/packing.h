@@ -61,33 +61,4 @@ bool is_to_be_packed(const LostLease& guest, uint32_t give_up_after);
 // tries best fit and first fit, largest first, and takes whichever leaves out the least important.
 std::vector<HostId> pack(std::span<const Berth* const> team, std::vector<Wants>& guests);
 
-// Tells whether a guest is sure to find room, wherever its rivals go first.
-class Odds {
- public:
-  // With it, there are so many guests, of so much memory.
-  Odds(const Wants& guest, size_t guests, uint64_t memory)
-      : needed_(guest.memory), rivals_(guests - 1), rivals_memory_(memory - guest.memory) {}
-
-  // A host that suits it. To spoil that one takes a rival, and all of the room beyond this guest's.
-  void add(uint64_t free) {
-    if (free < needed_) return;
-    ++hosts_;
-    spare_ += free - needed_ + 1;
-  }
-  bool is_possible() const { return hosts_ > 0; }
-  bool is_sure() const {
-    return is_possible() && (needed_ == 0 || hosts_ > rivals_ || spare_ > rivals_memory_);
-  }
-
- private:
-  uint64_t needed_;
-  size_t rivals_;
-  uint64_t rivals_memory_;
-  size_t hosts_ = 0;
-  uint64_t spare_ = 0;
-};
-
-// Whether some other way to place them could leave one out.
-bool is_tight(std::span<const Berth* const> team, std::span<const Wants> guests);
-
 }  // namespace tenure::ha

@@ -92,6 +92,7 @@ TEST(Placement, AllComeBackIfFirstFitHasRoomForAll) {
     }
     // It may have been granted them all since its last renewal.
     fleet.host(1).counted_leases = seed % 2;
+    if (seed % 3 == 0) fleet.host(2).status_takes = 6s;
     publish(fleet);
     fleet.kill(1);
     fleet.run_until_none_is_lost(1min);
@@ -235,6 +236,7 @@ TEST(Forecast, ForeseesWhatADeathDoesInRandomFleets) {
     const bool is_large = seed > 200;
     TestFleet fleet(is_large ? 70 + random() % 130 : 2 + random() % (seed % 10 == 0 ? 63 : 14));
     const std::vector<HostId> victims = draw_fleet(fleet, random);
+    if (!is_large && seed % 3 == 0) fleet.hosts.back().status_takes = 4s;
     publish(fleet);
     const Foreseen foreseen = foresee(fleet, victims);
     kill_together(fleet, victims, random() % 4000 * 1ms);

@@ -157,7 +157,6 @@ class Placer {
     std::vector<HostId> failed;  // As the view had them then.
     Team team;
     std::unordered_map<std::string, Share> shares;  // By lease.
-    size_t head_start = 0;                          // In turns.
   };
   class KeptRoom;
   enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kLabel, kArray, kRoom };

@@ -8,10 +8,9 @@
 namespace tenure::ha {
 namespace {
 
-// The turns for which a guest is left to the host that it was packed for. A host that took it
-// sooner, only because that one was slow, could spoil a tight fit.
+// The turns for which a guest is left to the host that it was packed for. If another takes it
+// because that one is slow, the fit still holds: each host keeps the room for its own share.
 constexpr size_t kHeadStart = 1;
-constexpr size_t kHeadStartIfTight = 20;
 
 bool has(const std::vector<HostId>& ids, HostId id) { return std::ranges::count(ids, id) > 0; }
 
@@ -64,7 +63,6 @@ void Placer::pack(const LostList& fleet) {
     packing_.shares[guest.name] = {guest.generation, guest.host_id, hosts[index],
                                    guests[index].memory};
   }
-  packing_.head_start = is_tight(team, guests) ? kHeadStartIfTight : kHeadStart;
   draw_lines();
 }
 
@@ -83,7 +81,7 @@ size_t Placer::place_in_line(const Guest& guest) const {
   const HostId host = packed_for(lost);
   if (host == view_.self.id) return watched.line.kept_for_home();
   const size_t place = watched.line.place_for(lost, guest.depth);
-  if (host != 0) return place + packing_.head_start;
+  if (host != 0) return place + kHeadStart;
   const bool is_another_teams = has(packing_.failed, lost.estate) &&
                                 !has(packing_.team.failed, lost.estate) && !watched.is_back;
   return std::max(place, is_another_teams ? kHeadStart : 0);

@@ -203,6 +203,7 @@ Task<Expected<Status>> TestFleet::Host::own_status() {
 
 Task<Expected<Status>> TestFleet::Host::status() {
   co_await fleet_.round_trip();
+  if (status_takes > 0s) co_await fleet_.env.scheduler().sleep(status_takes);
   ++fleet_.statuses;
   co_return status_now(true);
 }

@@ -62,6 +62,7 @@ class TestFleet {
     bool fails_starts = false;
     bool is_old = false;          // Its daemon keeps no facts of it, and reads none of others.
     uint32_t counted_leases = 1;  // At its last renewal.
+    Duration status_takes{};      // Beyond a round trip.
     DiskSet lacks;
     std::string labels;  // Its service reads them as it starts.
     std::optional<HostFacts> offer;
