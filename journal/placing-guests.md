@@ -9,7 +9,7 @@ The example controller took 151 s for 150 guests, and needed ssh. The hosts shar
 | Each host ranks every guest among all hosts | After a power loss, 800 hosts each list 60,000 names. | Not built |
 | Each dead host gets a crew of 64, which ranks its guests and takes turns | About one ballot for each guest | Chosen |
 
-Nobody publishes room. A host that has none lets its turn pass, which costs 0.3 s.
+At first nobody published room. A host that had none let its turn pass, which costs 0.3 s. [A packing](packing.md) now names the head of each line.
 
 ## What failed
 

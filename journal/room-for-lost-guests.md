@@ -5,6 +5,8 @@ In [K612](bugs/K612.md) it had not listed that guest, in [K633](bugs/K633.md) it
 
 There is no leader and no network, and no host knows what room another has. A host can see only that a guest is still lost.
 
+That is still so after a power cut, and for guests that [a packing](packing.md) leaves over.
+
 ## The rule
 
 Guests are in one order on every host: by priority, and then by size. Before a host claims a guest, it keeps room for every earlier guest whose turn here is near, until it sees that guest go.

@@ -19,6 +19,19 @@ Since [K357](K357.md)'s fix, a death counts only if hosts that still run had joi
 Two promises of the manual meet here, and the disks cannot tell which applies. To count that death would give up a sound guest after a power cut, which is [K357](K357.md) and ranks higher.
 To count it only for a guest on its last chance would still do so when three hosts' batteries run out one after another.
 
+## Two runs that no host can tell apart
+
+Three hosts run, and `give_up_after` is 3. Guest G runs on the first. In both runs each host stops at the same moment, with no last write, to the shared disks or its own.
+
+| | Run 1: G crashes its host's kernel | Run 2: the power is cut, and the batteries run out one after another |
+| --- | --- | --- |
+| Host 1 stops | G has crashed it. | Its battery is empty. |
+| Host 2 starts G, and stops a minute later | The same | The same |
+| Host 3 starts G, and stops a minute later | The same | The same |
+| All three boot | G must be given up. | G must be started, as a power cut is held against no guest. |
+
+Every sector is the same in both, and so is all that a host finds as it boots. So any rule gives G a third restart in run 1, or leaves it down in run 2.
+
 ## Cost
 
 None.
