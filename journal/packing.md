@@ -40,12 +40,12 @@ These are the 100 fleets of `Placement.AllComeBackIfFirstFitHasRoomForAll`, with
 | As built, with 100 survivors | 14 |
 | As built, with 300 survivors | 27 |
 
-In those last rows the whole fleet has hardly a GiB more than the guests need.
+In every row, room was added at random only until first fit held the guests, so these are the tightest fits that there are.
 
 ## What failed
 
-- **Going by the count of leases in a dead host's last pulse.** Only hosts with a count above 0 were packed for. In 6 of the first 23 fleets of real processes, a host died before any pulse had counted its guests,
-  and the forecast was wrong. The simulated fleet always gave a count of 1. A small fleet now packs for every silent host.
+- **Going by the count of leases in a dead host's last pulse.** Only hosts with a count above 0 were packed for. The forecast was wrong in 7 of the first 24 fleets of real processes. In the two that I traced, a host had died
+  before any pulse counted its guests, and all seven are right since the fix. The simulated fleet always gave a count of 1. A small fleet now packs for every silent host.
 - **A head start of 8 s for a share, if the fit was tight.** I took it that a host which took a slow one's guest would spoil the fit. With a host that was 6 s slow, none of the 100 fleets needed it. It only delayed the guests of a host that hung, and is gone.
 - **Trusting offers that had just changed.** Older tests cut every host's memory at the moment of a death. Hosts then read different offers, and lesser guests took the room. A host whose own room has just fallen by an eighth now makes no packing.
 - **Keeping room for a share that this host could not start.** The random faults found a guest that stayed lost beside such room.

@@ -849,3 +849,8 @@ Somebody who wrote none of them read the diffs of the existing tests, stories, s
 `test_a_client_that_holds_nothing_outlives_a_stop_and_a_start` and `test_the_reason_is_an_event_once_the_host_has_joined` failed, as each allowed 30 s for a lone host's second join. That now takes 45 s on their timers, which is the price of [T800](bugs/T800.md). They have the patience of other joins.
 
 In `FrozenClaimants.HideNoLeaseOfTheWinner` the holder now asks for another ID than the rival's. T1000's fix redrew one of its seeds, on which the holder took that ID, so the rival never claimed and the story's trap never sprang. Its checks are the same.
+
+## Sizes, labels and groups in the guests' chaos
+
+`scripts/guests chaos` now draws each guest's size, needs and group, where all had 1 GiB. Each host still has room for 2.5 times the average load, and the faults of each seed are the same.
+Its check counts GiB in the place of guests, and also fails a start on a host that lacks the label. `one-host` allows 1.5 s, from 3 s, and `power-loss` has a second limit of 50 s from the first start.

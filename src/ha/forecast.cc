@@ -181,20 +181,4 @@ std::string Forecast::why_is_down(const LostLease& guest) const {
   return odds_of(wants, room_, 1, wants.memory).is_possible() ? "" : lack_of_hosts(wants, room_);
 }
 
-std::vector<std::string> reasons_to_stay_down(const Status& status, const LostList& fleet,
-                                              uint32_t give_up_after) {
-  const Forecast forecast(status, fleet, give_up_after);
-  std::vector<std::string> reasons;
-  reasons.reserve(fleet.leases.size());
-  for (const LostLease& guest : fleet.leases)
-    reasons.push_back(guest.state == GuestState::kLost ? forecast.why_is_down(guest) : "");
-  for (const HostId host : forecast.hosts()) {
-    for (Forecast::Casualty& casualty : forecast.lose({host})) {
-      if (casualty.guest->host_id == host)
-        reasons[casualty.guest - fleet.leases.data()] = std::move(casualty.why);
-    }
-  }
-  return reasons;
-}
-
 }  // namespace tenure::ha

@@ -47,9 +47,4 @@ class Forecast {
   std::vector<bool> holds_leases_;                          // By ID.
 };
 
-// One for each of the fleet's guests: why it stays down if it is lost, and otherwise why it would
-// if its host died. Empty for one that comes back.
-std::vector<std::string> reasons_to_stay_down(const Status& status, const LostList& fleet,
-                                              uint32_t give_up_after);
-
 }  // namespace tenure::ha

@@ -259,7 +259,7 @@ TEST(Forecast, NamesWhatKeepsAGuestDown) {
     LostLease& guest = fleet.add_guest(1, 0, 30 * kGiB).lease;
     change(guest, fleet.host(2));
     publish(fleet);
-    return reasons_to_stay_down(fleet.host(1).status_now(true), fleet.list_guests(), 3).at(0);
+    return foresee(fleet, {1}).first_reason;
   };
   EXPECT_EQ(reason_after([](auto&, auto&) {}), "");
   EXPECT_EQ(reason_after([](auto&, auto& host) { host.memory = 29 * kGiB; }),
