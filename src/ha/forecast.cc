@@ -83,14 +83,17 @@ std::vector<Forecast::Casualty> Forecast::lose(const std::vector<HostId>& hosts)
   for (const Team& team :
        teams_of(survivors, {failed.begin(), failed.end()}, is_an_outage(failed.size(), renewing))) {
     std::vector<Wants> guests;
-    // A host starts one suspect at a time, and meanwhile others take its share.
+    // A guest that is starting is in no will that the team reads. And a host starts one suspect at
+    // a time, so others take its share, with room that another team's leftovers may have needed.
     bool is_a_race = false;
     for (const HostId id : team.failed) {
       if (!guests_.contains(id)) continue;
       for (const LostLease* guest : guests_.at(id)) {
         const uint32_t deaths = deaths_with_its_host(*guest);
-        is_a_race |= guest->state == GuestState::kStarting || deaths == give_up_after_ ||
-                     Placer::is_the_last_chance(deaths, give_up_after_);
+        const bool is_suspect =
+            deaths == give_up_after_ || Placer::is_the_last_chance(deaths, give_up_after_);
+        is_a_race |=
+            guest->state == GuestState::kStarting || (is_suspect && survivors.size() > Line::kCrew);
         if (is_to_be_packed(*guest, give_up_after_)) {
           guests.emplace_back(*guest);
         } else {

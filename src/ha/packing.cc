@@ -50,10 +50,11 @@ class Attempt {
   Attempt(std::span<const Berth* const> team, std::span<const Wants> guests, Order order, Fit fit)
       : team_(team), guests_(guests), seats_(guests.size(), kNoSeat), taken_(team.size()) {
     for (const size_t guest : in_order(guests, order)) move(guest, choose(guest, fit));
-    while (part_neighbours()) {
-    }
+    bool has_moved = false;
+    while (part_neighbours()) has_moved = true;
     for (const size_t guest : in_order(guests, Order::kPriority)) {
       const Wants& wants = guests[guest];
+      if (seats_[guest] == kNoSeat && has_moved) move(guest, choose(guest, Fit::kBestApart));
       if (seats_[guest] == kNoSeat) left_out_.emplace_back(wants.priority, wants.memory);
       if (seats_[guest] != kNoSeat) clashes_ += neighbours(guest, seats_[guest]);
     }

@@ -236,11 +236,14 @@ TEST(Forecast, ForeseesWhatADeathDoesInRandomFleets) {
     const bool is_large = seed > 200;
     TestFleet fleet(is_large ? 70 + random() % 130 : 2 + random() % (seed % 10 == 0 ? 63 : 14));
     const std::vector<HostId> victims = draw_fleet(fleet, random);
+    // Some have come back lately, so that this is their last chance.
+    for (size_t guest = 0; seed % 4 == 0 && guest < fleet.guests.size(); guest += 11)
+      fleet.guests[guest].lease.hosts_lost = 1;
     if (!is_large && seed % 3 == 0) fleet.hosts.back().status_takes = 4s;
     publish(fleet);
     const Foreseen foreseen = foresee(fleet, victims);
     kill_together(fleet, victims, random() % 4000 * 1ms);
-    fleet.run_until_none_is_lost(is_large ? 3min : 1min);
+    fleet.run_until_none_is_lost(is_large || seed % 4 == 0 ? 3min : 1min);
     const Names lost = lost_in(fleet);
     EXPECT_TRUE(std::ranges::includes(foreseen.down, lost));
     if (!is_large) EXPECT_EQ(foreseen.down, lost);
