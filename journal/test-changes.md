@@ -844,6 +844,19 @@ Somebody who wrote none of them read the diffs of the existing tests, stories, s
 | `TestCluster` and replays boot with the shipped wait, stories begin with the cache in use, and no slow disk excuses a call that is 30 s late | Stricter | |
 | The seeds' restores and retiming, the stories of longer timers, and `SlowSecondPaths` in `LateFailovers` | Stricter | Restores are briefer, no machine remembers, and the same steps have 42 s in place of 60. |
 
+## A second reading of later changes
+
+Somebody who wrote none of them read the diffs.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The two cold starts | Price | Only a patience grows, from 30 s to 131. Neither test is about time, and their checks are the same. |
+| The holder's ID in `FrozenClaimants` | As strict | The holder is only the host that lacks a disk, so its ID is no part of the trap. As before, nothing asserts that the witness is granted the lease, and no mutation names the story. |
+| `FirstSweeps.NorWhileAnArrayRefusesWrites` | Stricter | It is new, and has a mutation. No other test changed. |
+| Sizes, labels and groups in the guests' chaos | Stricter | The room is the same share of the load, and its check has one more way to fail, which has a test. |
+| Two tests take more fields from a list of guests, and `TenureGuestsDown` has new words | As strict | Their checks are the same. |
+| [S309](bugs/S309.md)'s test is no longer an expected failure | Stricter | Its steps are the same. |
+
 ## Two more cold starts
 
 `test_a_client_that_holds_nothing_outlives_a_stop_and_a_start` and `test_the_reason_is_an_event_once_the_host_has_joined` failed, as each allowed 30 s for a lone host's second join. That now takes 45 s on their timers, which is the price of [T800](bugs/T800.md). They have the patience of other joins.

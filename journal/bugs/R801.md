@@ -1,6 +1,6 @@
 # R801. A guest that kills every host of a small cluster gets one start too many
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 4
 - **Test:** `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc`
 - **Found by:** a second reader of the changed tests, who wrote none of the code
@@ -31,6 +31,8 @@ Three hosts run, and `give_up_after` is 3. Guest G runs on the first. In both ru
 | All three boot | G must be given up. | G must be started, as a power cut is held against no guest. |
 
 Every sector is the same in both, and so is all that a host finds as it boots. So any rule gives G a third restart in run 1, or leaves it down in run 2.
+
+Somebody who did not write this has checked it. A watchdog's boot status can tell a hang from a power cut, but not every device has one, and a crash that resets the machine by itself sets none. The runs stand for those.
 
 ## Cost
 
