@@ -36,6 +36,7 @@ class BallotPacer final : public BallotPolicy {
   // How long the bid's last write and read of the table took, or a later ballot's here.
   Duration round(const Bid& bid) const;
 
+  const Crowds& crowds() const { return crowds_; }
   CanVote& voting() { return voting_; }
   const CanVote& voting() const { return voting_; }
   RightOfWay& right_of_way() { return way_; }

@@ -18,6 +18,12 @@ constexpr size_t kCrowd = 8;
 constexpr Duration kLastTakeoverTurn = 1600ms;
 constexpr Duration kLastReleaseTurn = 300ms;
 constexpr int kTurnsInLatencies = 4;
+constexpr Duration kTurnToAsk = 2ms;
+constexpr Duration kTimeToGather = 1ms;
+// By then a winner has had its drain, and has granted.
+constexpr Duration kTimeToGrant = 5s;
+// The second in rank comes after 460 ms at the soonest.
+constexpr Duration kLastWinnersTurn = 300ms;
 
 // Two hosts may share with one generation, so the one that a presenter watches may be the wrong
 // one.
@@ -61,7 +67,7 @@ Task<std::optional<Outcome>> ContentionPolicy::look(Bid& bid, const Manner& mann
     co_return std::nullopt;
   if (!manner.takes_over) co_await way_.await_turn();
   if (manner.next == Next::kLookAtFront) co_return co_await look_at_front(bid, manner);
-  if (manner.next == Next::kFirstLook) co_return co_await first_look(bid);
+  if (manner.next == Next::kFirstLook) co_return co_await first_look(bid, manner);
   if (manner.next != Next::kClaim) co_return co_await look_again(bid, manner);
   co_return std::nullopt;
 }
@@ -88,19 +94,70 @@ bool ContentionPolicy::may_be_outdated(const Bid& bid, const Manner& manner,
 }
 
 // A refusal at first sight goes straight to the caller, so it must rest on a fresh majority read.
-Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid) {
+Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid, const Manner& manner) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
+  if (crowd && bid.waits && is_a_fleet()) {
+    const HostId likely = co_await scout_.known_holder_of_batch(bid);
+    if (auto holder = co_await confirm_in_turn(bid, likely, manner.wait_ends)) co_return holder;
+  }
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
-  if (crowd && co_await in_crowd() && co_await scout_.is_worth_a_glance(bid)) {
-    co_await scout_.glance(bid);
-    co_await ballots_.rivals().sift(bid);
-    if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
+  if (crowd && co_await in_crowd()) {
+    if (auto holder = co_await find_holder_of_a_batch(bid, manner)) co_return holder;
   }
   if (bid.waits) {
     if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
   }
   co_return co_await queues_.first_look(bid);
+}
+
+Task<std::optional<Outcome>> ContentionPolicy::find_holder_of_a_batch(Bid& bid,
+                                                                      const Manner& manner) {
+  const Scout::Sample sample = co_await scout_.sample(bid);
+  if (!sample.is_in_use) co_return std::nullopt;
+  if (auto holder = co_await confirm_in_turn(bid, sample.holder, manner.wait_ends))
+    co_return holder;
+  // If only a few are left, their ballots cost less than the table.
+  if (sample.holder != 0 && !co_await in_crowd()) co_return std::nullopt;
+  co_await scout_.glance(bid);
+  co_await ballots_.rivals().sift(bid);
+  co_return co_await scout_.confirmed_holder(bid);
+}
+
+// For the host that seems to have most of the bid's batch, by a fresh read of its filter, or for 0.
+//
+// Every host may ask for a dead one's leases in the same moment, half a minute before any can have
+// them. So each waits on that filter until its turn comes to make sure. A holder that may soon have
+// its verdict leaves no time for that.
+Task<std::optional<Outcome>> ContentionPolicy::confirm_in_turn(Bid& bid, HostId holder,
+                                                               Time wait_ends) {
+  const auto seems_to_hold = [&] {
+    return holder != 0 && roster_.in_use(holder) &&
+           roster_.filters().matches(holder, bid.as(EntryState::kHeld));
+  };
+  if (seems_to_hold() && bid.waits && is_a_fleet() && scheduler_.defends("racers-ask-by-turns")) {
+    const Time now = scheduler_.now();
+    const Duration spare = roster_.span(holder).fence / 2 - roster_.silence(holder, now);
+    const Duration most = std::min({roster_.size() * kTurnToAsk, spare / 2, (wait_ends - now) / 4});
+    if (asks_at_ < now || asks_at_ > now + most) asks_at_ = now + turn_within(most);
+    const Poller::Watch watch(poller_, holder, Pace::kLeisurely);
+    for (const Time turn = asks_at_; scheduler_.now() < turn && seems_to_hold();)
+      co_await watch.await_news(roster_.record(holder).stamp, turn);
+    // Each bid has its own timer, and only those that go on together share their reads.
+    co_await asked_.wait(scheduler_.now() + kTimeToGather);
+    asked_.notify();
+  }
+  if (!seems_to_hold()) co_return std::nullopt;
+  co_return co_await scout_.confirm(bid, holder);
+}
+
+bool ContentionPolicy::is_a_fleet() const {
+  return roster_.live_ids().size() >= Front::kLeastFleet;
+}
+
+// This host's turn, among all that spread the same work over so long.
+Duration ContentionPolicy::turn_within(Duration most) const {
+  return std::max(most, 0us) * static_cast<int64_t>(scramble(member_.id()) % 1024) / 1024;
 }
 
 Task<std::optional<Outcome>> ContentionPolicy::look_at_front(Bid& bid, const Manner& manner) {
@@ -218,7 +275,10 @@ Task<> ContentionPolicy::await_rival(Bid& bid, Manner& manner, const Outcome& ri
   if (bid.waits && rival.kind == Kind::kHeld && front_.should_stand_in_line(bid, member_.id()))
     ballots_.stand_in_line(bid);
   const Time began = scheduler_.now();
-  co_await exits_.await(bid, rival, pace_behind(bid, rival, manner), kNever);
+  // A refusal would have to ask whether it did grant, and a storm's losers all give up together.
+  const bool looks_again = manner.takes_over && rival.phase == Phase::kTaking && is_a_fleet();
+  const Time until = looks_again ? began + kTimeToGrant + turn_within(kTimeToGrant) : kNever;
+  if (!co_await exits_.await(bid, rival, pace_behind(bid, rival, manner), until)) co_return;
   const bool died = roster_.retired(rival.host.id, rival.host.epoch);
   if (rival.kind == Kind::kContended && !died) co_return;
   if (died && rival.host.shared && co_await has_more_readers(bid)) co_return;
@@ -267,7 +327,11 @@ Task<> ContentionPolicy::take_turn(const Bid& bid, Manner& manner, Duration last
   if (rank == 0) manner.next = Next::kClaim;
   // The first steps are the longest, because those who come later should find the lease taken.
   const double share = std::sqrt(static_cast<double>(step(rank)) / static_cast<double>(steps));
-  co_await scheduler_.sleep(std::chrono::duration_cast<Duration>(last * share));
+  // The winners' ballots would all come within one poll of the board, and have a drain to spare.
+  const bool staggers = rank == 0 && manner.takes_over && bid.image_disks.any() && is_a_fleet() &&
+                        disks_.slow().none();
+  co_await scheduler_.sleep(staggers ? turn_within(kLastWinnersTurn)
+                                     : std::chrono::duration_cast<Duration>(last * share));
 }
 
 }  // namespace tenure

@@ -34,13 +34,17 @@ class ContentionPolicy {
   Poller& poller() { return poller_; }
 
  private:
-  Task<std::optional<Outcome>> first_look(Bid& bid);
+  Task<std::optional<Outcome>> first_look(Bid& bid, const Manner& manner);
+  Task<std::optional<Outcome>> find_holder_of_a_batch(Bid& bid, const Manner& manner);
+  Task<std::optional<Outcome>> confirm_in_turn(Bid& bid, HostId holder, Time wait_ends);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
 
   Task<std::optional<Outcome>> look_at_front(Bid& bid, const Manner& manner);
   Task<std::optional<Outcome>> known_obstacle(Bid& bid);
 
   Task<bool> in_crowd();
+  bool is_a_fleet() const;
+  Duration turn_within(Duration most) const;
 
   Task<> await_offer_of_share(const Bid& bid, const Outcome& giver);
   Task<> await_drain(Bid& bid, Manner& manner, const Outcome& undrained);
@@ -60,6 +64,8 @@ class ContentionPolicy {
   Poller poller_;
   Exits exits_;
   Queues queues_;
+  Time asks_at_ = kLongAgo;
+  Signal asked_{scheduler_};
   size_t company_ = 0;
   Batcher<size_t> company_counts_;
 };

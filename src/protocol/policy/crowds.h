@@ -17,6 +17,8 @@ class Crowds {
 
   // Returns whether it had to wait.
   Task<bool> await_room();
+  // Whether claims wait here, and the last look found other hosts' claims in their way.
+  bool is_holding_back() const { return is_holding_back_; }
   Announcer::Way way_to_announce(size_t rows) const;
   // See Search::crowd.
   void note(double crowd);
@@ -25,7 +27,8 @@ class Crowds {
   double recent() const;
   bool is_voucher_due() const;
   Task<> let_in();
-  Task<bool> find_room();
+  Task<bool> find_room(Time patience_ends);
+  bool may_join_a_queue(Duration delay);
 
   Disks& disks_;
   const Roster& roster_;
@@ -33,7 +36,10 @@ class Crowds {
   Scheduler& scheduler_ = disks_.scheduler();
   double crowd_ = 0;
   Time noted_ = kLongAgo;
+  Time crowded_ = kLongAgo;
+  bool is_holding_back_ = false;
   Duration least_latency_ = disks_.latency();
+  Time got_used_ = scheduler_.now();
   size_t waiting_ = 0;
   Time let_in_ = kLongAgo;
   Signal opened_{scheduler_};

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "base/on_exit.h"
 #include "protocol/layout/cohorts.h"
 
 namespace tenure {
 namespace {
 
 using Kind = Outcome::Kind;
+
+constexpr int64_t kFewAmongMany = 4;
+constexpr Duration kTurnToReadAnArea = 250ms;
 
 // The states in which a host may have an entry that somebody waits behind.
 constexpr std::array kStatesInTheWay{EntryState::kClaiming, EntryState::kHeld,
@@ -35,12 +39,31 @@ Task<bool> Exits::await(const Bid& bid, Outcome other, Poller::Pace pace, Time d
     co_await watch.await_news(other.seen, scheduler_.now() + kRetryUnreadAfter);
     co_return true;
   }
+  const bool is_among_many = pace == Poller::Pace::kAmongMany;
+  among_many_ += is_among_many ? 1 : 0;
+  const OnExit leave([&] { among_many_ -= is_among_many ? 1 : 0; });
   for (;;) {
+    const Time read = scheduler_.now();
     co_await watch.await_news(other.seen, deadline);
+    if (is_among_many) co_await trust_the_filter(bid, other, watch, read, deadline);
     const Stamp seen = other.seen;
     if (co_await has_left(bid, other)) co_return true;
     if (other.seen == seen) co_return false;
   }
+}
+
+// After a storm each host waits for every winner, and sees all their records change with each read
+// of the table. Their filters show a release, so the areas are read only by turns, for what they
+// hide.
+Task<> Exits::trust_the_filter(const Bid& bid, const Outcome& other, const Poller::Watch& watch,
+                               Time read, Time deadline) {
+  if (among_many_ <= kFewAmongMany || !scheduler_.defends("losers-trust-the-filters")) co_return;
+  const Duration turns = (among_many_ - kFewAmongMany) * kTurnToReadAnArea;
+  const Time due = std::min(read + turns / 2 + scheduler_.random_up_to(turns), deadline);
+  const HostId id = other.host.id;
+  while (scheduler_.now() < due && !roster_.retired(id, other.host.epoch) &&
+         roster_.filters().matches(id, bid.as(other.state)))
+    co_await watch.await_news(roster_.record(id).stamp, due);
 }
 
 bool Exits::may_stand(const Bid& bid, const Outcome& other) const {

@@ -20,10 +20,14 @@ class Exits {
   bool may_stand(const Bid& bid, const Outcome& other) const;
 
  private:
+  Task<> trust_the_filter(const Bid& bid, const Outcome& other, const Poller::Watch& watch,
+                          Time read, Time deadline);
+
   Scheduler& scheduler_;
   Roster& roster_;
   Areas& areas_;
   Poller& poller_;
+  int64_t among_many_ = 0;  // The waits at that pace.
 };
 
 }  // namespace tenure

@@ -10,8 +10,6 @@ namespace {
 // So many hosts look at each lease's front, whatever their other samples showed. That covers the
 // leases whose fronts happen not to race, and all of a small cluster.
 constexpr size_t kNearRanks = 16;
-// With fewer hosts, all of them can afford to read the table at once.
-constexpr size_t kLeastFleet = 64;
 constexpr int kSureAt = 2;
 constexpr Duration kRaceLasts = 5s;
 constexpr Duration kTimeToWin = 3s;

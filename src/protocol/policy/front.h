@@ -15,6 +15,9 @@ namespace tenure {
 // other bids are as good as lost. If they have not, then few race, and it can afford to hurry.
 class Front {
  public:
+  // With fewer hosts, all of them can afford to read the table at once.
+  static constexpr size_t kLeastFleet = 64;
+
   Front(Disks& disks, Roster& roster, Rivals& rivals, Scout& scout);
 
   // Whether a bid that waits for a holder should show it. On busy disks, the first in rank may need

@@ -18,6 +18,7 @@ struct Manner {
 
   Next next = Next::kFirstLook;
   bool takes_over = false;  // Its last holder died.
+  Time wait_ends = kNever;  // For its first look.
   Rank rank;                // In the last round of turns.
   Duration defers_for = 2s;
   Outcome deferred_to;  // For kLookPastWaiters.

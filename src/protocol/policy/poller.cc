@@ -16,6 +16,8 @@ constexpr Duration kHurriedPoll = 30ms;
 constexpr Duration kHurriedFor = 5s;
 constexpr Duration kSlowPoll = 250ms;
 constexpr Duration kSlowestPoll = 700ms;
+constexpr int kRestInLatencies = 8;
+constexpr Duration kSlowestQuietPoll = 1500ms;
 // Up to this many hosts are polled at those rates, and more share the same budget.
 constexpr size_t kHurriedAtOnce = 8;
 constexpr size_t kSlowAtOnce = 4;
@@ -136,12 +138,20 @@ bool Poller::is_late(HostId id, Time time) const {
   return roster_.silence(id, time) > disks_.timers().refresh() + kLate;
 }
 
-// Whether the last poll of the host's pulse found it half a fence time old.
-bool Poller::is_silent(HostId id) const {
+// How old the last poll of the host's pulse found it.
+Duration Poller::silence_seen(HostId id) const {
   const auto found = subjects_.find(id);
-  if (found == subjects_.end() || found->second.pulse_read == kLongAgo) return false;
-  const Time read = found->second.pulse_read;
-  return is_late(id, read) && roster_.silence(id, read) > disks_.timers().fence / 2;
+  if (found == subjects_.end() || found->second.pulse_read == kLongAgo) return 0us;
+  return roster_.silence(id, found->second.pulse_read);
+}
+
+// A host that does not renew is unlikely to release, and a whole fleet may be polling it.
+bool Poller::is_quiet(HostId id) const {
+  return roster_.are_many() && silence_seen(id) > disks_.timers().slow_renew() + kLate;
+}
+
+bool Poller::is_silent(HostId id) const {
+  return silence_seen(id) > std::max(disks_.timers().refresh() + kLate, disks_.timers().fence / 2);
 }
 
 // Thousands of bids may ask together.
@@ -219,14 +229,19 @@ Task<> Poller::poll_the_rest() {
     });
     std::vector<HostId> changing = ids;
     std::erase_if(changing, [&](HostId id) {
-      return hurried_.contains(id) || (are_many && !thorough && is_late(id, scheduler_.now()));
+      return hurried_.contains(id) ||
+             (!thorough && (are_many ? is_late(id, scheduler_.now()) : is_quiet(id)));
     });
     Ranges ranges;
     add_records(ranges, disks_.layout(), changing);
     const size_t requests = std::max<size_t>(ranges.size(), ranges.sectors() / IoQueue::cost_of(1));
     rest = std::clamp<Duration>(requests * kSlowPoll / kSlowAtOnce, kSlowPoll, kSlowestPoll);
+    const bool are_quiet =
+        !ids.empty() && std::ranges::all_of(ids, [this](HostId id) { return is_quiet(id); });
+    if (are_quiet) rest = std::clamp(kRestInLatencies * disks_.latency(), rest, kSlowestQuietPoll);
     // The pulses start this host's own clocks, in case the lookouts have died too.
-    if (round % (subjects_.size() > kSlowAtOnce ? kMajorityOneIn : 2) != 1) ids.clear();
+    const bool seldom = subjects_.size() > kSlowAtOnce || are_quiet;
+    if (round % (seldom ? kMajorityOneIn : 2) != 1) ids.clear();
     const Time began = scheduler_.now();
     // A last pulse may be in the second slot. Waiters that missed it would all judge too early.
     const bool has_stopped = std::ranges::any_of(ids, [this](HostId id) { return is_silent(id); });

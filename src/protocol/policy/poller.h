@@ -71,6 +71,8 @@ class Poller {
   Task<> poll_hurried();
   std::vector<HostId> next_to_poll(HostId& last_by_turn);
   bool is_late(HostId id, Time time) const;
+  Duration silence_seen(HostId id) const;
+  bool is_quiet(HostId id) const;
   bool is_silent(HostId id) const;
   bool are_many_due() const;
   Task<> survey_pulses_if_old();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/core/rings.h"
+
 namespace tenure {
 namespace {
 
@@ -12,6 +14,8 @@ using Kind = Outcome::Kind;
 constexpr size_t kMostReadersTried = 4;
 constexpr size_t kSampledNames = 4;
 constexpr double kSeldom = 0.01;
+constexpr Duration kQueued = 20ms;
+constexpr Duration kRanksLast = 5min;
 constexpr std::array kStatesInUse{EntryState::kHeld, EntryState::kClaiming, EntryState::kWaiting,
                                   EntryState::kSharing};
 
@@ -55,35 +59,87 @@ Task<bool> Scout::look_at_line(Bid& bid) {
   co_return true;
 }
 
-Task<bool> Scout::is_worth_a_glance(const Bid& bid) {
-  if (!areas_.finder().uses_cache()) co_return true;
+Task<Scout::Sample> Scout::sample(const Bid& bid) {
+  if (!areas_.finder().uses_cache()) co_return Sample();
   sample_.push_back(bid.key);
   co_return co_await samples_.next();
 }
 
-Task<bool> Scout::glance_at_sample() {
+Task<HostId> Scout::known_holder_of_batch(const Bid& bid) {
+  batch_.push_back(bid.key);
+  return known_holders_.next();
+}
+
+bool Scout::has_most(HostId id, std::span<const LeaseKey> keys) const {
+  const auto holds = [&](const LeaseKey& key) {
+    return roster_.filters().matches(id, Filter::positions(key, EntryState::kHeld));
+  };
+  return rivals_.is_other(id) && 2 * std::ranges::count_if(keys, holds) > std::ssize(keys);
+}
+
+Task<HostId> Scout::check_known_holder() {
+  const std::vector<LeaseKey> keys = std::exchange(batch_, {});
+  if (keys.empty()) co_return 0;
+  for (const HostId id : roster_.filters().matches(Filter::positions(keys[0], EntryState::kHeld))) {
+    if (roster_.record(id).filter.false_match_rate() >= kSeldom || !has_most(id, keys)) continue;
+    co_await look_at(id, Range{disks_.layout().record(id)});
+    co_return has_most(id, keys) ? id : 0;
+  }
+  co_return 0;
+}
+
+// Its pulse says how much time its waiters have.
+Task<> Scout::look_at(HostId holder, Ranges more) {
+  co_await voting_.watch(
+      roster_.read(add_rings(more, disks_.layout(), std::array{holder}, 1), From::kOne));
+  if (areas_.finder().uses_cache() && disks_.scheduler().now() >= knows_ranks_until_)
+    tasks_.spawn(read_table_at_leisure(holder));
+}
+
+// A batch is often all of one host's leases, and the whole fleet may ask for them in one moment. So
+// the first name goes alone. If it leads to that host, nobody needs the table or the other rows.
+Task<Scout::Sample> Scout::glance_at_sample() {
+  Scheduler& scheduler = disks_.scheduler();
   const std::vector<LeaseKey> keys = std::exchange(sample_, {});
+  if (keys.empty()) co_return Sample();
   size_t in_use = 0;
+  HostId holder = 0;
   const auto glance = [&](LeaseKey key) -> Task<> {
     const Sight sight = co_await areas_.finder().glance({key});
+    std::vector<HostId> ids = areas_.pages().showing(key, kStatesInUse, sight);
     // A host without pages is a suspect for every name, and its filter may match them all.
-    const auto has_it = [&](HostId id) {
-      return rivals_.is_other(id) && (areas_.pages().find(id, row_of(key)) != nullptr ||
-                                      roster_.record(id).filter.false_match_rate() < kSeldom);
-    };
-    if (!sight.suspects ||
-        (!sight.suspects->empty() && !disks_.scheduler().defends("sample-ignores-the-unpaged")) ||
-        std::ranges::any_of(areas_.pages().showing(key, kStatesInUse, sight), has_it))
+    std::erase_if(ids, [&](HostId id) {
+      return !rivals_.is_other(id) || (areas_.pages().find(id, row_of(key)) == nullptr &&
+                                       roster_.record(id).filter.false_match_rate() >= kSeldom);
+    });
+    if (!sight.suspects || !ids.empty() ||
+        (!sight.suspects->empty() && !scheduler.defends("sample-ignores-the-unpaged")))
       ++in_use;
+    const auto found = std::ranges::find_if(ids, [&](HostId id) { return has_most(id, keys); });
+    if (found != ids.end() && scheduler.defends("batch-follows-its-holder")) holder = *found;
   };
+  co_await voting_.watch(glance(keys.front()));
   std::vector<Task<>> glances;
-  for (size_t i = 0; i < keys.size(); i += keys.size() / kSampledNames + 1)
+  const size_t step = keys.size() / kSampledNames + 1;
+  for (size_t i = step; i < keys.size() && holder == 0; i += step)
     glances.push_back(glance(keys[i]));
-  co_await voting_.watch(run_together(disks_.scheduler(), std::move(glances)));
+  co_await voting_.watch(run_together(scheduler, std::move(glances)));
   // In a large fleet, one name in 200 shares its slot with another.
-  if (in_use < 2) co_return false;
-  disks_.scheduler().reached("scout: a batch's sample was in use");
-  co_return true;
+  if (in_use < 2 && holder == 0) co_return Sample{.is_in_use = false};
+  scheduler.reached("scout: a batch's sample was in use");
+  if (holder != 0) co_await look_at(holder, {});
+  co_return Sample{.holder = holder};
+}
+
+// A waiter's rank is among the hosts that it has seen, which with a cache may be few. It needs that
+// only once the holder has a verdict, and on busy disks does better without.
+Task<> Scout::read_table_at_leisure(HostId holder) {
+  Scheduler& scheduler = disks_.scheduler();
+  knows_ranks_until_ = scheduler.now() + kRanksLast;
+  const Duration left = roster_.span(holder).fence - roster_.silence(holder, scheduler.now());
+  co_await scheduler.sleep(scheduler.random_up_to(std::max(left * 3 / 4, 1us)));
+  if (disks_.latency() < kQueued)
+    co_await roster_.read(disks_.layout().table(), {From::kOne, Lane::kHint});
 }
 
 Task<bool> Scout::read_board() {

@@ -15,8 +15,14 @@ class Scout {
 
   // Searches one disk, for the bid's new Sight.
   Task<> glance(Bid& bid, Lane lane = Lane::kBallot);
-  // For one of a crowd of bids. With a cache, a few of their names tell whether any are in use.
-  Task<bool> is_worth_a_glance(const Bid& bid);
+  // What a few names of a crowd of bids tell of the rest.
+  struct Sample {
+    bool is_in_use = true;  // Without a cache, it takes a glance to tell.
+    HostId holder = 0;      // A host that seems to have most of them.
+  };
+  Task<Sample> sample(const Bid& bid);
+  // Such a host, or 0, if the records at hand show one and one disk still does.
+  Task<HostId> known_holder_of_batch(const Bid& bid);
   // Returns whether the records at hand may show who waits for the lease. With a cache that takes a
   // glance, which it makes only if the lease was in demand.
   Task<bool> look_at_line(Bid& bid);
@@ -34,7 +40,11 @@ class Scout {
 
   Task<> time_a_glance(Sought sought);
   Task<bool> read_board();
-  Task<bool> glance_at_sample();
+  Task<Sample> glance_at_sample();
+  bool has_most(HostId id, std::span<const LeaseKey> keys) const;
+  Task<HostId> check_known_holder();
+  Task<> look_at(HostId holder, Ranges more);
+  Task<> read_table_at_leisure(HostId holder);
   Task<Hosts> weigh_matches();
 
   Disks& disks_;
@@ -48,7 +58,10 @@ class Scout {
   Batcher<Hosts> likely_holders_;
   bool is_timing_ = false;
   std::vector<LeaseKey> sample_;
-  Batcher<bool> samples_{disks_.scheduler(), [this] { return glance_at_sample(); }};
+  std::vector<LeaseKey> batch_;
+  Batcher<HostId> known_holders_{disks_.scheduler(), [this] { return check_known_holder(); }};
+  Time knows_ranks_until_ = kLongAgo;
+  Batcher<Sample> samples_{disks_.scheduler(), [this] { return glance_at_sample(); }};
   Tasks tasks_;
 };
 

@@ -150,6 +150,7 @@ class Leases {
   bool end_if_due(RequestId id);
   std::optional<AcquireResult> reason_to_give_up(RequestId id) const;
   std::optional<AcquireResult> reason_not_to_vote(Duration overdue) const;
+  bool is_shed(RequestId id) const;
   AcquireResult reason_for_lateness(RequestId id) const;
   std::optional<Refusal> final_refusal(RequestId id) const;
   std::optional<Refusal> refusal_for(const Lease& lease, RequestId id) const;
@@ -246,6 +247,7 @@ class Leases {
   std::optional<bool> cordoned_ = false;
   Signal cordon_changed_{scheduler_};
   RequestId requests_made_ = 0;
+  Time last_asked_ = kLongAgo;
   Signal idle_{scheduler_};
   std::map<std::string, Lease> leases_;
   std::map<RequestId, Request> requests_;

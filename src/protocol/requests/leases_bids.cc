@@ -103,7 +103,9 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
     co_await lost_->await_wills(bid.lease);
   if (!only_if_lost) lease.awaits_wills_since = kNever;
   if (lost_ && only_if_lost && !co_await ask_wills(id, bid)) co_return;
-  for (Manner manner{.takes_over = rescues && scheduler_.defends("rescues-are-takeovers")};;) {
+  Manner manner{.takes_over = rescues && scheduler_.defends("rescues-are-takeovers")};
+  if (is_pending(id)) manner.wait_ends = requests_.at(id).deadline;
+  for (;;) {
     const Outcome outcome = co_await attempt(bid, lease, id, manner);
     if (outcome.kind == Kind::kFull && is_pending(id)) {
       full_since = std::min(full_since, scheduler_.now());

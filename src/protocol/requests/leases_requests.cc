@@ -21,6 +21,7 @@ constexpr Duration kPatienceWithRivals = 3s;
 // hold the one up for good, and the other can be set to a minute.
 constexpr Duration kPatienceWithAudits = 12s;
 constexpr Duration kLeastPatienceWithWills = 2s;
+constexpr Duration kPatienceWithCrowds = 2s;
 constexpr Duration kCheckObstaclesEvery = 250ms;
 // A call returns within this long of its wait's end, unless a disk is slow. At its last look before
 // then, there is no time left to see whether a short silence is a stall.
@@ -29,6 +30,8 @@ constexpr Duration kLastLook = kAnswerWithin - kCheckObstaclesEvery - 50ms;
 constexpr Duration kShortSilence = 250ms;
 constexpr const char* kNoWills =
     "the list of lost leases cannot be read or written on a majority of disks";
+constexpr const char* kOverloaded =
+    "the disks are overloaded: the cluster's hosts ask for more leases than they can serve";
 
 // Whether the refusal lasts until that host acts, or is found dead.
 bool awaits_its_host(const Outcome& refusal) {
@@ -41,7 +44,9 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   const RequestId id = ++requests_made_;
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
-  if (!request.gives_up_at) request.gives_up_at = time_to_give_up(scheduler_.now(), request.wait);
+  const bool is_a_step = request.gives_up_at.has_value();
+  last_asked_ = scheduler_.now();
+  if (!is_a_step) request.gives_up_at = time_to_give_up(scheduler_.now(), request.wait);
   if (admitted) {
     Lease& lease = find_or_add(request.lease);
     lease.queue.insert(id);
@@ -49,7 +54,7 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
     if (request.presents != 0 || request.overtakes) lease.add_presenter(id);
     lease.changed.notify();
   }
-  requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_);
+  requests_.try_emplace(id, std::move(request), deadline, std::move(done), scheduler_, is_a_step);
   tasks_.spawn(attend(id, admitted));
   return id;
 }
@@ -239,10 +244,27 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
   if (now < request.deadline) return std::nullopt;
   const Duration overdue = now - request.deadline;
   if (auto reason = reason_not_to_vote(overdue)) return reason;
+  if (is_shed(id)) return unavailable(kOverloaded);
   // The join may have used up most of the time for an answer, and left too little for an attempt.
   if (opened_at_ > request.deadline && overdue >= kLastLook && !roster_->is_on_probation())
     return unavailable("this host has only just joined, and no attempt has ended yet");
   return std::nullopt;
+}
+
+// For a request whose wait has ended. If the fleet asks for more than the disks can serve, a
+// backlog would keep them full long afterwards. So what has yet to claim is refused, at no cost to
+// them. A request with no wait names no time, and keeps its one attempt unless others pile up
+// behind it.
+bool Leases::is_shed(RequestId id) const {
+  const Request& request = requests_.at(id);
+  const AcquireRequest& asked = request.asked;
+  if (!pacer_ || !pacer_->crowds().is_holding_back() || request.is_a_step || request.obstacle ||
+      request.state != Request::State::kTrying || asked.presents != 0 || asked.if_lost != 0 ||
+      member_->ledger().find(asked.lease) != nullptr)
+    return false;
+  const Time due = request.deadline - std::max(asked.wait, 0us) + kPatienceWithCrowds;
+  return (asked.wait > 0s ? scheduler_.now() : last_asked_) >= due &&
+         scheduler_.defends("overload-sheds-requests");
 }
 
 // What keeps this host from all ballots, unless it may pass before a request is much more overdue.
@@ -289,6 +311,7 @@ AcquireResult Leases::reason_for_lateness(RequestId id) const {
   if (lease.awaits_wills_since != kNever) return unavailable(kNoWills);
   if (lease.turn != 0 && lease.turn != id)
     return explain({Kind::kQueued, member_->as_holder(0)}, asked);
+  if (pacer_ && pacer_->crowds().is_holding_back()) return unavailable(kOverloaded);
   if (const DiskSet slow = disks_.slow(); slow.any()) {
     return unavailable(fmt::format("no attempt ended in time, as this host waits for {}, which {} "
                                    "slow or overloaded",

@@ -59,6 +59,7 @@ struct OpenRequest {
   Time deadline;
   std::function<void(AcquireResult)> done;
   Signal changed;
+  bool is_a_step = false;           // Of a longer call, whose wait is not its own.
   State state = State::kQueued;     // Only Leases::advance changes it.
   Generation ticket = 0;            // From its first turn, and kept if it needs another.
   std::optional<Outcome> obstacle;  // How its own last attempt ended.

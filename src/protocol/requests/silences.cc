@@ -27,8 +27,7 @@ Task<std::optional<Silence>> Silences::of(Holder host) {
   const auto is_fresh = [&] {
     return read_at_.contains(host.id) && scheduler_.now() < read_at_[host.id] + kReadLasts;
   };
-  if (!is_fresh() && disks_.latency() < kPatience &&
-      (wanted_.size() < kMostReadAtOnce || wanted_.contains(host.id))) {
+  if (!is_fresh() && disks_.latency() < kPatience && scheduler_.now() >= skips_until_) {
     wanted_.insert(host.id);
     co_await with_deadline(scheduler_, scheduler_.now() + kPatience, reads_.next());
   }
@@ -44,7 +43,9 @@ std::optional<Silence> Silences::as_last_seen(HostId id) const {
 Task<bool> Silences::read_rings() {
   std::vector<HostId> ids(wanted_.begin(), wanted_.end());
   wanted_.clear();
-  if (ids.empty()) co_return true;
+  // The losers of a storm all give up together, each with a refusal for every winner.
+  if (ids.size() > kMostReadAtOnce) skips_until_ = scheduler_.now() + kReadLasts;
+  if (ids.empty() || ids.size() > kMostReadAtOnce) co_return true;
   Ranges sample;
   co_await roster_.read(add_rings(sample, disks_.layout(), ids, 1), {From::kOne, Lane::kHint});
   std::erase_if(ids, [this](HostId id) { return !as_last_seen(id); });

@@ -30,6 +30,7 @@ class Silences {
   Scheduler& scheduler_ = disks_.scheduler();
   std::set<HostId> wanted_;
   std::map<HostId, Time> read_at_;
+  Time skips_until_ = kLongAgo;
   Batcher<bool> reads_{scheduler_, [this] { return read_rings(); }};
 };
 

@@ -1,5 +1,7 @@
 // A few hosts on disks that are formatted for 2,000, so that their ballots use the cache.
 
+#include <numeric>
+
 #include "sim/stories/storm.h"
 
 namespace tenure::sim {
@@ -25,15 +27,15 @@ class LargeFormat : public OwnsWorld, public Story {
     }
     return names;
   }
-  // Returns the calls, once they have all ended. The hosts take turns.
-  Calls churn(const Hosts& hosts, int rate, Duration length) {
+  // Returns the calls, by default once they have all ended. The hosts take turns.
+  Calls churn(const Hosts& hosts, int rate, Duration length, Duration tail = 15s) {
     Calls calls;
     for (const std::string& name : new_names(rate * length / 1s)) {
       const HostNumber host = hosts[calls.size() % hosts.size()];
       calls.push_back(&ask(host, {.lease = name, .wait = 5s, .hold = 50ms}));
       wait(Duration(1s) / rate);
     }
-    wait(15s);
+    wait(tail);
     return calls;
   }
   // Ballots must now wait for the far disk, as one host has no other to share with the rest.
@@ -104,6 +106,27 @@ TEST(OverloadedCache, GoesOnGrantingWhileMostRequestsGiveUp) {
   const Calls calls = cluster.churn({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 60, 1min);
   EXPECT_TRUE(std::ranges::all_of(calls, [](auto* call) { return call->result.has_value(); }));
   EXPECT_GT(grants_among(calls), 15 * 60);
+}
+
+// X11. The arrays have room for about 80 leases a second.
+TEST(OverloadedCache, RefusesTheRestAsTheirWaitsEndAndThenRecovers) {
+  Hosts hosts(100);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  LargeFormat cluster(hosts.size());
+  cluster.slow({kA, kB, kC}, {.iops = 1400, .mib_s = 28}, kForGood);
+  const Instant began = cluster.now();
+  const Calls calls = cluster.churn(hosts, 250, 20s, 5s);
+  const Calls later = cluster.churn(hosts, 10, 3s, 200ms);
+
+  size_t on_time = 0;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    on_time += calls[i]->result &&
+               calls[i]->result->reason.starts_with("the disks are overloaded") &&
+               calls[i]->returned < began + i * 4ms + 5100ms;
+  }
+  EXPECT_GT(grants_among(calls), 50 * 20);
+  EXPECT_GT(on_time, (calls.size() - grants_among(calls)) * 3 / 4);
+  EXPECT_EQ(grants_among(later), later.size());
 }
 
 }  // namespace
