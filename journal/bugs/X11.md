@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `NarrowCaches.LetNoOverloadDelayAFailover`, `SlowCache.LeavesAFailoverWithinItsPromise` in `tools/sim/open_bugs/narrow_caches_test.cc`
 - **Found by:** `scripts/test-cached`
-- **Known issue:** In a cluster that is formatted for over 960 hosts, acquires that overload narrow arrays can stop nearly all grants, and a dead host's leases may not move within a minute. Ask for fewer leases until the arrays recover. Beside one array that takes about a second, a failover can be 0.2 s late.
+- **Known issue:** In a cluster that uses the cache, a failover can be 0.2 s late beside one array that takes about a second. On arrays of about 6 IOPS a host, the losers of a race for a dead host's leases can hold up other acquires for half a minute. Let only a few hosts wait for each lease.
 
 ## How it showed
 
@@ -37,3 +37,9 @@ On a format for 2,000, with the story's load and 15 MiB/s, 13 of 20 leases had m
 In the story's own small cluster, hosts drop their pages after 26 s and take them up again during the takeover, by urgent sweeps.
 
 Before that, the third was the one to go on with. It must spare large batches, and a claim that waits for a dead rival must not hold up the rest. It has not been timed on a healthy fleet at its limit.
+
+## Since then
+
+At full size, the failover now takes 40.0 s, and about 130 acquires a second are granted until then: see [overload](../racers-and-overload.md#overload). `scripts/bench --sim narrow-cache` runs that load.
+
+Both stories still fail. The first has 134 IDs and a cache, which no real format has. With so few IDs, hosts drop their pages on slow disks, and none of this applies. It moves 15 of its 20 leases in time.
