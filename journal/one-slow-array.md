@@ -31,3 +31,7 @@ At 800 hosts the table's ceiling is under 1,500 a second, so there is little roo
 
 - Renew a leave that exists even while the quick arrays have a queue. That does not touch what a leave proves.
 - Send a laggard fewer versions while it is passed over, which would shorten its queue for the moments without leave. A disk that lags further is a weaker defence against one that lies.
+
+## The question for a quiet machine
+
+Why do 800 and 2,000 real hosts stay slow beside a slow, silent or restarted array, and how does the digest's prototype compare with the cache at 2,000? Both need 32 cores that do nothing else.
