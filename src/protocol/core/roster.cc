@@ -492,12 +492,17 @@ void Roster::drain_if_overdue(HostId id, DiskSet wanted, Duration grace, Lane la
 }
 
 Roster::Use Roster::use_of_disks() const {
+  const Time now = scheduler_.now();
   Use use;
   for (const HostId id : live_ids()) {
     const std::optional<Pulse::Reach>& reach = pulse(id).reach;
-    if (!reach || silence(id, scheduler_.now()) > disks_.timers().fence / 2) continue;
+    if (!reach) continue;
+    const DiskSet unused = disks_.all() & ~reach->in_use;
+    // Most hosts use the same disks, and need not be dated.
+    const bool is_news = ((reach->in_use & ~use.by_some) | (unused & ~use.not_by_all)).any();
+    if (!is_news || silence(id, now) > disks_.timers().fence / 2) continue;
     use.by_some |= reach->in_use;
-    use.not_by_all |= disks_.all() & ~reach->in_use;
+    use.not_by_all |= unused;
   }
   return use;
 }

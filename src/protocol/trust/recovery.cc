@@ -7,6 +7,7 @@
 #include "protocol/trust/admission.h"
 #include "protocol/trust/damage.h"
 #include "protocol/trust/hearing.h"
+#include "protocol/trust/second_look.h"
 
 namespace tenure {
 namespace {
@@ -323,7 +324,7 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
   }
   ranges.add(Range::between(layout.record(first), layout.record(last) + 1));
   const Reading reading = co_await roster_.read(ranges, ReadOptions::patiently());
-  compare_ids(reading, first, last);
+  compare_ids(reading, first, last, {});
   co_return reading.answered();
 }
 
@@ -346,14 +347,16 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
     }
   }
   Comparison found{co_await roster_.read(survey, options)};
-  found.on_a_minority = compare_ids(found.reading, 1, roster_.size());
+  const std::set<HostId> saved = co_await find_saved_records(disks_, roster_, found.reading);
+  found.on_a_minority = compare_ids(found.reading, 1, roster_.size(), saved);
   co_return found;
 }
 
-Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) {
+Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last,
+                             const std::set<HostId>& saved) {
   Traces on_a_minority;
   for (HostId id = first; id <= last; ++id) {
-    if (const auto trace = post_what_a_majority_lacks(reading, id))
+    if (const auto trace = post_what_a_majority_lacks(reading, id, saved.contains(id)))
       on_a_minority.emplace(id, *trace);
     damaged_[id] = has_a_bad_sector(reading, disks_.layout(), id);
   }
@@ -362,14 +365,15 @@ Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last) 
 }
 
 // Returns what is known of the ID, if a majority lacks some of it.
-std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id) {
+std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading, HostId id,
+                                                          bool is_record_saved) {
   const Layout& layout = disks_.layout();
   const Record& record = roster_.record(id);
   const Trace known{roster_.newest_epoch(id), record.stamp.epoch,
                     std::max(record.highest, roster_.board()[id].highest)};
   Notice notice;
   if (!disks_.is_majority(doors_showing(reading, layout, id, known))) notice.claimed = known.door;
-  if (record.stamp.epoch != 0 &&
+  if (record.stamp.epoch != 0 && !is_record_saved &&
       !disks_.is_majority(reading.at_least(layout.record(id), record.stamp))) {
     notice.highest = highest_saved(disks_, roster_, reading, id);
   }

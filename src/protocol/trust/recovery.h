@@ -87,8 +87,10 @@ class Recovery {
 
   Task<DiskSet> compare_for_others(HostId first, HostId last);
   Task<Comparison> compare_disks(Lane lane);
-  Traces compare_ids(const Reading& reading, HostId first, HostId last);
-  std::optional<Trace> post_what_a_majority_lacks(const Reading& reading, HostId id);
+  Traces compare_ids(const Reading& reading, HostId first, HostId last,
+                     const std::set<HostId>& saved);
+  std::optional<Trace> post_what_a_majority_lacks(const Reading& reading, HostId id,
+                                                  bool is_record_saved);
 
   Task<> mark_stale(size_t place);
   Task<> keep_listening();
