@@ -32,6 +32,20 @@ At 800 hosts the table's ceiling is under 1,500 a second, so there is little roo
 - Renew a leave that exists even while the quick arrays have a queue. That does not touch what a leave proves.
 - Send a laggard fewer versions while it is passed over, which would shorten its queue for the moments without leave. A disk that lags further is a weaker defence against one that lies.
 
-## The question for a quiet machine
+## On real processes
 
-Why do 800 and 2,000 real hosts stay slow beside a slow, silent or restarted array, and how does the digest's prototype compare with the cache at 2,000? Both need 32 cores that do nothing else.
+The question was why real hosts stay slow, which needs 32 cores that do nothing else. Each row is one run on such a virtual machine, with 150 leases a host, before any change. Cells are the p99 in ms of the requests that were made in that second.
+
+| Hosts, fault | 0 s | 1 s | 2 s | 3 s | 4 s | 5 s | Later |
+| --- | --: | --: | --: | --: | --: | --: | --- |
+| 800, table, slow | 1,324 | 848 | 99 | 760 | 305 | 23 | About 20, but 1,796 and 1,063 in two seconds |
+| 2,000, cache, slow | 4,538 | 3,260 | 2,507 | 1,713 | 523 | 23 | About 13 |
+| 800, table, stalled | 1,569 | 1,080 | 514 | 104 | 220 | 25 | About 20 |
+| 2,000, cache, stalled | 3,774 | 2,558 | 1,923 | 895 | 9 | 8 | About 8 |
+
+So they do not stay slow, on this code. Counts of each host's requests and branches showed two parts at 2,000 hosts:
+
+- **For 2 s almost nothing is granted:** 10 searches ended in the first second, and 63 in the next. One host surveyed at once, but the others slept out their turns to survey before they read its post.
+- **The backlog then meets the cache at its worst.** 2,500 claims go together, a third of their flags fall, and each search looks for notes four times. That takes 2 to 3 s more.
+
+At 800 hosts the leave did lapse, three times in 15 s. The array's return costs about a second on either path, as ballots wait for it while 2,000 hosts bring it up to date.
