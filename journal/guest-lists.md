@@ -40,3 +40,27 @@ A status now makes the list in that case. A scrape makes it with a chance of 2,0
 
 ncurses is in Debian 12 and 13. FTXUI, which would have done the layout, is not in 12. The layout is a function from a look and a size to lines, so it is tested at every size without a terminal.
 In tmux at 80 columns, the first version cut off the one column that mattered, the reason. A narrow screen now leaves out the memory and the priority.
+
+## Measured
+
+`scripts/guests looks`, with three arrays of 0.5 ms, on one machine of 32 cores that other work kept full. Each is the median of five runs.
+
+| Seconds, and MiB | 5 hosts, 375 guests | 60 hosts, 4,500 | 100 hosts, 60,000 |
+| --- | --- | --- | --- |
+| `guests` | 0.03, 13 | 0.08, 17 | 0.66, 80 |
+| `guests --json` | 0.03, 13 | 0.11, 17 | 0.88, 89 |
+| `status` | 0.03, 12 | 0.06, 16 | 0.02, 14 |
+| `status --json` | 0.03, 12 | 0.09, 20 | 0.80, 147 |
+| `who` | 0.02, 12 | 0.02, 12 | 0.02, 14 |
+| `lost`, with none | 0.02, 12 | 0.02, 12 | 0.02, 13 |
+
+The last two columns are from before the forecast of room, at a load of up to 85. With it, and at a load of over 200, the last had 1.11 s for `guests`, and 1.54 s for its JSON (worst 1.90 s). No renewal was late in any run.
+A list of 60,000 read 2.8 MiB in 144 requests. A libvirt guest with three more leases takes 140 bytes of an index, so 800 such hosts would be 8 MiB, and 0.2 s to decode.
+
+| Change | Gain |
+| --- | --- |
+| Keeping the guests in a map as the wills come in | The daemon sorted them in one turn, for 0.12 to 0.15 s. It still takes 0.14 s in one turn, to encode and free 60,000. |
+| Turning each lease of `status --json` into text by itself | At 300,000 leases from a stand-in daemon, 895 MiB and 4.7 to 5.5 s became 509 MiB and 3.8 to 4.3 s. It was the worst of all these commands. `/v1/leases` and `/v1/lost` do the same. |
+| Reserving room in each JSON object | None that showed. Dropped. |
+
+At 2,000 hosts and 150,000 guests from the stand-in, `guests` takes 1.2 s of processor time and 222 MiB. It holds the reply, its parsed form and its rows at once.

@@ -111,20 +111,14 @@ std::vector<std::string> guest_table(std::span<const Guest* const> guests, bool 
   return lines;
 }
 
-// A tree of 60,000 guests would take 100 MiB, so each is turned into text by itself.
 std::string guests_as_json(const GuestReport& report, std::span<const Guest* const> guests) {
   Json counts;
   for (size_t state = 0; state < kGuestStates.size(); ++state)
     counts[kGuestStates.at(state)] = count_in(report, static_cast<Guest::State>(state));
   counts["at_risk"] = std::ranges::count_if(report.guests, &Guest::is_at_risk);
   counts["unlisted"] = report.list->unlisted;
-  std::string text = fmt::format(R"({{"counts":{},"guests":[)", counts.dump());
-  for (const Guest* guest : guests) {
-    if (guest != guests.front()) text += ',';
-    text += as_line(guest_as_json(*guest));
-    text.pop_back();
-  }
-  return text += "]}\n";
+  return with_long_list({{"counts", counts}, {"guests", Json::array()}}, "guests", guests,
+                        [](const Guest* guest) { return guest_as_json(*guest); });
 }
 
 }  // namespace tenure::cli

@@ -14,6 +14,7 @@
 namespace tenure::cli {
 namespace {
 
+using Page = Api::Page;
 using Names = std::vector<std::string>;
 
 constexpr std::chrono::seconds kPatience = 15s;
@@ -22,16 +23,13 @@ constexpr Duration kGuestsLastEachHost = 10ms;  // A list of them reads every ho
 
 enum HttpStatus : unsigned { kFound = 200, kBad = 400, kNoSuchPage = 404, kNotNow = 503 };
 
-Api::Response as_response(unsigned status, const Json& json) {
-  return {status, "application/json", as_line(json)};
-}
-
 Api::Response error_response(unsigned status, const Error& error) {
-  return as_response(status, {{"error", name_of(error.code)}, {"message", error.message}});
+  return {status, "application/json",
+          as_line({{"error", name_of(error.code)}, {"message", error.message}})};
 }
 
-Api::Response as_response(const Expected<Json>& answer) {
-  if (answer) return as_response(kFound, *answer);
+Api::Response as_response(Page answer) {
+  if (answer) return {kFound, "application/json", std::move(*answer)};
   return error_response(answer.error().code == ErrorCode::kRefused ? kBad : kNotNow,
                         answer.error());
 }
@@ -58,9 +56,9 @@ Expected<Names> names_in(const Api::Request& request) {
 
 // The library's calls wait for a frozen daemon, and an HTTP client must not.
 template <typename Call>
-Expected<Json> ask_client(const std::string& socket, Call call) {
+Page ask_client(const std::string& socket, Call call) {
   Canceller canceller;
-  auto answer = std::async(std::launch::async, [&]() -> Expected<Json> {
+  auto answer = std::async(std::launch::async, [&]() -> Page {
     return Client::connect(socket).and_then(
         [&](Client&& client) { return call(client, &canceller); });
   });
@@ -69,47 +67,41 @@ Expected<Json> ask_client(const std::string& socket, Call call) {
   return error(ErrorCode::kUnavailable, fmt::format("no answer for {} s", kPatience.count()));
 }
 
-Expected<Json> hosts(const std::string& socket) {
+Page hosts(const std::string& socket) {
   return ask_for_hosts(socket).map([&](const Status& status) {
     Json json = status_as_json(status, ask_health(socket, status));
     json.erase("leases");
-    return json;
+    return as_line(json);
   });
 }
 
 // A status that has a problem lists no leases, which must not be read as "all are free".
-Expected<Json> leases(const std::string& socket, const Names& names) {
-  return ask_status(socket, names).and_then([](const Status& status) -> Expected<Json> {
+Page leases(const std::string& socket, const Names& names) {
+  return ask_status(socket, names).and_then([](const Status& status) -> Page {
     if (!status.problem.empty()) return error(ErrorCode::kUnavailable, status.problem);
-    Json json;
-    Json& list = json["leases"] = Json::array();
-    for (const Status::Lease& lease : status.leases) list.push_back(lease_as_json(lease));
-    return json;
+    return with_long_list({{"leases", Json::array()}}, "leases", status.leases, lease_as_json);
   });
 }
 
-Expected<Json> leaders(const std::string& socket, const Names& elections) {
+Page leaders(const std::string& socket, const Names& elections) {
   if (elections.empty())
     return error(ErrorCode::kRefused, "name the elections, as in /v1/leaders?name=scheduler");
-  return ask_client(socket, [&](Client& client, const Canceller* canceller) -> Expected<Json> {
+  return ask_client(socket, [&](Client& client, const Canceller* canceller) -> Page {
     Json json;
     for (const std::string& election : elections) {
       const Expected<Leader> leader = client.leader(election, canceller);
       if (!leader) return tl::unexpected(leader.error());
       json["leaders"].push_back(leader_as_json(election, *leader));
     }
-    return json;
+    return as_line(json);
   });
 }
 
-Expected<Json> lost(const std::string& socket, const Names& names) {
+Page lost(const std::string& socket, const Names& names) {
   return ask_client(socket, [&](Client& client, const Canceller* canceller) {
     return client.lost({.names = names}, canceller).map([](const LostList& found) {
-      Json json;
-      Json& list = json["lost"] = Json::array();
-      for (const LostLease& lease : found.leases) list.push_back(lost_as_json(lease));
-      json["unlisted"] = found.unlisted;
-      return json;
+      return with_long_list({{"lost", Json::array()}, {"unlisted", found.unlisted}}, "lost",
+                            found.leases, lost_as_json);
     });
   });
 }
@@ -155,11 +147,11 @@ Result<EventQuery> event_query_in(const Api::Request& request) {
   return query;
 }
 
-Expected<Json> history(const std::string& socket, const EventQuery& query) {
+Page history(const std::string& socket, const EventQuery& query) {
   const auto found = collect_events(query, std::bind_front(ask_for_events, socket));
   if (found && !found->has_a_majority())
     return error(ErrorCode::kUnavailable, "too few of the disks could be read");
-  return found.map(history_as_json);
+  return found.map(history_as_json).map(as_line);
 }
 
 }  // namespace
@@ -171,7 +163,7 @@ Api::Api(const Config& config)
       leases_([this] { return as_response(leases(socket_, {})); }),
       lost_([this] { return as_response(lost(socket_, {})); }) {}
 
-Expected<Json> Api::in_turn(const std::function<Expected<Json>()>& ask) {
+Page Api::in_turn(const std::function<Page()>& ask) {
   const std::unique_lock turn(turn_, kPatience);
   if (!turn) {
     return error(
@@ -195,14 +187,14 @@ Api::Response Api::guests(const Request& request) {
         host_now() + std::max(monitor::SharedPage::kLasts, hosts * kGuestsLastEachHost);
   }
   if (!guests_) return error_response(kNotNow, guests_.error());
-  return {kFound, "application/json", guests_as_json(*guests_, select(*guests_, *filter))};
+  return as_response(guests_as_json(*guests_, select(*guests_, *filter)));
 }
 
 Api::Response Api::answer(const Request& request) {
   struct Route {
     std::string_view path;
     monitor::SharedPage* whole;
-    Expected<Json> (*by_name)(const std::string& socket, const Names& names);
+    Page (*by_name)(const std::string& socket, const Names& names);
   };
   if (request.path == "/metrics") return metrics_.get();
   if (request.path == "/v1/guests") return guests(request);

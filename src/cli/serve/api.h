@@ -18,13 +18,14 @@ class Api {
  public:
   using Request = monitor::HttpServer::Request;
   using Response = monitor::HttpServer::Response;
+  using Page = Expected<std::string>;  // JSON.
 
   explicit Api(const Config& config);
 
   Response answer(const Request& request);
 
  private:
-  Expected<Json> in_turn(const std::function<Expected<Json>()>& ask);
+  Page in_turn(const std::function<Page()>& ask);
   Response guests(const Request& request);
 
   const Config config_;

@@ -106,8 +106,9 @@ std::string render(Status status, const Arguments& arguments, size_t most_rows) 
   if (!arguments.hosts.empty()) narrow_to_hosts(status, arguments.hosts);
   if (!arguments.guests.empty()) narrow_to_guests(status, arguments.guests);
   if (speaks_json()) {
-    const Json json = status_as_json(status, health);
-    return arguments.watch ? as_line(json) : as_page(json);
+    const std::vector<Status::Lease> leases = std::exchange(status.leases, {});
+    return with_long_list(status_as_json(status, health), "leases", leases, lease_as_json,
+                          arguments.watch ? -1 : 2);
   }
   const bool all = arguments.all || !arguments.hosts.empty();
   const bool named = !arguments.leases.empty() || !arguments.guests.empty();

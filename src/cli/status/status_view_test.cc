@@ -184,5 +184,17 @@ TEST(StatusView, ANamedLeaseShowsItsHolderAmongMany) {
               HasSubstr("~34 s       -  ?        hv-413\n"));
 }
 
+TEST(LongLists, GiveTheSameTextAsATree) {
+  const auto convert = [](const std::string& name) { return Json{{"name", name}, {"l", {1, 2}}}; };
+  for (const std::vector<std::string>& names :
+       {std::vector<std::string>(), {"a"}, {"\n", "\xff"}}) {
+    const Json empty{{"before", "\"l\": ["}, {"l", Json::array()}, {"after", "\"l\": ["}};
+    Json whole = empty;
+    for (const std::string& name : names) whole["l"].push_back(convert(name));
+    for (const int indent : {-1, 2})
+      EXPECT_EQ(with_long_list(empty, "l", names, convert, indent), as_page(whole, indent));
+  }
+}
+
 }  // namespace
 }  // namespace tenure::cli
