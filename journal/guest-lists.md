@@ -57,6 +57,9 @@ In tmux at 80 columns, the first version cut off the one column that mattered, t
 The last two columns are from before the forecast of room, at a load of up to 85. With it, and at a load of over 200, the last had 1.11 s for `guests`, and 1.54 s for its JSON (worst 1.90 s). No renewal was late in any run.
 A list of 60,000 read 2.8 MiB in 144 requests. A libvirt guest with three more leases takes 140 bytes of an index, so 800 such hosts would be 8 MiB, and 0.2 s to decode.
 
+At 800 hosts and 60,000 guests, on a machine of its own, `guests` took 0.52 s (worst 0.58) and 81 MiB, and its JSON 0.73 s (0.82) and 90 MiB. `status` took 0.03 s, its JSON 0.81 s and 148 MiB, `who` 0.02 s and `lost` 0.01 s.
+The daemon never woke over 0.1 s late. Each of 39 lists during the failover of 40 hosts had every guest once.
+
 | Change | Gain |
 | --- | --- |
 | Keeping the guests in a map as the wills come in | The daemon sorted them in one turn, for 0.12 to 0.15 s. It still takes 0.14 s in one turn, to encode and free 60,000. |

@@ -17,8 +17,8 @@ int stage_of(GuestState state) {
 
 }  // namespace
 
-Census::Census(Disks& disks, WillReader& reader, const std::vector<HostId>& ids)
-    : disks_(disks), reader_(reader) {
+Census::Census(Disks& disks, WillReader& reader, Estates& estates, const std::vector<HostId>& ids)
+    : disks_(disks), reader_(reader), estates_(estates) {
   const std::set<HostId> wanted(ids.begin(), ids.end());
   for (HostId id = 1; id <= disks.layout().open_ids(); ++id) {
     if (wanted.empty() || wanted.contains(id)) ended_[id] = reader.ended(id);
@@ -53,6 +53,8 @@ Task<LostList> Census::count(LostList down) {
 }
 
 Task<> Census::count_host(HostId id, std::optional<Head> head) {
+  if (head && !is_live(id, *head) && co_await estates_.may_still_run(id, *head))
+    ended_.at(id) = head->epoch - 1;
   std::optional<Index> index;
   while (head && is_live(id, *head)) {
     const WillReader::Blobs found = co_await reader_.read_blobs(id, {head->index}, Lane::kHint);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/lost/will_reader.h"
+#include "protocol/lost/estates.h"
 
 namespace tenure::wills {
 
@@ -18,7 +18,7 @@ class Census {
  public:
   // Make it before that list. A host that has its verdict later counts as live here.
   // It counts the wills of those IDs, or of all if there are none.
-  Census(Disks& disks, WillReader& reader, const std::vector<HostId>& ids);
+  Census(Disks& disks, WillReader& reader, Estates& estates, const std::vector<HostId>& ids);
 
   // Adds them to that list, which keeps only the latest row of each guest.
   // A will does not tell a paused guest from one that has ended. This gives both as kPaused.
@@ -31,6 +31,7 @@ class Census {
 
   Disks& disks_;
   WillReader& reader_;
+  Estates& estates_;
   std::map<HostId, Epoch> ended_;  // For each ID that is to be counted.
   LostList found_;
   // To sort 60,000 at the end would hold the daemon up for 0.1 s.

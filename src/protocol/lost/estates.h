@@ -71,6 +71,9 @@ class Estates {
   };
   Task<std::optional<Whole>> read_whole(HostId id);
 
+  // Whether the host that wrote that head has outlived a verdict on its epoch.
+  Task<bool> may_still_run(HostId id, Head head);
+
   Generation clock() const { return roster_.clock().at(scheduler_.now()); }
 
  private:
@@ -112,7 +115,6 @@ class Estates {
   using Wanted = std::function<std::vector<Item>(const View&)>;
 
   std::pair<uint32_t, bool> strays_of(HostId id) const;
-  Task<bool> may_still_run(HostId id, Head head);
   Lane lane() const { return winners_ > 0 ? Lane::kUrgent : Lane::kBallot; }
   Task<> follow_verdicts();
   Task<bool> read_new_heads(bool for_grants);

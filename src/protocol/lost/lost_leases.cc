@@ -117,7 +117,7 @@ Task<LostList> LostLeases::list_guests(LostQuery query) {
   Tasks hurrying;
   if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());
   if (!query.unchecked) co_await estates_.read_verdicts();
-  Census census(disks_, reader_, query.estates);
+  Census census(disks_, reader_, estates_, query.estates);
   LostList down = co_await list_lost(query);
   LostList all = co_await census.count(std::move(down));
   if (query.unchecked) co_return all;

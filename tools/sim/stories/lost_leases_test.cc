@@ -357,6 +357,25 @@ TEST_F(LostAndOutranked, AHostThatOutlivesAVerdictOnItsEpochIsListedOnlyOnceItDi
   EXPECT_EQ(count_lost(), 2);
 }
 
+// S501.
+TEST_F(LostAndOutranked, ItsGuestsAreListedAsRunning) {
+  lose([&] { judge_the_holder(); });
+  cluster.world.start(kWitness);
+  cluster.wait(3min);
+  ASSERT_THAT(cluster.acquire(kRival, "guest", 1min), granted());
+  cluster.clients(kRival).call_lost<void>(
+      [](LostCalls& calls, auto done) { calls.define("guest", 0, {}, done); },
+      [](const Answered<>& defined) { EXPECT_TRUE(defined); });
+  cluster.wait(1s);
+  std::optional<Answered<LostList>> list;
+  cluster.clients(kWitness).call_lost<LostList>(
+      [](LostCalls& calls, auto done) { calls.list({.scope = LostQuery::Scope::kGuests}, done); },
+      [&](const Answered<LostList>& found) { list = found; });
+  ASSERT_TRUE(cluster.world.run_until([&] { return list.has_value(); }, 1min));
+  EXPECT_THAT(list->value().leases,
+              ElementsAre(testing::Field(&LostLease::state, GuestState::kRunning)));
+}
+
 TEST(LostLeases, EveryDiskCanBeReplacedInTurn) {
   LostStage cluster({.hosts = 4});
   for (const char* lease : {"lost", "taken"}) cluster.run_guest(kHolder, lease, "dead host's");
