@@ -66,3 +66,27 @@ A forecast's processor time is for 75 guests a host, of which some have needs an
 | --: | --: | --: |
 | 800 | 0.07 to 0.31 | 0.05 to 0.31 |
 | 2,000 | 0.20 to 0.67 | 0.15 to 0.97 |
+
+## Whether forecasts are right
+
+| Fleets | Exact | Fewer stayed down than foreseen | One stayed down unforeseen |
+| --- | --: | --: | --: |
+| Real processes: 3 to 8 hosts (`scripts/guests capacity`, seeds 1 to 200) | 200 | 0 | 0 |
+| Real services in simulated time: 2 to 64 hosts | 2,001 | 0 | 0 |
+| The same, with 70 to 200 hosts | 162 | 39 | 0 |
+
+Most of those fleets are tight enough to lose a guest.
+
+## At 800 real hosts
+
+The question was whether the teams' reads of wills delay a restart when 60,000 guests are listed. These are single runs on a virtual machine of 32 cores that ran nothing else.
+The earlier figures were from a busy machine, so the gains cannot be put down to the packing.
+
+| | Earlier | Now |
+| --- | --: | --: |
+| One host with 150 guests dies: s past the failover time | 1.3 | 1.23 |
+| 40 such hosts die | 5.1 | 3.61 |
+| All lose power: s from the first start | | 33.25 |
+| `tenure capacity`: s, and MiB | | 0.31 to 0.44, and 81 to 84 |
+
+It has not been run with 2,000 real hosts.
