@@ -867,3 +867,7 @@ In `FrozenClaimants.HideNoLeaseOfTheWinner` the holder now asks for another ID t
 
 `scripts/guests chaos` now draws each guest's size, needs and group, where all had 1 GiB. Each host still has room for 2.5 times the average load, and the faults of each seed are the same.
 Its check counts GiB in the place of guests, and also fails a start on a host that lacks the label. `one-host` allows 1.5 s, from 3 s, and `power-loss` has a second limit of 50 s from the first start.
+## The unforced parts of D33 and S260
+
+Both expected failures pass now, and are the tests of those fixes. Each bug has a new expected failure for what is forced: the stranger closes its socket after the grant, and the file is moved under its holder.
+S260's old test accepted a busy lease or any refusal, and now demands the refusal for its links.

@@ -88,23 +88,55 @@ def test_so_is_one_that_mounts_only_a_folder_inside(cluster, join_lun_hosts):
     assert 'says "a folder in pool-1"' in refusal(beta, "--image", file)
 
 
+def hosts_with_an_inner_mount(cluster, join_lun_hosts):
+    """`silver` stands for a mount of a folder inside `outer`."""
+    outer, silver = cluster.folder / "pool", cluster.folder / "silver"
+    hosts = join_lun_hosts(f'[image_disks]\n"{outer}" = [{ARRAY}]\n"{silver}" = [{ARRAY}]\n'
+                           f'[image_names]\n"{outer}" = "gold"\n"{silver}" = "silver"')
+    for folder in outer, silver:
+        folder.mkdir()
+        for host in hosts:
+            host.libvirtd.mount(folder, "fuse", "nbdfuse")
+    (outer / "disk.img").write_text("data")
+    return *hosts, outer / "disk.img", silver / "disk.img"
+
+
+@needs_root
+def test_even_if_each_host_reaches_the_image_by_a_link_of_its_own(cluster, join_lun_hosts):
+    """S260."""
+    alpha, beta, outer, inner = hosts_with_an_inner_mount(cluster, join_lun_hosts)
+    alpha.hold("--image", outer, "--wait", "20")
+    os.link(outer, inner)
+    assert "it has 2 hard links" in refusal(beta, "--image", inner)
+
+
 @needs_root
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="S260: they share no named folder")
-def test_even_if_each_host_reaches_the_image_by_a_link_of_its_own(cluster, join_lun_hosts):
-    outer = cluster.folder / "pool"
-    inner = outer / "vms"
-    inner.mkdir(parents=True)
-    (outer / "disk.img").write_text("data")
-    os.link(outer / "disk.img", inner / "disk.img")
-    silver = inner.rename(cluster.folder / "silver")  # It stands for a mount of `inner`.
-    alpha, beta = hosts = join_lun_hosts(
-        f'[image_disks]\n"{outer}" = [{ARRAY}]\n"{silver}" = [{ARRAY}]\n'
-        f'[image_names]\n"{outer}" = "gold"\n"{silver}" = "silver"')
-    for host in hosts:
-        for folder in outer, silver:
-            host.libvirtd.mount(folder, "fuse", "nbdfuse")
-    alpha.hold("--image", outer / "disk.img", "--wait", "20")
-    assert attempt(beta, "--image", silver / "disk.img") in (BUSY, REFUSED)
+def test_or_it_is_moved_into_that_folder_under_its_holder(cluster, join_lun_hosts):
+    alpha, beta, outer, inner = hosts_with_an_inner_mount(cluster, join_lun_hosts)
+    alpha.hold("--image", outer, "--wait", "20")
+    outer.rename(inner)
+    assert attempt(beta, "--image", inner, "--wait", "4") in (BUSY, REFUSED)
+
+
+@needs_root
+def test_an_images_folder_that_cannot_carry_the_name_is_refused(cluster, pool):
+    """S260. So is the reload from 0.4.1, if an image is open there."""
+    (folder := pool / "vms").mkdir()
+    (folder / "vm").touch()
+    cluster.format()
+    alpha = Host(cluster, "alpha")
+    (alpha.folder / "tenure.toml").write_text("[image_names]\n" + POOL.format(pool=pool))
+    alpha.start_daemon("--config", alpha.folder / "tenure.toml", under=[
+        "unshare", "--mount", "sh", "-c", 'mount -o bind,ro "$0" "$0" && exec "$@"', pool])
+    alpha.await_event()
+    (pool / ".tenure-name").write_text("pool-1")
+    assert f'{folder}/.tenure-name" cannot be written' in refusal(alpha, "--image", folder / "vm")
+    rule_of(alpha).unlink()
+    with open(folder / "vm"):
+        assert f'no guest could start on "{folder}/vm"' in alpha.tenure("restart").stderr
+    (folder / ".tenure-name").write_text("a folder in pool-1")
+    assert attempt(alpha, "--image", folder / "vm", *NO_DISKS, "--wait", "20") == 0
 
 
 @needs_root

@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py`
+- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py`
 - **Found by:** the work on D14
-- **Known issue:** A local user can delay the leases of ended holders, with closed sockets to storage ports until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
+- **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
 
 ## How it showed
 
@@ -26,7 +26,8 @@ A socket shows only the user and the cgroup of its maker, and in those two tests
 be right in both, and a limit on the wait would free a lease while its bytes are still to be sent. Destroying the socket would be
 safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
 
-Passing over sockets that were closed before the grant was not built. Linux does not date a close, so each grant would have to list every network namespace's sockets, and a user need only close one later.
+A socket that was closed before the grant is passed over. Linux does not date a close, so each grant notes those that are closed. It lists them only if `/proc/net/sockstat` counts an orphan, which is seldom.
+The notes do not outlast the daemon, and the wait for root's sockets under a named device does not use them.
 
 The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
 
@@ -34,7 +35,7 @@ The lease of a logical volume or a multipath map waits for [its count of openers
 
 ## Two runs that no host can tell apart
 
-Root holds a bare name. A process of user U, in another cgroup, connects to a storage port, hands the socket to a second process, and ends. That one fills the socket and closes it. The holder is killed.
+Root holds a bare name. After the grant, a process of user U, in another cgroup, connects to a storage port, hands the socket to a second process, and ends. That one fills the socket and closes it. The holder is killed.
 
 In the first run the second process was the holder, so the lease must stay until the bytes are delivered. In the second it was another of U's, and the lease should move. The closed socket shows only its maker's user and cgroup, which are the same in both.
 Nothing notes who wrote to it, and the holder's ledger has no connection in either.
@@ -43,8 +44,9 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 
 ## Checked
 
-A language model that wrote neither the code nor the argument checked it. Both pairs hold. The bug stays open for a socket that was closed before the grant, which a note of closed sockets at each grant could rule out.
+A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
+Only the forced cases are left, which await a second reading.
 
 ## Cost
 
-None.
+One small read at each grant. While the host has an orphaned socket, a grant also lists the closed sockets of every network namespace.

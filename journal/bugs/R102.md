@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py`
+- **Test:** `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** If a command exits with 0 before a write of its own has been answered, that write can land after the next grant. That is not so if its `--image` is a block device or a network disk on a known array, or if it had connected to one of storage's usual TCP ports. Nor is it for a write to a block device under a lease with known image disks. Name the image, or have the command `fsync`, collect every completion, and fail if they do.
+- **Known issue:** If a command exits with 0 before a write of its own has been answered, that write can land after the next grant. That is not so if its `--image` is a block device or a network disk on a known array, or if it had connected to one of storage's usual TCP ports. Nor is it for a write to a block device or a cluster file system. Name the image, or have the command `fsync`, collect every completion, and fail if they do.
 
 ## How it showed
 
@@ -27,7 +27,9 @@ The first test's array is behind a Unix socket, which looks like any service's, 
 A command whose image is a network disk on a known array is drained too, whatever its port: `test_so_is_one_whose_image_is_a_network_disk`. To drain for every lease that names its disks was [tried and dropped](R103.md).
 
 A lease that names a block device waits for [its openers](../open-count.md), and so for an uncollected request. It drains if a path's count of errors has moved since the grant, or if nothing counts them.
-A bare name with known image disks drains after any failed request in the kernel's log, if its holder has opened a device for writing.
+Any other lease drains after any failed request in the kernel's log, if its holder has opened a device for writing, or its host has a writable cluster file system.
+An unmapped one drains only the arrays that those devices may be on. So it waits for a silent array only if nothing shows that they are elsewhere.
+Counts of errors would spare some of those drains, but nothing says at the grant which devices to count.
 
 ## Two runs that no host can tell apart
 
@@ -36,12 +38,11 @@ An array falls silent. A command that holds a bare name sends one message to a U
 In the first run that was the array's socket, and the message was a write, so the lease must stay until the array answers again. In the second it was a log's, and the lease must move, since the cluster goes on with a majority.
 The host sees the same calls in both, and the bytes have left it. Only the silent array knows what it has received.
 
-For a write through the kernel under a lease with no known image disks, the pair is a failed request to a device that the command had opened: the command's own write, or another process's read. Linux counts both alike. To drain would wait for every array, the failing one too.
-
 ## Checked
 
-A language model that wrote neither the code nor the argument checked it. The first pair holds. The last does not force the unsafe answer, as a count of errors for each device, taken at the grant, would show when a drain may be owed. The bug stays open for that.
+A language model that wrote neither the code nor the argument checked it. That pair holds. A second did not: a failed write through the kernel, under a lease with no known image disks. That case now drains.
+Only the forced case is left, which awaits a second reading.
 
 ## Cost
 
-Such a command ends 2 s later, and waits while one of its lease's image disks is away.
+Such a command ends 2 s later, and waits while one of its lease's image disks is away. While the kernel logs failed requests, so does an unmapped lease whose holder has opened a shared device for writing.

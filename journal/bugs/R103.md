@@ -2,15 +2,15 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`
+- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or `offer`, or leaves a Python block with no exception. That is not so if its image is a logical volume or a multipath map. Nor is it for a release of a lease with known image disks, if the program has connected to one of storage's usual TCP ports. A killed holder's AIO can land likewise under a debugger or a profiler. Name the image, collect every completion first, or release as aborted.
+- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or `offer`, or leaves a Python block with no exception. That is not so if its image is a logical volume or a multipath map. Nor is it for a release of a lease with known image disks, if the program has connected to one of storage's usual TCP ports. Name the image, collect every completion first, or release as aborted.
 
 ## How it showed
 
 A Python block sent a write to a stalled array, and ended with no exception. Another host was granted the lease during the stall.
 
-By reading, a dead holder's AIO is also missed if a debugger has its memory through `process_vm_readv`, and stays on a CPU throughout the daemon's search. That has not been staged.
+A dead holder's AIO was also missed if a debugger had its memory through `process_vm_readv`, and never slept during the daemon's search.
 
 ## Cause
 
@@ -27,7 +27,10 @@ so a hot lease could change hands only once in 2 s. It was dropped.
 That drain is kept for a program that has connected to a storage port: `test_and_such_a_programs_lease_that_names_its_disk`. Its unmapped leases get none. A program keeps its connections from one grant to the next, so all their releases would stop while any array is away.
 
 A lease that names a block device waits for [its openers](../open-count.md), and so for an uncollected request. It drains if a path's count of errors has moved since the grant, or if nothing counts them.
-A bare name with known image disks drains after any failed request in the kernel's log, if its holder has opened a device for writing.
+Any other lease drains after a failed request as in R102.
+
+The search for borrowers of an ended process's memory now reads the stack of every task that runs, and not only of those with a file in `/proc`. It waits while one is inside such a copy.
+One call copies at most 2 GiB, so a task that has spent 10 s more in the kernel is in a later call, which can have borrowed nothing.
 
 ## Two runs that no host can tell apart
 
@@ -38,7 +41,8 @@ Linux shows no request of a running task's ring, so a wait for the first never e
 
 ## Checked
 
-A language model that wrote neither the code nor the argument checked it. Both pairs hold, as far as R102's do. The bug stays open for what R102 does, and for a killed holder under a debugger, which has no such pair.
+A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for R102's failed write and for the debugger, which are now fixed.
+Only the forced cases are left, which await a second reading.
 
 ## Cost
 

@@ -17,4 +17,4 @@ Only the top of each carried its name, and `silver` cannot see above its own.
 
 The image's own folder gets a `.tenure-name` too, which every path to the image passes. It has no path in it, so the folder can still be renamed.
 
-A request goes on if that file cannot be written, since the reload cannot check every folder, and a refusal would strand a guest at its failover. So such mounts still go unnoticed if root may not write to the image's folder, or reach it by hard links in two folders: see [S260](S260.md).
+[S260](S260.md) has the rest: a folder that root may not write, hard links in two folders, and a file that is moved.

@@ -7,6 +7,7 @@
 #include <climits>
 #include <cstring>
 #include <memory>
+#include <set>
 
 #include "base/in_quotes.h"
 #include "config/image_map.h"
@@ -98,7 +99,8 @@ std::string name_of_folder(const fs::path& folder, bool is_mount, const ImageNam
 // Each mount in a named folder may be other storage, so it carries a name of its own. Another host
 // may have named a folder that is above or below ours, so each on the way is read. Those reads come
 // after our write: of two such hosts that begin at once, the later writer sees the other. A host
-// that mounts only a lower folder sees nothing above it, so the image's own folder gets a file too.
+// that mounts only a lower folder sees nothing above it, so the image's own folder needs a file
+// too.
 Result<> check_folder(const fs::path& folder, const ImageNames& names, const fs::path& root,
                       const MakeCall& make) {
   const std::string named = line_for(folder, names)->first;
@@ -106,19 +108,44 @@ Result<> check_folder(const fs::path& folder, const ImageNames& names, const fs:
   const auto files = std::make_shared<std::vector<NameFile>>();
   for (fs::path next = folder;; next = next.parent_path()) {
     const bool is_top = next == mount || !next.has_relative_path();
-    const bool is_needed = (is_top || path_within(next, named) == ".") &&
-                           std::ranges::none_of(*files, &NameFile::is_needed);
+    const bool is_inside = path_within(next, named).has_value();
+    const bool is_needed =
+        next == folder || (is_inside && (is_top || path_within(next, named) == "."));
     files->push_back({next / kNameFile, name_of_folder(next, is_top, names) + "\n", is_needed});
     if (is_top) break;
   }
   Result<> agreed = make(named, [files] {
     for (NameFile& file : *files) {
-      if (file.is_needed || &file == &files->front()) file.write_if_missing();
+      if (file.is_needed) file.write_if_missing();
     }
     for (NameFile& file : *files) file.read_line();
   });
   for (const NameFile& file : *files) agreed = agreed.and_then([&] { return file.check(); });
   return agreed;
+}
+
+// All hosts have the same names. If that is only one, and no host has a mount inside it, all take
+// one lease for an inode.
+bool can_go_by_another_name(const Location& file, const ImageNames& names) {
+  const auto own = line_for(file.file, names);
+  const auto is_another = [&](const auto& line) {
+    return line.second != own->second && line.second != ImageMap::kLocal;
+  };
+  return own->second != ImageMap::kLocal &&
+         (std::ranges::any_of(names, is_another) ||
+          path_within(file.mount.folder, own->first).value_or(".") != ".");
+}
+
+// Another host may reach the other link through folders that none of ours leads to.
+Result<> check_one_link(const fs::path& file, const MakeCall& make) {
+  const auto status = std::make_shared<struct stat>();
+  return make(file, [status, file] { lstat(file.c_str(), status.get()); }).and_then([&] {
+    if (status->st_nlink <= 1) return Result<>();
+    return Result<>(failure(
+        "it has {} hard links on storage that shows no identity, so a host that used another could "
+        "write it too. Delete the others, or replace them with copies or symbolic links",
+        status->st_nlink));
+  });
 }
 
 Result<> check_drive(const fs::path& device, const ImageNames& names, const fs::path& root) {
@@ -145,7 +172,7 @@ bool goes_by_name(const Location& file, const ImageNames& names, const fs::path&
   return line && shown.identity.empty() && !(shown.local && line->second == ImageMap::kLocal);
 }
 
-// `path` is a line's, or that of a mount under it.
+// `path` is a line's, or that of a mount or a file under it.
 Result<> check_all_at(const std::string& path, const ImageNames& names, const fs::path& root,
                       Uncarried uncarried) {
   const Location found = locate(path, root);
@@ -154,6 +181,20 @@ Result<> check_all_at(const std::string& path, const ImageNames& names, const fs
   // An empty folder may be waiting for its mount.
   if (!goes_by_name(found, names, root) || entries_of(path).empty()) return {};
   return check_folder(found.file, names, root, call_directly);
+}
+
+// The images of the guests that run here are among them.
+std::set<std::string> open_files_under(const ImageNames::value_type& line,
+                                       const ImageNames& names) {
+  std::set<std::string> files;
+  for (const fs::path& process : entries_of("/proc")) {
+    for (const fs::path& link : entries_of(process / "fd")) {
+      std::error_code closed;
+      const fs::path file = read_symlink(link, closed);
+      if (line_for(file, names) == line && is_regular_file(file, closed)) files.insert(file);
+    }
+  }
+  return files;
 }
 
 }  // namespace
@@ -168,7 +209,9 @@ Result<> check_carried_name(const Location& image, const ImageNames& names, cons
   const fs::path file = fs::path(image.file).lexically_normal();
   if (file == image.mount.folder || line_for(file.parent_path(), names) != line_for(file, names))
     return is_trusted ? Result<>() : refuse_lone_file();
-  return check_folder(file.parent_path(), names, root, make);
+  return check_folder(file.parent_path(), names, root, make).and_then([&] {
+    return can_go_by_another_name(image, names) ? check_one_link(file, make) : Result<>();
+  });
 }
 
 Result<> check_carried_names(const ImageNames& names, const ImageNames& checked,
@@ -179,6 +222,7 @@ Result<> check_carried_names(const ImageNames& names, const ImageNames& checked,
     for (const Mount& mount : all_mounts(root)) {
       if (line_for(mount.folder, names) == line) paths.push_back(mount.folder);
     }
+    std::ranges::copy(open_files_under(line, names), std::back_inserter(paths));
     for (const std::string& path : paths) {
       if (const Result<> carried = check_all_at(path, names, root, uncarried); !carried)
         return failure("no guest could start on {}: {}", in_quotes(path), carried.error());

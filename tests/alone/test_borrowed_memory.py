@@ -50,6 +50,24 @@ def test_a_lease_waits_for_the_reader_and_then_for_the_write(
     assert_held_until_written(beta, image)
 
 
+def test_so_it_does_for_a_debugger_that_never_sleeps(cluster, hosts, image):  # noqa: F811
+    """R103."""
+    alpha, beta = hosts
+    run, command = start_writing(alpha, writer("aio_write.py", image))
+    on_one_cpu = ["taskset", "-c", max(os.sched_getaffinity(0))]
+    debugger = cluster.start(*on_one_cpu, sys.executable, HERE / "long_copy.py", command)
+    while os.sched_getscheduler(debugger.pid) != os.SCHED_IDLE:
+        assert debugger.poll() is None
+    hog = cluster.start(*on_one_cpu, "sh", "-c", "while :; do :; done")
+    eventually(lambda: "process_vm_rw" in Path(f"/proc/{debugger.pid}/stack").read_text())
+    run.kill()
+    os.kill(command, signal.SIGKILL)
+    eventually(lambda: not running(command))
+    assert not beta.gets("vm", wait=WRONG_RELEASE_SHOWS)
+    hog.kill()
+    assert_held_until_written(beta, image)
+
+
 def test_a_guests_lease_waits_for_a_reader_that_is_left_with_its_aio(
         cluster, hosts, library, image):  # noqa: F811
     alpha, beta = hosts

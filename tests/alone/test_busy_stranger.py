@@ -30,11 +30,30 @@ def test_a_stranger_that_is_busy_in_the_kernel_holds_up_no_lease(
     assert hosts[1].gets("vm", wait=PATIENCE)
 
 
+CLOSE = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()")
+
+
+def test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease(
+        cluster, alpha, turn):  # noqa: F811
+    stranger(cluster, CLOSE, under=alpha.network)
+    kill(alpha.hold("vm"))
+    assert alpha.gets("vm", wait=PATIENCE)
+
+
+def test_but_it_holds_up_one_that_is_older(cluster, alpha, turn):  # noqa: F811
+    older = alpha.hold("vm")
+    stranger(cluster, CLOSE, under=alpha.network)
+    kill(alpha.hold("newer"))
+    assert alpha.gets("newer", wait=PATIENCE)
+    kill(older)
+    assert not alpha.gets("vm", wait=WRONG_RELEASE_SHOWS)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="D33: nothing shows whose descendant had a closed socket")
 def test_a_strangers_closed_socket_holds_up_no_lease(cluster, alpha, turn):  # noqa: F811
-    close = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()")
-    stranger(cluster, close, under=alpha.network)
-    kill(alpha.hold("vm"))
+    holder = alpha.hold("vm")
+    stranger(cluster, CLOSE, under=alpha.network)
+    kill(holder)
     done = alpha.tenure("run", "vm", "--wait", str(2 * WRONG_RELEASE_SHOWS), "--", "true")
     assert done.returncode == 0

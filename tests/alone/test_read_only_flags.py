@@ -183,3 +183,25 @@ def test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored
         run.stdin.close()
         eventually(lambda: alpha.status("vm")["leases"][0]["state"] in ("draining", "free"))
         assert alpha.status("vm")["leases"][0]["state"] == ("draining" if fails else "free")
+
+
+@pytest.mark.parametrize("array, drains", [(0, True), (1, False), (None, True)])
+def test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed(cluster, image, array,
+                                                                       drains):
+    """R102. The first array is silent, and the device is on that, on another, or on any."""
+    image.resume()
+    (cluster.folder / "fail").touch()
+    cluster.format()
+    alpha, settings = Host(cluster, "alpha"), cluster.folder / "tenure.toml"
+    settings.write_text("" if array is None else f'image_disks."{image.path}" = [{array}]')
+    alpha.start_daemon("--config", settings)
+    alpha.await_event()
+    run = alpha.start_tenure("run", "vm", "--wait", "60", "--", "sh", "-c",
+                             f"dd if=/dev/zero of={image.path} count=1 oflag=direct; echo; exec cat")
+    assert run.stdout.readline()
+    with paused(cluster.servers[cluster.disks[0]]):
+        run.stdin.close()
+        if drains:
+            eventually(lambda: "may have failed" in alpha.tenure("who", "vm").stdout)
+        assert alpha.gets("vm", WRONG_RELEASE_SHOWS if drains else PATIENCE) != drains
+    assert alpha.gets("vm", PATIENCE)

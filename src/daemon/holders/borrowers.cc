@@ -1,5 +1,7 @@
 #include "daemon/holders/borrowers.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
@@ -48,6 +50,7 @@ class Search {
   bool await_each_task() {
     bool waited = false;
     for (const fs::path& task : procfs::tasks()) waited |= await(task);
+    is_first_pass_ = false;
     return waited;
   }
 
@@ -73,13 +76,22 @@ class Search {
       if (sleep == Sleep::kBorrowing) return true;
       if (sleep == Sleep::kOther && procfs::text_of(task / "wchan") == wchan) return false;
     }
-    return may_read_the_ended(task) && !has_moved_on(task) && !is_seen_elsewhere(task);
+    const bool may_read = may_read_the_ended(task);
+    if (!(may_read || may_be_copying(task)) || has_moved_on(task)) return false;
+    // Such a task can stay in one long system call that is no read.
+    const std::string stack = procfs::stack_of_running(task);
+    const Sleep sleep = classify(stack);
+    return stack.empty() || sleep == Sleep::kBorrowing || (may_read && sleep == Sleep::kReading);
   }
 
-  // Such a task can stay in one long system call that is no read.
-  static bool is_seen_elsewhere(const fs::path& task) {
-    const std::string stack = procfs::stack_of_running(task);
-    return !stack.empty() && classify(stack) == Sleep::kOther;
+  // A debugger's process_vm_readv needs no file, so any task that runs may be inside one. No new
+  // call can borrow from an ended process, and one call copies at most 2 GiB.
+  bool may_be_copying(const fs::path& task) {
+    constexpr Duration kLongestCopy = 10s;
+    const auto now = is_first_pass_ ? procfs::work_of(task) : std::nullopt;
+    if (!now || !now->runs || task.filename() == std::to_string(gettid())) return false;
+    const procfs::Work first = first_seen_.try_emplace(task, *now).first->second;
+    return procfs::duration_of(now->system_ticks - first.system_ticks) < kLongestCopy;
   }
 
   // A file that is opened after its process has ended lends nothing, so "no" is final.
@@ -107,6 +119,7 @@ class Search {
   }
 
   const Delay& delay_;
+  bool is_first_pass_ = true;
   std::set<fs::path> cleared_;
   std::map<fs::path, procfs::Work> first_seen_;
 };

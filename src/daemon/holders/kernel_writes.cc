@@ -20,6 +20,7 @@ void widen(LateWrites::Scope& scope, const LateWrites::Scope& other) {
   scope.holder = std::max(scope.holder, other.holder);
   scope.image_disks |= other.image_disks;
   scope.ledger = std::max(scope.ledger, other.ledger);  // A holder that has one shares no queue.
+  scope.granted = std::min(scope.granted, other.granted);
   written.since_us = std::min(written.since_us, other.written.since_us);
   if (written.device_folder != other.written.device_folder) written.device_folder = 0;
   add_to(written.devices, other.written.devices);

@@ -38,10 +38,13 @@ Result<> search_file_servers(const Delay& delay) {
   return LateWrites::check_visible() ? FileServers().await_writes(delay) : Result<>();
 }
 
-Result<> search_sockets(const Delay& delay) {
+Result<> search_sockets_but(unsent_bytes::Cookies left_out, const Delay& delay) {
   const FileServers servers;
-  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()}, delay);
+  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()},
+                                      std::move(left_out), delay);
 }
+
+Result<> search_sockets(const Delay& delay) { return search_sockets_but({}, delay); }
 
 // Hundreds of holders can end at once.
 template <Result<> (*search)(const Delay&)>
@@ -54,7 +57,12 @@ Result<> shared(const Delay& delay) {
 Result<> await_borrowers(const Delay& delay) { return shared<search_for_borrowers>(delay); }
 Result<> await_rings(const Delay& delay) { return shared<search_for_rings>(delay); }
 Result<> await_file_servers(const Delay& delay) { return shared<search_file_servers>(delay); }
-Result<> await_sockets(const Delay& delay) { return shared<search_sockets>(delay); }
+
+Result<> await_sockets(Duration granted, const Delay& delay) {
+  unsent_bytes::Cookies older = unsent_bytes::closed_before(granted);
+  return older.empty() ? shared<search_sockets>(delay)
+                       : search_sockets_but(std::move(older), delay);
+}
 
 }  // namespace
 
@@ -86,7 +94,7 @@ Result<bool> LateWrites::await(const Scope& scope, const Delay& delay) try {
   Result<> ended = scope.runs() ? await_running(reach, scope, delay) : Result<>();
   if (ended && scope.holder != Holder::kRunning) {
     const bool may_have_written = scope.holder == Holder::kFailed || reach.any();
-    ended = may_have_written ? await_ended(scope, delay) : await_sockets(delay);
+    ended = may_have_written ? await_ended(scope, delay) : await_sockets(scope.granted, delay);
   }
   return ended.map([&] { return reach.any(); });
 } catch (const std::system_error& error) {
@@ -131,6 +139,25 @@ Result<> LateWrites::await_images(const ImageDevices& devices, const Reach& reac
 
 Result<> LateWrites::await_kernels_sockets(const Delay& delay) {
   return shared<unsent_bytes::await_kernels_delivery>(delay);
+}
+
+std::optional<DiskSet> LateWrites::arrays_within_reach(ledger::Id ledger) const try {
+  std::set<dev_t> devices = ImageDevices::opened_in(ledger::read(ledger));
+  for (const Mount& mount : all_mounts(system_root())) {
+    if (mount.writable && is_cluster_file_system(mount))
+      devices.insert(block_devices::number_at(mount.source).value_or(0));
+  }
+  if (devices.empty()) return std::nullopt;
+  const DeviceArrays arrays(addresses_, image_map_);
+  std::erase_if(devices, std::bind_front(&DeviceArrays::is_local, &arrays));
+  DiskSet disks;
+  for (size_t disk = 0; disk < disks.size(); ++disk) {
+    disks[disk] = !std::ranges::all_of(
+        devices, [&](dev_t device) { return arrays.is_on_none_of(DiskSet().set(disk), device); });
+  }
+  return disks;
+} catch (const std::system_error&) {
+  return ~DiskSet();
 }
 
 void LateWrites::date_mounts() try { mounts_.read_table(); } catch (const std::system_error&) {
@@ -204,7 +231,7 @@ Result<> LateWrites::await_ended(const Scope& scope, const Delay& delay) {
       .and_then([&] { return await_rings(delay); })
       .and_then(await_cache)
       .and_then([&] { return await_file_servers(delay); })
-      .and_then([&] { return await_sockets(delay); });
+      .and_then([&] { return await_sockets(scope.granted, delay); });
 }
 
 }  // namespace tenure

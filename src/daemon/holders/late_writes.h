@@ -32,6 +32,7 @@ class LateWrites {
     bool may_run = false;  // It has failed, but its rings and AIO contexts may still be open.
     DiskSet image_disks = ~DiskSet();  // A stalled device on any other array is not waited for.
     ledger::Id ledger = 0;
+    Duration granted{};  // Its first lease, by CLOCK_MONOTONIC. 0 if that is not known.
     std::vector<BlockDevice> images;  // If there are any, only the writes to them count.
 
     bool runs() const { return may_run || holder == Holder::kRunning; }
@@ -50,6 +51,9 @@ class LateWrites {
   Result<bool> await(const Scope& scope, const Delay& delay);
   // Blocks until the sockets that the kernel has closed to block storage have nothing to deliver.
   static Result<> await_kernels_sockets(const Delay& delay);
+  // The lock disks that may share an array with a block device which that ledger's holder can have
+  // written: one that it has opened, or a cluster file system's. Unset if there is no such device.
+  std::optional<DiskSet> arrays_within_reach(ledger::Id ledger) const;
   const std::vector<dev_t>& lock_disks() const { return lock_disks_; }
   // Notes those that are new. It blocks too.
   void date_mounts();

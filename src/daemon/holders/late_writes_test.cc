@@ -156,9 +156,9 @@ TEST(UnsentBytes, OnAnOpenSocketAreAwaitedOnlyIfAskedAndOnlyAsFarAsTheyWent) {
     while (link.available() > 0) link.read_some(asio::buffer(bytes));
     fill();
   };
-  EXPECT_TRUE(unsent_bytes::await_delivery({.ceph = true}, keep_busy));
+  EXPECT_TRUE(unsent_bytes::await_delivery({.ceph = true}, {}, keep_busy));
   EXPECT_EQ(turns, 0);
-  EXPECT_TRUE(unsent_bytes::await_delivery({.nfs = true}, keep_busy));
+  EXPECT_TRUE(unsent_bytes::await_delivery({.nfs = true}, {}, keep_busy));
   EXPECT_GT(turns, 0);
 }
 

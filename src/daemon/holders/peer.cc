@@ -221,12 +221,14 @@ void Peer::drop_stale_pages(StalePages::Images images, std::function<void()> don
 
 ImageFlags& Peer::image_flags() { return peers_.image_flags_; }
 
+Task<ledger::Id> Peer::own_ledger() {
+  return await_callback<ledger::Id>(peers_.loop_.scheduler(),
+                                    [this](auto done) { enclosure_.with_ledger(done); });
+}
+
 Task<ImageClosing::Outcome> Peer::close_image(ImageFlags::Use use, ImageClosing::Plan plan) {
   plan.holder = pid();
-  plan.ledger = [this] {
-    return await_callback<ledger::Id>(peers_.loop_.scheduler(),
-                                      [this](auto done) { enclosure_.with_ledger(done); });
-  };
+  plan.ledger = [this] { return own_ledger(); };
   return ImageClosing::run(peers_.closing_tools_, std::move(use), std::move(plan));
 }
 
@@ -447,6 +449,13 @@ KernelWrites& Peer::queue_for(const LateWrites::Scope& scope) {
 }
 
 Time Peer::last_failed_request() { return peers_.lost_writes_.last_failed_request(); }
+
+Task<std::optional<DiskSet>> Peer::arrays_within_reach() {
+  const ledger::Id ledger = co_await own_ledger();
+  co_return co_await off_loop(
+      peers_.loop_.scheduler(), peers_.writers_threads_,
+      [writes = peers_.late_writes_, ledger] { return writes->arrays_within_reach(ledger); });
+}
 
 void Peer::on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed) {
   peers_.old_sockets_.await_closed(std::move(inodes), std::move(closed));

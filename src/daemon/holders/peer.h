@@ -111,6 +111,8 @@ class Peer {
                        Delay delay);
   // As in LostWrites.
   Time last_failed_request();
+  // As in LateWrites.
+  Task<std::optional<DiskSet>> arrays_within_reach();
   // As in OldSockets.
   void on_sockets_closed(std::vector<uint64_t> inodes, std::function<void()> closed);
   void kill_all();
@@ -124,6 +126,7 @@ class Peer {
   using Test = std::function<bool(pid_t)>;
 
   void find_descendant(const Test& test, std::function<void(pid_t)> answer);
+  Task<ledger::Id> own_ledger();
   void record_forks();
   void tag_the_marked(int rounds);
   bool can_be_searched_for() const { return !marks_.empty() || tag_ != 0; }

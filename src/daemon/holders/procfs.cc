@@ -193,7 +193,11 @@ std::vector<std::filesystem::path> tasks() {
 
 std::optional<Work> work_of(const std::filesystem::path& task) {
   Work work;
-  if (!(stat_from(task, 14) >> work.user_ticks >> work.system_ticks)) return std::nullopt;
+  std::istringstream fields = stat_from(task, 3);
+  std::string word;
+  work.runs = fields >> word && word == "R";
+  for (int field = 4; field < 14; ++field) fields >> word;
+  if (!(fields >> work.user_ticks >> work.system_ticks)) return std::nullopt;
   std::ifstream counts(task / "io");
   for (std::string name; counts >> name >> work.reads;) {
     if (name == "syscr:") return work;

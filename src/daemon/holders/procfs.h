@@ -57,6 +57,7 @@ struct Work {
   uint64_t reads = 0;  // The calls that have returned.
   uint64_t user_ticks = 0;
   uint64_t system_ticks = 0;
+  bool runs = false;  // Or waits for a CPU.
 };
 // What a thread has done so far. It can block as `started` does.
 std::optional<Work> work_of(const std::filesystem::path& task);

@@ -9,11 +9,13 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <mutex>
 #include <set>
 #include <thread>
 #include <vector>
 
 #include "daemon/holders/networks.h"
+#include "daemon/holders/procfs.h"
 #include "daemon/holders/socket_diag.h"
 #include "daemon/holders/storage_ports.h"
 #include "platform/clock.h"
@@ -48,6 +50,7 @@ struct Scope {
   std::vector<Server> servers;
   std::set<std::string> own_sockets;  // As /proc/self/fd names them.
   bool only_the_kernels = false;
+  Cookies left_out;
 };
 
 using Sockets = std::map<uint64_t, Socket>;  // Those with bytes to deliver, by cookie.
@@ -129,6 +132,7 @@ Result<Sockets> list(const Scope& scope) try {
 // Returns whether they have delivered what they have now, or given up, by the deadline.
 Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
   Result<Sockets> awaited = list(scope);
+  for (const uint64_t cookie : awaited ? scope.left_out : Cookies()) awaited->erase(cookie);
   while (awaited && !awaited->empty() && host_now() < deadline) {
     delay("TCP to deliver what it has for " + awaited->begin()->second.server);
     std::this_thread::sleep_for(50ms);
@@ -142,14 +146,52 @@ Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
   return awaited.map([](const Sockets& left) { return left.empty(); });
 }
 
+// A grant's own note is the first to begin after it. So a socket that only a later note found is
+// dated after that grant, and any other before it.
+struct Notes {
+  std::mutex mutex;
+  Duration last_began = read_clock(CLOCK_MONOTONIC);  // No earlier daemon's grant has had a note.
+  std::map<uint64_t, Duration> closed;  // By cookie: when the last note that lacked it began.
+};
+Notes& notes() {
+  static Notes& all = *new Notes();  // Threads may still use it at the exit.
+  return all;
+}
+
+// Linux counts those of every namespace, which spares most grants the listing.
+bool has_orphans() try {
+  return procfs::text_of("/proc/net/sockstat").find(" orphan 0 ") == std::string::npos;
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace
+
+void note_closed() {
+  Notes& all = notes();
+  const Duration began = read_clock(CLOCK_MONOTONIC);
+  const Sockets found = has_orphans() ? list({}).value_or(Sockets()) : Sockets();
+  const std::scoped_lock lock(all.mutex);
+  std::erase_if(all.closed, [&](const auto& socket) { return !found.contains(socket.first); });
+  for (const auto& [cookie, socket] : found) all.closed.try_emplace(cookie, all.last_began);
+  all.last_began = began;
+}
+
+Cookies closed_before(Duration granted) {
+  const std::scoped_lock lock(notes().mutex);
+  Cookies older;
+  for (const auto& [cookie, absent] : notes().closed) {
+    if (absent < granted) older.insert(cookie);
+  }
+  return older;
+}
 
 Result<> check_visible() {
   return list({}).map([](const auto&) {});
 }
 
-Result<> await_delivery(AlsoOpen also, const Delay& delay) {
-  return await({also}, kNever, delay).map([](bool) {});
+Result<> await_delivery(AlsoOpen also, Cookies left_out, const Delay& delay) {
+  return await({.also = also, .left_out = std::move(left_out)}, kNever, delay).map([](bool) {});
 }
 
 Result<> await_kernels_delivery(const Delay& delay) {

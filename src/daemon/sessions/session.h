@@ -97,6 +97,7 @@ class Session {
         false;  // A process keeps it, perhaps for days, so no call waits for its end.
     std::vector<std::function<void()>> closings;  // Run when it has ended, or is outlived.
 
+    Duration since() const { return claim ? claim->since : Duration(); }  // By CLOCK_MONOTONIC.
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
     bool names_a_device() const { return use && image.serial != 0; }
     bool writes_one_image() const {
@@ -233,6 +234,8 @@ class Session {
                            const EndGrant& end, const std::function<void()>& done);
   bool may_have_unanswered_writes(const Grant& grant) const;
   bool may_have_failed_writes(const Grant& grant) const;
+  Task<> finish_after_failures(Numbered which, Letting letting);
+  Task<> drain_before_the_end(const std::string& lease, const Grant& grant, DiskSet disks);
   Task<> finish_after_a_drain(Numbered which, Letting letting);
   void drain_after_command(DiskSet image_disks, std::function<void()> done);
   Task<> await_drain(DiskSet disks, std::function<void()> done);

@@ -214,14 +214,16 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
                                const std::function<void()>& done) {
   grant.ending = true;
   note_grant(lease, grant);
-  after_kernel(
-      lease, grant, std::move(scope),
-      [this, which = Numbered(lease, grant.number), writes, reply, done](bool failed) {
-        const auto held = find_grant(which.first, which.second);
-        if (failed || held == held_.end() || !may_have_failed_writes(held->second))
-          return finish_ending(which, writes, failed, *reply, done);
-        tasks_.spawn(finish_after_a_drain(which, {.writes = writes, .reply = reply, .done = done}));
-      });
+  after_kernel(lease, grant, std::move(scope),
+               [this, which = Numbered(lease, grant.number), writes, reply, done](bool failed) {
+                 const auto held = find_grant(which.first, which.second);
+                 // An aborted release drains by itself.
+                 if (failed || writes == ImageWrites::kAborted || held == held_.end() ||
+                     !may_have_failed_writes(held->second))
+                   return finish_ending(which, writes, failed, *reply, done);
+                 tasks_.spawn(finish_after_failures(
+                     which, {.writes = writes, .reply = reply, .done = done}));
+               });
 }
 
 void Session::finish_ending(const Numbered& which, ImageWrites writes, bool failed,
@@ -242,6 +244,7 @@ void Session::finish_ending(const Numbered& which, ImageWrites writes, bool fail
 void Session::after_kernel(const std::string& lease, const Grant& grant, std::optional<Scope> scope,
                            const std::function<void(bool)>& ended) {
   if (scope) scope->image_disks = grant.image_disks;
+  if (scope) scope->granted = grant.since();
   if (scope && grant.image.serial != 0) scope->images = {grant.image};
   const auto explain =
       lifetime_.guard([this, lease, generation = grant.generation](const std::string& cause) {
@@ -256,7 +259,11 @@ void Session::after_kernel(const std::string& lease, const Grant& grant, std::op
 Scope Session::scope_of_all(Scope scope) const {
   if (held_.empty()) return scope;
   scope.image_disks.reset();
-  for (const auto& [lease, grant] : held_) scope.image_disks |= grant.image_disks;
+  scope.granted = Duration::max();
+  for (const auto& [lease, grant] : held_) {
+    scope.image_disks |= grant.image_disks;
+    scope.granted = std::min(scope.granted, grant.since());
+  }
   scope.images = only_images();
   return scope;
 }

@@ -33,21 +33,36 @@ Task<> Session::await_drain(DiskSet disks, std::function<void()> done) {
 }
 
 // A holder may have let go of a write that then failed, and only the kernel's log tells of that. It
-// leaves out most lines, so any failure counts. That is why an unmapped lease cannot mind it: its
-// drain would wait for the very array whose failure fills the log.
+// leaves out most lines, so any failure counts.
 bool Session::may_have_failed_writes(const Grant& grant) const {
-  return grant.claim && grant.writes_named_disks() && peer_->has_opened_devices() &&
-         peer_->last_failed_request() >=
-             host_now() - (read_clock(CLOCK_MONOTONIC) - grant.claim->since);
+  return grant.claim && grant.has_image && !grant.shared &&
+         peer_->last_failed_request() >= host_now() - (read_clock(CLOCK_MONOTONIC) - grant.since());
+}
+
+// To drain all of an unmapped lease's disks would wait for the very array whose failure fills the
+// log. So it drains only those that its holder's writes can have gone to.
+Task<> Session::finish_after_failures(Numbered which, Letting letting) {
+  const std::optional<DiskSet> arrays = co_await peer_->arrays_within_reach();
+  const auto held = find_grant(which.first, which.second);
+  if (arrays && held != held_.end()) {
+    if (held->second.writes_named_disks())
+      co_return co_await finish_after_a_drain(std::move(which), std::move(letting));
+    if (arrays->any()) co_await drain_before_the_end(held->first, held->second, *arrays);
+  }
+  finish_ending(which, letting.writes, false, *letting.reply, letting.done);
+}
+
+Task<> Session::drain_before_the_end(const std::string& lease, const Grant& grant, DiskSet disks) {
+  bundles_.keep_until(lease, grant.generation,
+                      "its image disks to drain, as a write of its holder's may have failed");
+  return await_drain(disks, [] {});
 }
 
 // An offer has no drain of its own.
 Task<> Session::finish_after_a_drain(Numbered which, Letting letting) {
   const auto held = find_grant(which.first, which.second);
   if (held != held_.end() && held->second.offering) {
-    bundles_.keep_until(which.first, held->second.generation,
-                        "its image disks to drain, as a write of its holder's may have failed");
-    co_await await_drain(held->second.image_disks, [] {});
+    co_await drain_before_the_end(held->first, held->second, held->second.image_disks);
   } else {
     letting.writes = ImageWrites::kAborted;
   }

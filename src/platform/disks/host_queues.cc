@@ -189,7 +189,7 @@ Result<size_t> HostQueues::deepest(std::optional<uint32_t> uncounted) const {
   if (!parallel_mount_.empty() && !uncounted) {
     return failure(
         "the mount {} uses pNFS, whose requests cannot be counted, so a takeover might not outlast "
-        "them. Mount it with vers=4.0 or read-only, or set uncounted_queue in tenure.toml",
+        "them. Mount it with vers=3 or read-only, or set uncounted_queue in tenure.toml",
         parallel_mount_);
   }
   size_t most = 0;
