@@ -49,7 +49,14 @@ class Search {
   // Returns whether it had to wait.
   bool await_each_task() {
     bool waited = false;
-    for (const fs::path& task : procfs::tasks()) waited |= await(task);
+    const procfs::Folder all("/proc");
+    for (const pid_t pid : all.numbers()) {
+      const procfs::Folder process(all, std::to_string(pid).c_str());
+      for (const pid_t thread : procfs::threads_of(pid, process)) {
+        if (is_idle(process.start_of(fmt::format("task/{}/wchan", thread).c_str()))) continue;
+        waited |= await(fmt::format("/proc/{}/task/{}", pid, thread));
+      }
+    }
     is_first_pass_ = false;
     return waited;
   }

@@ -9,6 +9,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <sstream>
 #include <thread>
 
@@ -30,22 +32,38 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string target_of(const fs::path& link) {
-  std::error_code closed;
-  return read_symlink(link, closed);
+bool is_writable(int folder, const char* link) {
+  struct stat mode{};
+  return fstatat(folder, link, &mode, AT_SYMLINK_NOFOLLOW) == 0 && (mode.st_mode & S_IWUSR) != 0;
 }
 
-bool is_writable(const fs::path& link) {
-  struct stat mode{};
-  return lstat(link.c_str(), &mode) == 0 && (mode.st_mode & S_IWUSR) != 0;
+std::optional<OpenImage> behind_link(int folder, const char* link) {
+  struct statx file{};
+  if (statx(folder, link, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_MNT_ID | STATX_BTIME,
+            &file) != 0 ||
+      !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
+    return std::nullopt;
+  std::array<char, PATH_MAX> path;
+  const ssize_t length = readlinkat(folder, link, path.data(), path.size());
+  return OpenImage{.path = {path.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))},
+                   .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
+                   .inode = file.stx_ino,
+                   .mount = file.stx_mnt_id,
+                   .is_writable = is_writable(folder, link),
+                   .born = birth_in(file),
+                   .file_system = makedev(file.stx_dev_major, file.stx_dev_minor)};
+}
+
+void add_if_writable(const procfs::Folder& folder, const char* link, std::vector<OpenImage>& images) {
+  if (auto image = is_writable(folder.get(), link) ? behind_link(folder.get(), link) : std::nullopt)
+    images.push_back(std::move(*image));
 }
 
 // One for each table of descriptors. A thread has its own after unshare(CLONE_FILES), and the first
 // has none once it has ended.
-std::vector<pid_t> threads_with_own_files(pid_t pid) {
+std::vector<pid_t> threads_with_own_files(pid_t pid, const procfs::Folder& process) {
   std::vector<pid_t> found;
-  for (const fs::path& task : procfs::listing_of(fmt::format("/proc/{}/task", pid))) {
-    const pid_t thread = std::stoi(task.filename());
+  for (const pid_t thread : procfs::threads_of(pid, process)) {
     const auto shares = [thread](pid_t other) {
       return syscall(SYS_kcmp, other, thread, KCMP_FILES, 0, 0) == 0;
     };
@@ -72,14 +90,14 @@ std::vector<std::string> files_of_ring(const fs::path& fdinfo) {
   }
 }
 
-void add_descriptors(pid_t thread, std::vector<OpenImage>& images) {
-  const fs::path folder = fmt::format("/proc/{}", thread);
+void add_descriptors(pid_t thread, const procfs::Folder& folder, std::vector<OpenImage>& images) {
+  const procfs::Folder links(folder, "fd");
   std::vector<fs::path> rings;
-  for (const fs::path& link : procfs::listing_of(folder / "fd")) {
-    const std::string target = target_of(link);
-    if (target == "anon_inode:[io_uring]") rings.push_back(folder / "fdinfo" / link.filename());
-    if (!target.starts_with('/') || !is_writable(link)) continue;
-    if (auto image = behind(link)) images.push_back(std::move(*image));
+  for (const std::string& link : links.names()) {
+    const std::string target = links.start_of_target(link.c_str());
+    if (target == "anon_inode:[io_uring]")
+      rings.emplace_back(fmt::format("/proc/{}/fdinfo/{}", thread, link));
+    if (target.starts_with('/')) add_if_writable(links, link.c_str(), images);
   }
   // These come last, as the descriptor may just have been registered and closed.
   for (const fs::path& ring : rings) {
@@ -89,41 +107,30 @@ void add_descriptors(pid_t thread, std::vector<OpenImage>& images) {
 }
 
 // A line is "7f00-7f10 rw-s 00000000 00:2d 812 /pool/vm". One with "r--s" can be made writable.
-void add_mappings(pid_t thread, std::vector<OpenImage>& images) {
-  std::istringstream lines(procfs::text_of(fmt::format("/proc/{}/maps", thread)));
+void add_mappings(const procfs::Folder& folder, std::vector<OpenImage>& images) {
+  std::istringstream lines(folder.text_of("maps"));
   for (std::string line; std::getline(lines, line);) {
     if (line[line.find(' ') + 4] != 's') continue;
-    const std::string link =
-        fmt::format("/proc/{}/map_files/{:x}-{:x}", thread, std::stoull(line, nullptr, 16),
-                    std::stoull(line.substr(line.find('-') + 1), nullptr, 16));
-    if (auto image = is_writable(link) ? behind(link) : std::nullopt)
-      images.push_back(std::move(*image));
+    const std::string link = fmt::format("map_files/{:x}-{:x}", std::stoull(line, nullptr, 16),
+                                         std::stoull(line.substr(line.find('-') + 1), nullptr, 16));
+    add_if_writable(folder, link.c_str(), images);
   }
 }
 
 }  // namespace
 
-std::optional<OpenImage> behind(const fs::path& link) {
-  struct statx file{};
-  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC,
-            STATX_TYPE | STATX_INO | STATX_MNT_ID | STATX_BTIME, &file) != 0 ||
-      !(S_ISREG(file.stx_mode) || S_ISBLK(file.stx_mode)))
-    return std::nullopt;
-  return OpenImage{.path = target_of(link),
-                   .device = makedev(file.stx_rdev_major, file.stx_rdev_minor),
-                   .inode = file.stx_ino,
-                   .mount = file.stx_mnt_id,
-                   .is_writable = is_writable(link),
-                   .born = birth_in(file),
-                   .file_system = makedev(file.stx_dev_major, file.stx_dev_minor)};
-}
+std::optional<OpenImage> behind(const fs::path& link) { return behind_link(AT_FDCWD, link.c_str()); }
 
 std::vector<OpenImage> writable_in(pid_t pid) {
   std::vector<OpenImage> images;
-  for (const pid_t thread : threads_with_own_files(pid)) {
-    add_descriptors(thread, images);
-    add_mappings(thread, images);
-  }
+  const auto add = [&](pid_t thread, const procfs::Folder& folder) {
+    add_descriptors(thread, folder, images);
+    add_mappings(folder, images);
+  };
+  const auto folder_of = [](pid_t task) { return procfs::Folder(fmt::format("/proc/{}", task).c_str()); };
+  const procfs::Folder process = folder_of(pid);
+  for (const pid_t thread : threads_with_own_files(pid, process))
+    thread == pid ? add(pid, process) : add(thread, folder_of(thread));
   return images;
 }
 

@@ -1,5 +1,6 @@
 #include "daemon/holders/procfs.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
@@ -8,7 +9,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -48,11 +48,32 @@ std::string switches_of(const std::filesystem::path& task) {
 }
 
 // debugfs answers EIO for a file that has been removed since it was opened.
-void throw_unless_absent(int error, const std::filesystem::path& path) {
+void throw_unless_absent(int error, std::string_view name) {
   for (const int absent : {ENOENT, ENOTDIR, ESRCH, EIO, EACCES, EPERM, EINVAL}) {
     if (error == absent) return;
   }
-  throw std::system_error(error, std::generic_category(), "cannot read " + path.string());
+  throw std::system_error(error, std::generic_category(), fmt::format("cannot read {}", name));
+}
+
+constexpr size_t kStartBytes = 256;
+
+// A folder that could not be opened has nothing in it.
+FileDescriptor open_at(int folder, const char* name, int flags = 0) {
+  if (folder == -1) return FileDescriptor();
+  FileDescriptor opened(openat(folder, name, O_RDONLY | O_CLOEXEC | flags));
+  if (!opened) throw_unless_absent(errno, name);
+  return opened;
+}
+
+std::string text_at(int folder, const char* name) {
+  const FileDescriptor opened = open_at(folder, name);
+  std::string text;
+  std::array<char, 4096> bytes;
+  ssize_t count = 0;
+  while (opened && (count = read(opened.get(), bytes.data(), bytes.size())) > 0)
+    text.append(bytes.data(), count);
+  if (count < 0) throw_unless_absent(errno, name);
+  return text;
 }
 
 }  // namespace
@@ -149,46 +170,67 @@ std::optional<std::set<pid_t>> children(pid_t pid, size_t most_threads) {
   return found;
 }
 
-std::string text_of(const std::filesystem::path& file) {
-  const FileDescriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text;
-  std::array<char, 4096> bytes;
-  ssize_t count = -1;
-  while (opened && (count = read(opened.get(), bytes.data(), bytes.size())) > 0)
-    text.append(bytes.data(), count);
-  if (count < 0) throw_unless_absent(errno, file);
-  return text;
-}
+std::string text_of(const std::filesystem::path& file) { return text_at(AT_FDCWD, file.c_str()); }
 
 std::vector<std::filesystem::path> listing_of(const std::filesystem::path& folder) {
   std::vector<std::filesystem::path> entries;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
-       entry.increment(error)) {
-    entries.push_back(entry->path());
-  }
-  if (error) throw_unless_absent(error.value(), folder);
+  for (const std::string& name : Folder(folder.c_str()).names()) entries.push_back(folder / name);
   return entries;
 }
 
-std::vector<pid_t> other_processes() {
-  std::vector<pid_t> all;
-  for (const std::filesystem::path& entry : listing_of("/proc")) {
-    const std::string name = entry.filename();
-    pid_t pid = 0;
-    std::from_chars(name.data(), name.data() + name.size(), pid);
-    if (pid > 0 && pid != getpid()) all.push_back(pid);
+Folder::Folder(int parent, const char* name) : opened_(open_at(parent, name, O_DIRECTORY)) {}
+
+std::vector<std::string> Folder::names() const {
+  std::vector<std::string> names;
+  alignas(dirent64) std::array<char, 16 << 10> bytes;
+  ssize_t count = 0;
+  while (opened_ && (count = getdents64(get(), bytes.data(), bytes.size())) > 0) {
+    for (ssize_t place = 0; place < count;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(&bytes[place]);
+      const std::string_view name = entry.d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      place += entry.d_reclen;
+    }
   }
+  if (count < 0) throw_unless_absent(errno, "a folder");
+  return names;
+}
+
+std::vector<pid_t> Folder::numbers() const {
+  std::vector<pid_t> numbers;
+  for (const std::string& name : names()) {
+    if (std::isdigit(name.front()) != 0) numbers.push_back(std::stoi(name));
+  }
+  return numbers;
+}
+
+std::string Folder::text_of(const char* name) const { return text_at(get(), name); }
+
+std::string Folder::start_of(const char* name) const {
+  const FileDescriptor file = open_at(get(), name);
+  std::array<char, kStartBytes> bytes;
+  const ssize_t count = file ? read(file.get(), bytes.data(), bytes.size()) : 0;
+  if (count < 0) throw_unless_absent(errno, name);
+  return {bytes.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+}
+
+std::string Folder::start_of_target(const char* name) const {
+  std::array<char, kStartBytes> bytes;
+  const ssize_t count = readlinkat(get(), name, bytes.data(), bytes.size());
+  return {bytes.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+}
+
+std::vector<pid_t> other_processes() {
+  std::vector<pid_t> all = Folder("/proc").numbers();
+  std::erase(all, getpid());
   return all;
 }
 
-std::vector<std::filesystem::path> tasks() {
-  std::vector<std::filesystem::path> found;
-  for (const std::filesystem::path& process : listing_of("/proc")) {
-    if (std::isdigit(process.filename().native().front()) != 0)
-      std::ranges::move(listing_of(process / "task"), std::back_inserter(found));
-  }
-  return found;
+// Most have one, and the folder's count of links shows that for less than a listing.
+std::vector<pid_t> threads_of(pid_t pid, const Folder& process) {
+  struct stat folder{};
+  if (fstatat(process.get(), "task", &folder, 0) == 0 && folder.st_nlink == 3) return {pid};
+  return Folder(process, "task").numbers();
 }
 
 std::optional<Work> work_of(const std::filesystem::path& task) {

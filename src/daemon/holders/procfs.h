@@ -2,6 +2,7 @@
 
 // What /proc says about a process.
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "platform/file_descriptor.h"
 
 namespace tenure::procfs {
 
@@ -48,10 +50,33 @@ std::optional<std::set<pid_t>> children(pid_t pid, size_t most_threads = 256);
 std::string text_of(const std::filesystem::path& file);
 std::vector<std::filesystem::path> listing_of(const std::filesystem::path& folder);
 
+// The same within an open folder. A walk reads tens of thousands of entries, and to build and look
+// up their whole paths would take most of its time.
+class Folder {
+ public:
+  explicit Folder(const char* path) : Folder(AT_FDCWD, path) {}
+  Folder(const Folder& parent, const char* name) : Folder(parent.get(), name) {}
+
+  int get() const { return opened_.get(); }
+  // It can be listed once.
+  std::vector<std::string> names() const;
+  // Those that are numbers, as of processes and threads.
+  std::vector<pid_t> numbers() const;
+  std::string text_of(const char* name) const;
+  // For a file that one read gives whole. It is cut short after 256 bytes, as a link's target is.
+  std::string start_of(const char* name) const;
+  std::string start_of_target(const char* name) const;
+
+ private:
+  Folder(int parent, const char* name);
+
+  FileDescriptor opened_;
+};
+
 // All but this one. It throws likewise.
 std::vector<pid_t> other_processes();
-// The folder of every thread on the host, as /proc/PID/task/TID. It throws likewise.
-std::vector<std::filesystem::path> tasks();
+// It throws likewise.
+std::vector<pid_t> threads_of(pid_t pid, const Folder& process);
 
 struct Work {
   uint64_t reads = 0;  // The calls that have returned.
