@@ -256,6 +256,25 @@ def test_nor_does_a_dead_daemons_late_helper(alpha):
     assert writer.stdout.readline() and alpha.protect() == 0 and can_write(alpha.lun)
 
 
+@pytest.mark.parametrize("end", ["crash", "abandon"])
+def test_a_grant_that_is_never_used_waits_for_the_stray_that_it_let_in(alpha, add_host, end):
+    """S600."""
+    join_protected(alpha, beta := add_host("beta"))
+    with open(alpha.lun, "wb", 0):
+        with helpers_stalled(alpha):
+            run = alpha.start_tenure("run", "--image", alpha.lun, *WAIT, "--", "true")
+            eventually(lambda: list((alpha.notes / "permits").iterdir()))
+            if end == "crash":
+                alpha.crash()
+                run.kill()
+                alpha.resume()
+            else:
+                run.terminate()
+                run.wait(PATIENCE)
+        assert beta.tenure("run", "--image", beta.lun, "--wait", "8", "--", "true").returncode == 75
+    assert beta.writes()
+
+
 def test_no_grant_meets_a_flag_however_udev_and_reloads_fall(alpha, cluster):
     join_protected(alpha)
     stop = alpha.folder / "stop"

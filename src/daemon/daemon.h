@@ -38,7 +38,8 @@ class Daemon {
     server_.set_image_map(map);
   }
   void protect(protect::Rules rules) {
-    protector_.emplace(loop_, server_.image_flags(), restarting_.heritage.socket, std::move(rules));
+    protector_.emplace(loop_, server_.image_flags(), host_.notebook(), restarting_.heritage.socket,
+                       std::move(rules));
   }
   // Keeps a note of what would explain a reset, and reads those of earlier boots.
   void explain_resets(const std::string& state_dir);

@@ -41,7 +41,9 @@ dev_t device_at(const std::string& path) {
 std::map<dev_t, std::string> files_of_loops() {
   Devices loops;
   for (const fs::path& folder : entries_of("/sys/block")) {
-    if (folder.filename().native().starts_with("loop") && access((folder / "loop").c_str(), F_OK) == 0) add(loops, folder);
+    if (folder.filename().native().starts_with("loop") &&
+        access((folder / "loop").c_str(), F_OK) == 0)
+      add(loops, folder);
   }
   std::map<dev_t, std::string> files;
   for (const dev_t loop : loops) files[loop] = file_behind(loop);

@@ -73,6 +73,10 @@ ImageFlags::Use ImageFlags::use(const BlockDevice& image, bool is_new) {
 }
 
 Task<> ImageFlags::prepare(Use use, bool is_new) {
+  if (protects_any() && is_new) {
+    co_await loop_.scheduler().yield();  // The caller has yet to note its grant.
+    protection_.commit();
+  }
   const auto start = std::make_shared<Start>();
   const std::set<dev_t> devices{use->image.number};
   const auto work = [start, is_new, image = use->image, protection = protection_] {

@@ -45,6 +45,9 @@ class ImageFlags {
   using Flag = std::shared_ptr<void>;
   // For devices that are to stay read-only while no grant uses them.
   struct Protection {
+    // Saves the grants so far. A successor that knew of none would free the lease with no wait for
+    // whoever has written since the flag went.
+    std::function<void()> commit;
     // These two run off the loop. A grant is answered only after its `open`.
     std::function<bool(const BlockDevice&)> is_protected = [](const auto&) { return false; };
     std::function<Result<>(const BlockDevice&)> open = [](const auto&) { return Result<>(); };
@@ -55,6 +58,8 @@ class ImageFlags {
   // It clears the flags that an earlier daemon left. A release that was cut short sets them again.
   explicit ImageFlags(EventLoop& loop);
   void set_protection(Protection protection) { protection_ = std::move(protection); }
+  // If so, even a grant that its holder never used may have let a stray writer in.
+  bool protects_any() const { return static_cast<bool>(protection_.commit); }
 
   // `is_new` is false for an earlier daemon's grant.
   Use use(const BlockDevice& image, bool is_new);

@@ -54,7 +54,8 @@ std::optional<OpenImage> behind_link(int folder, const char* link) {
                    .file_system = makedev(file.stx_dev_major, file.stx_dev_minor)};
 }
 
-void add_if_writable(const procfs::Folder& folder, const char* link, std::vector<OpenImage>& images) {
+void add_if_writable(const procfs::Folder& folder, const char* link,
+                     std::vector<OpenImage>& images) {
   if (auto image = is_writable(folder.get(), link) ? behind_link(folder.get(), link) : std::nullopt)
     images.push_back(std::move(*image));
 }
@@ -119,7 +120,9 @@ void add_mappings(const procfs::Folder& folder, std::vector<OpenImage>& images) 
 
 }  // namespace
 
-std::optional<OpenImage> behind(const fs::path& link) { return behind_link(AT_FDCWD, link.c_str()); }
+std::optional<OpenImage> behind(const fs::path& link) {
+  return behind_link(AT_FDCWD, link.c_str());
+}
 
 std::vector<OpenImage> writable_in(pid_t pid) {
   std::vector<OpenImage> images;
@@ -127,7 +130,9 @@ std::vector<OpenImage> writable_in(pid_t pid) {
     add_descriptors(thread, folder, images);
     add_mappings(folder, images);
   };
-  const auto folder_of = [](pid_t task) { return procfs::Folder(fmt::format("/proc/{}", task).c_str()); };
+  const auto folder_of = [](pid_t task) {
+    return procfs::Folder(fmt::format("/proc/{}", task).c_str());
+  };
   const procfs::Folder process = folder_of(pid);
   for (const pid_t thread : threads_with_own_files(pid, process))
     thread == pid ? add(pid, process) : add(thread, folder_of(thread));

@@ -32,13 +32,14 @@ Result<> run_helper(const std::string& socket, const std::vector<BlockDevice>& d
 
 }  // namespace
 
-Protector::Protector(EventLoop& loop, ImageFlags& flags, const std::string& socket,
-                     protect::Rules rules)
+Protector::Protector(EventLoop& loop, ImageFlags& flags, Notebook& notebook,
+                     const std::string& socket, protect::Rules rules)
     : loop_(loop), flags_(flags), socket_(socket), rules_(std::move(rules)), notes_(socket) {
   if (rules_.patterns.empty() && !notes_.exist()) return;
   std::ignore = notes_.create();  // The start reports a failure.
   flags.set_protection(
-      {.is_protected = std::bind_front(&Notes::has, notes_, Notes::Set::kProtected),
+      {.commit = [&notebook] { notebook.commit(); },
+       .is_protected = std::bind_front(&Notes::has, notes_, Notes::Set::kProtected),
        .open =
            [socket, notes = notes_](const BlockDevice& device) {
              return notes.add({device}).and_then([&] {

@@ -9,12 +9,14 @@
 #include "platform/alarm.h"
 #include "platform/io_threads.h"
 #include "protect/notes.h"
+#include "protocol/notebook.h"
 
 namespace tenure {
 
 class Protector {
  public:
-  Protector(EventLoop& loop, ImageFlags& flags, const std::string& socket, protect::Rules rules);
+  Protector(EventLoop& loop, ImageFlags& flags, Notebook& notebook, const std::string& socket,
+            protect::Rules rules);
 
   // Call it once `flags` has the last daemon's grants, and before the loop runs.
   void start();

@@ -409,7 +409,13 @@ void Session::handle(wire::Abandon& request) {
   }
   for (const auto& [lease, number] : unseen) {
     host_.lost().note_taker(bundles_.first_of(lease), Taker::kUnanswered);
-    release_unasked(lease, number, ImageWrites::kEnded);
+    Grant& grant = find_grant(lease, number)->second;
+    if (grant.closes_device && peer_->image_flags().protects_any()) {
+      end_after_writers(lease, grant, {}, ImageWrites::kEnded, std::make_shared<wire::Done>(),
+                        [] {});
+    } else {
+      release_unasked(lease, number, ImageWrites::kEnded);
+    }
   }
   note_client();
 }

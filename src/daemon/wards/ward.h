@@ -153,6 +153,7 @@ class Ward {
   void await_relisting();
   void await_definition();
   void fail_hold(const std::string& lease, AcquireResult refusal);
+  void give_back(const std::string& name);
   void undo_hold();
   void undo_earlier_attempt(uint64_t token);
   void undo_abandoned_holds();

@@ -224,9 +224,16 @@ void Ward::fail_hold(const std::string& lease, AcquireResult refusal) {
   hold_->error->lease = lease.substr(0, kMaxLeaseNameBytes);
 }
 
+// The ward has written nothing under it, but a protected device's flag has gone for everybody.
+void Ward::give_back(const std::string& name) {
+  if (writes_device(name, leases_.at(name)) && peer_->image_flags().protects_any())
+    return give_up(name, [] {});
+  release_held(name, ImageWrites::kEnded, [] {});
+}
+
 void Ward::undo_hold() {
   for (const AcquireRequest& request : hold_->fresh) {
-    if (leases_.contains(request.lease)) release_held(request.lease, ImageWrites::kEnded, [] {});
+    if (leases_.contains(request.lease)) give_back(request.lease);
   }
   for (const AcquireRequest& request : hold_->presented) {
     const auto lease = leases_.find(request.lease);
@@ -236,7 +243,7 @@ void Ward::undo_hold() {
       lease->second.taken_by = 0;
       note(request.lease);
     } else if (request.presents == 0) {
-      release_held(request.lease, ImageWrites::kEnded, [] {});
+      give_back(request.lease);
     } else {
       offer(request.lease);
     }
@@ -249,7 +256,7 @@ void Ward::undo_earlier_attempt(uint64_t token) {
   for (const Holding& holding : all_holdings()) {
     const Lease& lease = leases_.at(holding.name);
     if (token == 0 || lease.taken_by != token || holding.offered) continue;
-    lease.was_offer ? offer(holding.name) : release_held(holding.name, ImageWrites::kEnded, [] {});
+    lease.was_offer ? offer(holding.name) : give_back(holding.name);
   }
 }
 
