@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from loop_devices import loop_device
 from small_cluster import PATIENCE, Host, eventually
+from test_images import BUSY
 from test_lvm_labels import PLAIN, write_label
 from test_users import needs_root
 
@@ -256,23 +257,48 @@ def test_nor_does_a_dead_daemons_late_helper(alpha):
     assert writer.stdout.readline() and alpha.protect() == 0 and can_write(alpha.lun)
 
 
-@pytest.mark.parametrize("end", ["crash", "abandon"])
-def test_a_grant_that_is_never_used_waits_for_the_stray_that_it_let_in(alpha, add_host, end):
-    """S600."""
-    join_protected(alpha, beta := add_host("beta"))
-    with open(alpha.lun, "wb", 0):
-        with helpers_stalled(alpha):
-            run = alpha.start_tenure("run", "--image", alpha.lun, *WAIT, "--", "true")
-            eventually(lambda: list((alpha.notes / "permits").iterdir()))
-            if end == "crash":
-                alpha.crash()
-                run.kill()
-                alpha.resume()
-            else:
-                run.terminate()
-                run.wait(PATIENCE)
-        assert beta.tenure("run", "--image", beta.lun, "--wait", "8", "--", "true").returncode == 75
+def expect_kept_for(stray, beta):
+    assert beta.tenure("run", "--image", beta.lun, "--wait", "8", "--", "true").returncode == BUSY
+    stray.close()
     assert beta.writes()
+
+
+def test_a_crash_as_the_flag_goes_frees_no_lease_under_a_stray(alpha, add_host, cluster):
+    """S600. The daemon finds its helper beside its own path, and that one kills it."""
+    (programs := alpha.folder / "bin").mkdir()
+    (programs / "tenured").symlink_to(cluster.bin_dir / "tenured")
+    (helper := programs / "tenure-protect").write_text(
+        '#!/bin/sh\n[ "$5" != --open ] || kill -KILL $PPID\n'
+        f'exec {cluster.bin_dir}/tenure-protect "$@"\n')
+    helper.chmod(0o755)
+    alpha.start_daemon("--config", alpha.settings,
+                       under=["sh", "-c", 'shift; exec "$0" "$@"', programs / "tenured"])
+    alpha.await_event()
+    eventually(lambda: is_flagged(alpha.lun))
+    join_protected(beta := add_host("beta"))
+    with open(alpha.lun, "wb", 0) as stray:
+        run = alpha.start_tenure("run", "--image", alpha.lun, *WAIT, "--", "true")
+        alpha.daemon.wait(3 * PATIENCE)
+        run.kill()
+        alpha.resume()
+        expect_kept_for(stray, beta)
+
+
+def test_nor_does_a_grant_that_its_caller_has_given_up_on(alpha, add_host, python):
+    join_protected(alpha, beta := add_host("beta"))
+    with open(alpha.lun, "wb", 0) as stray:
+        with helpers_stalled(alpha):
+            caller = python(alpha, """
+                signal.signal(signal.SIGTERM, signal.default_int_handler)
+                try:
+                    client.acquire(image=sys.argv[1], wait=60)
+                except KeyboardInterrupt:
+                    client.who_holds("vm"); print(); input()
+                """, alpha.lun)
+            eventually(lambda: list((alpha.notes / "permits").iterdir()))
+            caller.terminate()
+            assert caller.stdout.readline()
+        expect_kept_for(stray, beta)
 
 
 def test_no_grant_meets_a_flag_however_udev_and_reloads_fall(alpha, cluster):

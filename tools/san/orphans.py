@@ -44,7 +44,7 @@ def run_rounds(san: San, image: str, offset: int, ways: list[str]) -> None:
                    f"a write landed after the next grant, in round {number}: {chosen}")
             for way in chosen:
                 array.seek(offset + WAYS.index(way) * BLOCK)
-                expect(array.read(BLOCK) != UNWRITTEN, f"{way} wrote nothing")
+                expect(array.read(BLOCK) != UNWRITTEN, f"{way} wrote nothing in round {number}")
     for host in san.hosts:
         expect(host.run(f"blockdev --getro {image}") == "0\n", "a flag has stayed")
         host.expect_no_reset()

@@ -60,6 +60,8 @@ class Writer:
         with open(self.open(0), "wb", 0) as image:
             page = libc.mmap(None, BLOCK, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
                              image.fileno(), ctypes.c_long(self.offset))
+        # A first fault would wait for another writer's zeroing, and the kill would end it.
+        ctypes.string_at(page, 1)
         return lambda: ctypes.memmove(page, self.data[:], BLOCK)
 
     def aio(self) -> Write:
