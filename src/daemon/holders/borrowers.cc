@@ -27,6 +27,18 @@ bool is_idle(std::string_view wchan) {
   return std::ranges::any_of(kIdle, [&](auto start) { return wchan.starts_with(start); });
 }
 
+std::vector<fs::path> busy_tasks_of(const std::vector<pid_t>& processes) {
+  std::vector<fs::path> tasks;
+  for (const pid_t pid : processes) {
+    const procfs::Folder process(fmt::format("/proc/{}", pid).c_str());
+    for (const pid_t thread : procfs::threads_of(pid, process)) {
+      if (!is_idle(process.start_of(fmt::format("task/{}/wchan", thread).c_str())))
+        tasks.emplace_back(fmt::format("/proc/{}/task/{}", pid, thread));
+    }
+  }
+  return tasks;
+}
+
 // The task may see another /proc than ours. A process that has ended has no working directory.
 bool has_ended(const fs::path& task, const std::string& lender) {
   std::error_code error;
@@ -49,13 +61,9 @@ class Search {
   // Returns whether it had to wait.
   bool await_each_task() {
     bool waited = false;
-    const procfs::Folder all("/proc");
-    for (const pid_t pid : all.numbers()) {
-      const procfs::Folder process(all, std::to_string(pid).c_str());
-      for (const pid_t thread : procfs::threads_of(pid, process)) {
-        if (is_idle(process.start_of(fmt::format("task/{}/wchan", thread).c_str()))) continue;
-        waited |= await(fmt::format("/proc/{}/task/{}", pid, thread));
-      }
+    for (const auto& tasks :
+         procfs::look_side_by_side(procfs::Folder("/proc").numbers(), busy_tasks_of)) {
+      for (const fs::path& task : tasks) waited |= await(task);
     }
     is_first_pass_ = false;
     return waited;

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kLookAgainAfter = 1s;
+constexpr std::string_view kProcess = "process ";
 constexpr const char* kHiddenWriter = "a descriptor that /proc does not show";
 
 uint64_t digest_of(uint64_t inode, const fs::path& path) {
@@ -61,10 +62,28 @@ struct Search {
   std::string writer;
 };
 
-void look_at_process(pid_t pid, std::vector<Search>& searches) {
-  for (const OpenImage& open : open_files::writable_in(pid)) {
-    for (Search& search : searches) {
-      if (search.is_open() && search.is_for(open)) search.writer = fmt::format("process {}", pid);
+bool are_over(const std::vector<Search>& searches) {
+  return std::ranges::none_of(searches, &Search::is_open);
+}
+
+std::vector<Search> look_at(std::vector<Search> searches, const std::vector<pid_t>& processes) {
+  for (const pid_t pid : processes) {
+    if (are_over(searches)) break;
+    for (const OpenImage& open : open_files::writable_in(pid)) {
+      for (Search& search : searches) {
+        if (search.is_open() && search.is_for(open))
+          search.writer = fmt::format("{}{}", kProcess, pid);
+      }
+    }
+  }
+  return searches;
+}
+
+void look_at_all(std::vector<Search>& searches) {
+  const auto look = std::bind_front(look_at, searches);
+  for (const auto& found : procfs::look_side_by_side(procfs::other_processes(), look)) {
+    for (size_t place = 0; place < searches.size(); ++place) {
+      if (searches[place].writer.empty()) searches[place].writer = found[place].writer;
     }
   }
 }
@@ -83,7 +102,8 @@ void look_at_loops(std::vector<Search>& searches) {
 }
 
 // A writer for each query, or an empty one. Unset if /proc could not be read.
-std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Query>& queries) try {
+std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Query>& queries,
+                                             const std::vector<pid_t>& suspects) try {
   std::vector<Search> searches;
   for (const ImageWriters::Query& query : queries) {
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
@@ -92,14 +112,10 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
       devices.reset();
     searches.push_back({query.file, std::move(devices)});
   }
-  const auto is_over = [&] { return std::ranges::none_of(searches, &Search::is_open); };
+  searches = look_at(std::move(searches), suspects);
   // A walk is no snapshot. During the first, a writer may fork and exit, or hand its descriptor to
   // a process that has been looked at.
-  for (int pass = 0; pass < 2 && !is_over(); ++pass) {
-    for (const pid_t pid : procfs::other_processes()) {
-      if (!is_over()) look_at_process(pid, searches);
-    }
-  }
+  for (int pass = 0; pass < 2 && !are_over(searches); ++pass) look_at_all(searches);
   look_at_loops(searches);
   std::vector<std::string> writers;
   std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
@@ -150,9 +166,15 @@ void ImageWriters::search() {
   running_ = std::exchange(next_, {});
   std::vector<Query> queries;
   std::ranges::transform(running_, std::back_inserter(queries), &Waiter::query);
+  // A writer can stay for days, and its waiter looks every second.
+  std::vector<pid_t> suspects;
+  for (const Waiter& waiter : running_) {
+    if (waiter.told.starts_with(kProcess))
+      suspects.push_back(std::stoi(waiter.told.substr(kProcess.size())));
+  }
   const auto end = lifetime_.guard(std::bind_front(&ImageWriters::end_search, this));
-  threads_.run(IoThreads::Turn::kLater, [end, queries = std::move(queries)] {
-    return [end = end, writers = find(queries)]() mutable { end(writers); };
+  threads_.run(IoThreads::Turn::kLater, [end, queries = std::move(queries), suspects] {
+    return [end = end, writers = find(queries, suspects)]() mutable { end(writers); };
   });
 }
 

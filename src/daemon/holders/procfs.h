@@ -5,10 +5,13 @@
 #include <fcntl.h>
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -75,6 +78,22 @@ class Folder {
 
 // All but this one. It throws likewise.
 std::vector<pid_t> other_processes();
+// Gives each of a few threads a share of those processes, and returns their answers. A walk is
+// bound by the kernel's work for each entry, and a lease's end waits for it.
+template <typename Look>
+auto look_side_by_side(std::span<const pid_t> processes, const Look& look) {
+  constexpr size_t kThreads = 4;
+  std::array<std::vector<pid_t>, kThreads> shares;
+  for (size_t place = 0; place < processes.size(); ++place)
+    shares[place % kThreads].push_back(processes[place]);
+  using Answer = std::invoke_result_t<Look, const std::vector<pid_t>&>;
+  std::array<std::future<Answer>, kThreads> looks;
+  for (size_t place = 0; place < kThreads; ++place)
+    looks[place] = std::async(std::launch::async, look, std::cref(shares[place]));
+  std::array<Answer, kThreads> answers;
+  for (size_t place = 0; place < kThreads; ++place) answers[place] = looks[place].get();
+  return answers;
+}
 // It throws likewise.
 std::vector<pid_t> threads_of(pid_t pid, const Folder& process);
 
