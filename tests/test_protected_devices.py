@@ -293,7 +293,7 @@ def test_nor_does_a_grant_that_its_caller_has_given_up_on(alpha, add_host, pytho
                 try:
                     client.acquire(image=sys.argv[1], wait=60)
                 except KeyboardInterrupt:
-                    client.who_holds("vm"); print(); input()
+                    client.who_holds(["vm"]); print(); input()
                 """, alpha.lun)
             eventually(lambda: list((alpha.notes / "permits").iterdir()))
             caller.terminate()

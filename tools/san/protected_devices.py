@@ -39,7 +39,7 @@ def under_lease(host: Host, device: str, script: str) -> None:
 
 def hold(host: Host, device: str) -> None:
     """The unit `writer` fails at the first write that does."""
-    host.run(f"systemd-run -u writer tenure run --image {device} --wait 120 -- sh -ec "
+    host.run(f"systemd-run -Gu writer tenure run --image {device} --wait 120 -- sh -ec "
              f"'while :; do {DD}{device}; touch /run/written; sleep 0.2; done'")
     expect_writer(host)
 

@@ -12,6 +12,7 @@
 #include <array>
 #include <cstring>
 #include <deque>
+#include <map>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -41,15 +42,14 @@ bool has_second_cache(const Node& node) {
 }
 
 // Opening a drive that has no medium can make it look for one. A line is "8 16 1048576 sdb".
-std::set<dev_t> with_a_medium() {
-  std::istringstream lines(procfs::text_of("/proc/partitions"));
-  std::set<dev_t> numbers;
-  for (std::string line; std::getline(lines, line);) {
-    uint32_t high = 0;
-    uint32_t low = 0;
-    if (std::istringstream(line) >> high >> low) numbers.insert(makedev(high, low));
-  }
-  return numbers;
+std::map<dev_t, std::string> names_with_a_medium() {
+  const std::string text = procfs::text_of("/proc/partitions");
+  std::istringstream words(text.substr(std::min(text.find('\n'), text.size())));
+  std::map<dev_t, std::string> names;
+  uint64_t size = 0;
+  for (uint32_t high = 0, low = 0; words >> high >> low >> size;)
+    words >> names[makedev(high, low)];
+  return names;
 }
 
 // A flag that is set for a moment leaves the dirty pages that there were.
@@ -157,14 +157,18 @@ void for_each_in(const fs::path& folder, const std::function<void(int, const dir
     throw std::system_error(errno, std::generic_category(), "cannot list " + folder.string());
 }
 
+Node node_at(std::string path, const struct stat& node) {
+  const uint64_t changed_us = node.st_ctim.tv_sec * 1'000'000 + node.st_ctim.tv_nsec / 1000;
+  return {std::move(path), node.st_rdev, changed_us};
+}
+
 void add_nodes(const std::string& folder, std::vector<Node>& found) {
   for_each_in(folder, [&](int listing, const dirent& entry) {
     struct stat node{};
     if ((entry.d_type != DT_BLK && entry.d_type != DT_UNKNOWN) ||
         fstatat(listing, entry.d_name, &node, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISBLK(node.st_mode))
       return;
-    const uint64_t changed_us = node.st_ctim.tv_sec * 1'000'000 + node.st_ctim.tv_nsec / 1000;
-    found.push_back({folder + "/" + entry.d_name, node.st_rdev, changed_us});
+    found.push_back(node_at(folder + "/" + entry.d_name, node));
   });
 }
 
@@ -221,11 +225,19 @@ std::vector<Node> nodes() {
 }
 
 std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_out) {
-  std::set<dev_t> wanted = with_a_medium();
-  std::erase_if(wanted, is_left_out);
-  if (wanted.empty()) return {};
-  std::vector<Node> found = nodes();
-  std::erase_if(found, [&](const Node& node) { return !wanted.contains(node.number); });
+  std::vector<Node> found;
+  std::set<dev_t> elsewhere;  // Listing all nodes takes much longer.
+  for (const auto& [number, name] : names_with_a_medium()) {
+    if (is_left_out(number)) continue;
+    const std::string path = "/dev/" + name;
+    struct stat node{};
+    const bool is_there =
+        lstat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode) && node.st_rdev == number;
+    is_there ? found.push_back(node_at(path, node)) : void(elsewhere.insert(number));
+  }
+  for (Node& node : elsewhere.empty() ? std::vector<Node>() : nodes()) {
+    if (elsewhere.contains(node.number)) found.push_back(std::move(node));
+  }
   return found;
 }
 

@@ -132,7 +132,7 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
 }
 
 bool Cgroups::Enclosure::has_connected_to_storage() const try {
-  return ledger::read(ledger_).has_connected;
+  return ledger::has_connected(ledger_);
 } catch (const std::system_error&) {
   return true;
 }

@@ -247,7 +247,6 @@ Entries read(Id ledger) {
     const Duration time(*value / 1000);
     if (key.kind == kOpened) entries.opened[device] = time;
     if (key.kind == kRead) entries.read[device] = time;
-    if (key.kind == kConnected) entries.has_connected = true;
     if (key.kind == kLooked) entries.looked = time;
     if (key.kind != kFileSystem) continue;
     const FileSystem state{.serial = *value / 2,
@@ -270,9 +269,17 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
     for (const Kind kind : {kFileSystem, kMount, kAbsent}) erase(map, kind, device);
   }
   // One for which there is no room passes for newer than it is.
-  for (const auto& [device, file_system] : mounted)
+  for (const auto& [device, file_system] : mounted) {
+    const auto seen = entries.seen.find(device);
+    if (seen != entries.seen.end() && seen->second.file_system == file_system) continue;
     put(map, device, {file_system, entries.last_without(device, file_system)});
+  }
   put(map, kLooked, 0, when);
+}
+
+bool has_connected(Id ledger) {
+  const FileDescriptor map = ledger != 0 ? open_ledger(ledger) : FileDescriptor();
+  return map && get(map, {.kind = kConnected});
 }
 
 void note_connection(Id ledger) {

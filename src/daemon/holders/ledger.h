@@ -30,7 +30,6 @@ struct Entries {
 
   std::map<dev_t, Duration> opened;  // When each last was, for writing.
   std::map<dev_t, Duration> read;    // The same, only for reading.
-  bool has_connected = false;        // To a storage server, as a client in user space does.
 
   Duration looked{};           // At the host's mounts, last.
   std::map<dev_t, Seen> seen;  // Then.
@@ -47,6 +46,8 @@ Id find(const std::filesystem::path& cgroup);
 
 // It is empty once it has gone. This throws std::system_error if it cannot be read.
 Entries read(Id ledger);
+// To a storage server, as a client in user space does. It throws likewise.
+bool has_connected(Id ledger);
 
 // Records that only those were mounted, at `when` or just after. It throws as `read` does.
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when);

@@ -81,10 +81,14 @@ bool may_be_needed(ledger::Id ledger) {
   });
 }
 
-void take_stock(const std::set<ledger::Id>& ledgers) {
+std::set<dev_t> take_stock(const std::set<ledger::Id>& ledgers) {
   const Duration now = read_clock(CLOCK_MONOTONIC);
-  const FileSystems mounted = of_host();
+  const std::string table = procfs::text_of("/proc/self/mountinfo");
+  const FileSystems mounted = with_unlisted(file_systems_in(table));
   for (const ledger::Id ledger : ledgers) ledger::note_mounts(ledger, mounted, now);
+  std::set<dev_t> listed;
+  for (const MountLine& mount : parse_mounts(table)) listed.insert(mount.number);
+  return listed;
 }
 
 FileSystems History::look() {

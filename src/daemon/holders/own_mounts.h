@@ -48,8 +48,9 @@ FileSystems of_host();
 FileSystems with_unlisted(FileSystems listed);
 // Whether one of them, or a device, may keep a lease of that ledger's holder.
 bool may_be_needed(ledger::Id ledger);
-// Brings the ledgers of holders that are about to hear of a grant up to date.
-void take_stock(const std::set<ledger::Id>& ledgers);
+// Brings the ledgers of holders that are about to hear of a grant up to date. Returns the numbers
+// of the file systems in the host's own table.
+std::set<dev_t> take_stock(const std::set<ledger::Id>& ledgers);
 
 // Those that the host has had. One may live on after a lazy unmount, with nothing to list it.
 class History {

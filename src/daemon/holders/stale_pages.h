@@ -1,14 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "base/result.h"
 #include "daemon/holders/ledger.h"
-#include "daemon/holders/mounts.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
 
@@ -38,7 +36,6 @@ class StalePages {
   void end_round(const Result<>& result);
 
   EventLoop& loop_;
-  std::shared_ptr<Mounts> mounts_ = std::make_shared<Mounts>();
   std::vector<Waiter> next_;
   std::vector<Waiter> running_;
   bool complained_ = false;

@@ -6,10 +6,10 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <fstream>
 #include <set>
-#include <sstream>
 
 #include "platform/disks/block_paths.h"
 #include "platform/file_descriptor.h"
@@ -112,20 +112,23 @@ bool is_built_on(dev_t device, dev_t base, std::optional<dev_t> (*device_at)(con
 
 // A line is "36 35 8:1 / /boot rw,noatime shared:1 - ext4 /dev/sda1 rw".
 std::vector<MountLine> parse_mounts(const std::string& mountinfo) {
+  // Streams would take several times as long, and grants wait for this.
+  const auto take = [](std::string_view& text, char end) {
+    const std::string_view taken = text.substr(0, text.find(end));
+    text.remove_prefix(std::min(taken.size() + 1, text.size()));
+    return taken;
+  };
   std::vector<MountLine> mounts;
-  std::istringstream lines(mountinfo);
-  std::istringstream words;  // Making one costs more than reading a line, and grants wait for this.
-  for (std::string line; std::getline(lines, line);) {
-    words.clear();
-    words.str(line);
-    std::string word;
-    words >> word >> word >> word;
-    MountLine& mount = mounts.emplace_back(device_number_in(word).value_or(0));
-    words >> word >> mount.point;
-    while (words >> word && word != "-") {
-    }
-    words >> mount.type >> mount.source >> word;
-    mount.writable = word.starts_with("rw");
+  for (std::string_view lines = mountinfo; !lines.empty();) {
+    std::string_view line = take(lines, '\n');
+    std::array<std::string_view, 5> words;
+    for (std::string_view& word : words) word = take(line, ' ');
+    while (!line.empty() && take(line, ' ') != "-") continue;
+    MountLine& mount = mounts.emplace_back(device_number_in(std::string(words[2])).value_or(0));
+    mount.point = words[4];
+    mount.type = take(line, ' ');
+    mount.source = take(line, ' ');
+    mount.writable = line.starts_with("rw");
   }
   return mounts;
 }

@@ -40,6 +40,7 @@ struct FileSystem {
   // Stands in for `serial`, if it is known. The file system can outlive that mount.
   uint64_t oldest_mount = 0;
 
+  bool operator==(const FileSystem&) const = default;
   bool is_surely_writable() const { return writable && !unseen; }
   // Whether it may have been mounted afresh since, or made writable.
   bool is_newer_than(const FileSystem& earlier) const {
