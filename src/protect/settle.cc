@@ -1,7 +1,9 @@
 #include "protect/settle.h"
 
 #include <cstring>
+#include <thread>
 
+#include "base/time.h"
 #include "images/read_only.h"
 #include "platform/shell.h"
 #include "platform/small_files.h"
@@ -21,10 +23,18 @@ Result<> set_flag(const Member& member, bool read_only) {
 
 // multipathd loads a map read-only if it finds the flag on a path as it adds one, and no change of
 // a flag undoes that. So a map's paths are writable whenever it is.
+//
+// It also remembers that choice for every later load, until it reconfigures. It answers that
+// request before it has done so.
 bool reload_if_read_only(const Member& map) {
   if (!first_line(map.folder / "dm/uuid").starts_with("mpath-") || !is_read_only(map.device.number))
     return false;
-  shell_output("multipathd reload map " + map.folder.filename().native());
+  constexpr int kMostLoads = 10;
+  shell_output("multipathd reconfigure");
+  for (int load = 0; load < kMostLoads && is_read_only(map.device.number); ++load) {
+    if (load > 0) std::this_thread::sleep_for(500ms);
+    shell_output("multipathd reload map " + map.folder.filename().native());
+  }
   return true;
 }
 

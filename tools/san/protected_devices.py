@@ -5,12 +5,13 @@ import time
 
 from qemu.cluster import I6300ESB, Host, expect, expect_text
 from qemu.guest import Guest, wait_for
-from qemu.open_bugs import open_bug
 from san.rig import ISCSI, SETTINGS, San
 
 LUN = ISCSI.device("image")
 PATHS = f"$(ls /sys/block/$(basename $(realpath {LUN}))/slaves | sed 's|^|/dev/|')"
 DD = "dd if=/dev/urandom seek=60000 count=1 oflag=direct status=none of="
+# multipathd then loads the map read-only, if that path has the flag.
+ADD_A_PATH_AGAIN = f"set -- {PATHS}; multipathd del path $1; multipathd add path $1; udevadm settle"
 ONE_SESSION = "iscsiadm --mode node --portal 10.0.1.1 --targetname iqn.2027-01.test:array0"
 
 
@@ -93,15 +94,15 @@ def protected_lun(san: San) -> str:
     return "a LUN, its paths and its partition are read-only from boot"
 
 
-@open_bug("in vain for a write")
 def protected_lun_under_its_holder(san: San) -> str:
     [alpha] = san.boot(ISCSI, hosts=1)
     san.stop_watching()
     protect(alpha, LUN)
     alpha.join()
     await_flags(alpha, f"{LUN} {PATHS}", "111")
-    # multipathd loads the map read-only, as that path has the flag.
-    alpha.run(f"set -- {PATHS}; multipathd del path $1; multipathd add path $1")
+    alpha.run(ADD_A_PATH_AGAIN)
+    under_lease(alpha, LUN, f"{DD}{LUN}; multipathd reload map {LUN.split('/')[-1]}; {DD}{LUN}")
+    await_flags(alpha, f"{LUN} {PATHS}", "111")
     state = alpha.run(f"set -- {PATHS}; echo /sys/block/${{2#/dev/}}/device/state").strip()
     alpha.run(f"udevadm settle; echo offline > {state}")
     hold(alpha, LUN)
@@ -116,6 +117,11 @@ def protected_lun_under_its_holder(san: San) -> str:
         expect_writer(alpha)
     alpha.run("systemctl stop writer")
     await_flags(alpha, f"{LUN} {PATHS}", "111")
+    print("PHASE 2 passed", flush=True)
+    alpha.run(ADD_A_PATH_AGAIN)
+    state = alpha.run(f"set -- {PATHS}; echo /sys/block/${{2#/dev/}}/device/state").strip()
+    alpha.run(f"udevadm settle; echo offline > {state}")
+    under_lease(alpha, LUN, DD + LUN)
     alpha.expect_no_reset()
     return "no write of its holder's fails, whatever its paths and the daemons do"
 
