@@ -17,10 +17,6 @@
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
 
-// glibc's clone, under the name that sanitizers leave alone: they take every clone for a fork.
-extern "C" int plain_clone(int (*start)(void*), void* stack, int flags, void* argument,
-                           ...) asm("__clone");
-
 namespace tenure {
 namespace {
 

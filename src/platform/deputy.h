@@ -10,6 +10,10 @@
 #include <cstdint>
 #include <span>
 
+// glibc's clone, under the name that sanitizers leave alone: they take every clone for a fork.
+extern "C" int plain_clone(int (*start)(void*), void* stack, int flags, void* argument,
+                           ...) asm("__clone");
+
 namespace tenure {
 
 // Does syscall(number, file, arguments...). The thread must block all signals.

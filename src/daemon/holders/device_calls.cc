@@ -1,101 +1,184 @@
 #include "daemon/holders/device_calls.h"
 
+#include <linux/futex.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <cstring>
-#include <future>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "base/on_exit.h"
 #include "daemon/holders/procfs.h"
+#include "platform/clock.h"
+#include "platform/deputy.h"
 
 namespace tenure::device_calls {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
 
-// One process's calls. Its thread keeps this for as long as the process runs.
-struct Run {
+// A process that makes calls. Its thread keeps this for as long as it runs.
+struct Helper {
+  enum State : uint32_t { kAsked, kSaidYes, kSaidNo, kDismissed, kEnded };
+
+  // These make only system calls. A wait may end early.
+  void await_change(State seen, const timespec* patience = nullptr) {
+    syscall(SYS_futex, &state, FUTEX_WAIT_PRIVATE, seen, patience);
+  }
+  void wake() { syscall(SYS_futex, &state, FUTEX_WAKE_PRIVATE, INT_MAX); }
+  // Fails if it has been dismissed, or has ended.
+  bool change(State from, State to) {
+    const bool is_changed = state.compare_exchange_strong(from, to);
+    wake();
+    return is_changed;
+  }
+
+  const pid_t daemon = getpid();
+  std::atomic<State> state = kAsked;
   std::vector<Call> calls;
   std::atomic<size_t> place = 0;
   std::atomic<pid_t> process = 0;
-  std::atomic<bool> given_up = false;
-  std::promise<Result<bool>> result;
+  std::string why_ended;
 };
+using enum Helper::State;
 
 // So that a stalled device gets no new process at each wait.
 class StuckPaths {
  public:
-  void add(const std::string& path, const std::shared_ptr<Run>& run) {
+  void add(const std::string& path, const std::shared_ptr<Helper>& helper) {
     const std::scoped_lock lock(mutex_);
-    std::erase_if(runs_, [](const auto& entry) { return entry.second.expired(); });
-    runs_[path] = run;
+    std::erase_if(helpers_, [](const auto& entry) { return entry.second.expired(); });
+    helpers_[path] = helper;
   }
 
   bool contains(const std::string& path) {
     const std::scoped_lock lock(mutex_);
-    const auto found = runs_.find(path);
-    return found != runs_.end() && !found->second.expired();
+    const auto found = helpers_.find(path);
+    return found != helpers_.end() && !found->second.expired();
   }
 
  private:
   std::mutex mutex_;
-  std::map<std::string, std::weak_ptr<Run>> runs_;
+  std::map<std::string, std::weak_ptr<Helper>> helpers_;
 };
 
-int work(Run& run) {
-  run.process = getpid();
-  for (size_t place = 0; place < run.calls.size() && !run.given_up; ++place) {
-    run.place = place;
-    if (!run.calls[place].make(run.calls[place].path.c_str())) return 1;
+// Each grant and each release has calls to make. To start a thread and a process for them would
+// take longer than the ballot, so one helper is kept.
+class Spare {
+ public:
+  std::shared_ptr<Helper> swap(std::shared_ptr<Helper> helper) {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(helper_, std::move(helper));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<Helper> helper_;
+};
+
+bool make_calls(Helper& helper) {
+  for (size_t place = 0; place < helper.calls.size() && helper.state == kAsked; ++place) {
+    helper.place = place;
+    if (!helper.calls[place].make(helper.calls[place].path.c_str())) return false;
+  }
+  return true;
+}
+
+// It has the daemon's memory, so it must not outlast the daemon's exec or exit.
+int serve(void* argument) {
+  Helper& helper = *static_cast<Helper*>(argument);
+  if (syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != helper.daemon) return 1;
+  helper.process = getpid();
+  for (Helper::State state; (state = helper.state) != kDismissed;) {
+    if (state == kAsked) {
+      helper.change(kAsked, make_calls(helper) ? kSaidYes : kSaidNo);
+    } else {
+      helper.await_change(state);
+    }
   }
   return 0;
+}
+
+// The process uses this thread's stack and thread-local memory, so the thread only sleeps. A vfork
+// would do that too, but its sleep counts in the host's load. Returns -1 or the wait status.
+[[clang::disable_sanitizer_instrumentation]] int start_and_await(Helper& helper) {
+  alignas(16) char stack[256 << 10];
+  int status = -1;
+  const pid_t child = plain_clone(serve, stack + sizeof stack, CLONE_VM, &helper);
+  if (child > 0) syscall(SYS_wait4, child, &status, __WALL, nullptr);
+  return status;
 }
 
 // The calling thread first leaves the daemon's table of descriptors, for good. A child with a copy
 // of a disk's connection would keep it open after the daemon had aborted it. A fork would not do:
 // it can move a page from under a direct read.
-Result<bool> in_a_process(Run& run) {
+std::string run_process(Helper& helper) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  pthread_setname_np(pthread_self(), kWaitingThread);
+  pthread_setname_np(pthread_self(), "write-back");
   if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0)
-    return failure("cannot close descriptors: {}", std::strerror(errno));
-  // NOLINTBEGIN(clang-analyzer-*fork,bugprone-unsafe-functions): no program does only this.
-  const pid_t child = vfork();
-  if (child == 0) _exit(work(run));
-  // NOLINTEND(clang-analyzer-*fork,bugprone-unsafe-functions)
-  if (child < 0) return failure("cannot start a process: {}", std::strerror(errno));
-  int status = -1;
-  waitpid(child, &status, 0);
-  if (!WIFEXITED(status)) return failure("a write-back ended with wait status {}", status);
-  return WEXITSTATUS(status) == 0;
+    return fmt::format("cannot close descriptors: {}", std::strerror(errno));
+  const int status = start_and_await(helper);
+  if (status < 0) return fmt::format("cannot start a process: {}", std::strerror(errno));
+  return fmt::format("a write-back ended with wait status {}", status);
+}
+
+std::shared_ptr<Helper> ask(std::shared_ptr<Helper> helper, const std::vector<Call>& calls) {
+  if (helper) {
+    helper->calls = calls;
+    helper->place = 0;
+    const Helper::State last = helper->state;
+    if (last != kEnded && helper->change(last, kAsked)) return helper;
+  }
+  helper = std::make_shared<Helper>();
+  helper->calls = calls;
+  std::thread([helper] {
+    helper->why_ended = run_process(*helper);
+    helper->state = kEnded;
+    helper->wake();
+  }).detach();
+  return helper;
 }
 
 // Leaves in `calls` those after one that is given up or returns false.
 Result<bool> make_some(std::vector<Call>& calls, const GivesUp& gives_up, StuckPaths& stuck) {
-  const auto run = std::make_shared<Run>();
-  run->calls.swap(calls);
-  std::future<Result<bool>> result = run->result.get_future();
-  std::thread([run] { run->result.set_value(in_a_process(*run)); }).detach();
+  static auto* const kSpare = new Spare;  // Threads may still use it at the exit.
+  constexpr timespec kPatience{.tv_nsec = std::chrono::nanoseconds(kLookEvery).count()};
+  const std::shared_ptr<Helper> helper = ask(kSpare->swap(nullptr), calls);
+  // `gives_up` may throw.
+  const OnExit keep_or_dismiss([&] {
+    const bool is_idle = helper->state == kSaidYes || helper->state == kSaidNo;
+    if (is_idle) helper->calls.clear();
+    const std::shared_ptr<Helper> needless = is_idle ? kSpare->swap(helper) : helper;
+    if (!needless) return;
+    needless->state = kDismissed;
+    needless->wake();
+  });
   Duration asleep{};
-  for (size_t place = 0; result.wait_for(kLookEvery) != std::future_status::ready;) {
-    const bool same_call = std::exchange(place, run->place) == run->place;
-    asleep = same_call && procfs::is_blocked(run->process) ? asleep + kLookEvery : Duration();
-    if (!gives_up(run->calls[place].path, asleep)) continue;
-    run->given_up = true;
-    stuck.add(run->calls[place].path, run);
-    calls.assign(run->calls.begin() + place + 1, run->calls.end());
+  Time next_look = host_now() + kLookEvery;
+  Helper::State answer = kAsked;
+  for (size_t place = 0; (answer = helper->state) == kAsked;) {
+    helper->await_change(kAsked, &kPatience);
+    if (helper->state != kAsked || host_now() < next_look) continue;
+    next_look = host_now() + kLookEvery;
+    const bool same_call = std::exchange(place, helper->place) == helper->place;
+    asleep = same_call && procfs::is_blocked(helper->process) ? asleep + kLookEvery : Duration();
+    if (!gives_up(calls[place].path, asleep) || !helper->change(kAsked, kDismissed)) continue;
+    stuck.add(calls[place].path, helper);
+    calls.erase(calls.begin(), calls.begin() + place + 1);
     return true;
   }
-  Result<bool> succeeded = result.get();
-  calls.assign(run->calls.begin() + run->place + 1, run->calls.end());
-  return succeeded;
+  if (answer == kEnded) return failure("{}", helper->why_ended);
+  calls.erase(calls.begin(), calls.begin() + helper->place + 1);
+  return answer == kSaidYes;
 }
 
 }  // namespace

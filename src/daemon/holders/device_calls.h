@@ -15,10 +15,6 @@
 
 namespace tenure::device_calls {
 
-// The name of that process, and of the thread that waits for it. That thread's sleep looks
-// uninterruptible, but an exec or an exit ends it.
-inline constexpr const char* kWaitingThread = "write-back";
-
 struct Call {
   // It shares the daemon's memory, and may make only system calls.
   std::function<bool(const char* path)> make;

@@ -8,7 +8,6 @@
 #include <fstream>
 #include <thread>
 
-#include "daemon/holders/device_calls.h"
 #include "daemon/sessions/client_socket.h"
 #include "platform/file_descriptor.h"
 #include "platform/processes.h"
@@ -25,7 +24,6 @@ constexpr Duration kPatienceWithThreads = 5s;
 
 // Names the uninterruptible sleep that the thread is in, if any, by how often it has slept.
 std::optional<std::string> deep_sleep(const std::filesystem::path& thread) {
-  if (first_line(thread / "comm") == device_calls::kWaitingThread) return std::nullopt;
   std::ifstream status(thread / "status");
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("State:") && !line.starts_with("State:\tD")) break;
