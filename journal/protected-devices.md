@@ -26,7 +26,7 @@ While a daemon has run, udev uses that daemon's copy of the list. Otherwise an e
 ## What was learnt
 
 - **A multipath map's paths follow the map.** The first plan left them flagged for good, since Linux lets a map write through a flagged path. But multipathd loads a map read-only when it adds a path that has the flag,
-  which would stop a running guest. So a path is flagged only after its map has it, and never while the map is writable. If the map was loaded read-only while it was idle, the grant has multipathd load it again, and waits for udev. That has not yet worked: see [S120](bugs/S120.md).
+  which would stop a running guest. So a path is flagged only after its map has it, and never while the map is writable. If the map was loaded read-only while it was idle, the grant has multipathd reconfigure and load it again, and waits for udev. [S120](bugs/S120.md) says why a load alone did not do.
   Nothing then rests on stacked writes, and the doctor looks for a flagged path under a writable map in place of testing those.
 - **`lvcreate` wipes a volume after udev has seen it.** The rule passes over that event, and the close brings another. A thin pool's metadata is wiped under the pool's own name and another of udev's flags, and the first rule made that fail.
 - **libvirt 11.3's QEMU opens an incoming guest's image for writing at once.** The flag is lifted until it has started, and set again until the switch.

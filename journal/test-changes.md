@@ -871,3 +871,10 @@ Its check counts GiB in the place of guests, and also fails a start on a host th
 
 Both expected failures pass now, and are the tests of those fixes. Each bug has a new expected failure for what is forced: the stranger closes its socket after the grant, and the file is moved under its holder.
 S260's old test accepted a busy lease or any refusal, and now demands the refusal for its links.
+
+## The SAN's stories, on their first whole runs
+
+- `orphans` failed twice in its first round with all writers at once, since one had written nothing. No write was late. Zeroing holds the device's lock for the array's 3 s, a write to the cache waits for that, and the kill ends it unwritten.
+  That was inferred from what had landed: the first write of `cached`, and 18 of each asynchronous writer. The zeroing writers now begin once the others' first writes to the cache have returned. The checks, the seed and the delays are the same.
+- `protected_volumes` could not start its second writer, as systemd kept the stopped unit of the first. The unit is now collected.
+- `protected_lun_under_its_holder` was expected to fail at its first step, which had two faults at once. That step is now `read_only_map_with_an_offline_path`, and is still expected to fail. The story has those faults one after the other.

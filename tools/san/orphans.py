@@ -45,6 +45,7 @@ def run_rounds(san: San, image: str, offset: int, ways: list[str]) -> None:
             for way in chosen:
                 array.seek(offset + WAYS.index(way) * BLOCK)
                 expect(array.read(BLOCK) != UNWRITTEN, f"{way} wrote nothing in round {number}")
+            print(f"orphans: round {number} on {image} has passed", flush=True)
     for host in san.hosts:
         expect(host.run(f"blockdev --getro {image}") == "0\n", "a flag has stayed")
         host.expect_no_reset()

@@ -60,8 +60,6 @@ class Writer:
         with open(self.open(0), "wb", 0) as image:
             page = libc.mmap(None, BLOCK, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
                              image.fileno(), ctypes.c_long(self.offset))
-        # A first fault would wait for another writer's zeroing, and the kill would end it.
-        ctypes.string_at(page, 1)
         return lambda: ctypes.memmove(page, self.data[:], BLOCK)
 
     def aio(self) -> Write:
@@ -136,6 +134,7 @@ class Writer:
 
 WAYS = ["cached", "direct", "reopening", "mapping", "aio", "ring", "registered", "posted", "loop",
         "zeroing", "fallocate", "scsi"]
+ZEROING, TO_THE_CACHE = {"zeroing", "fallocate"}, {"cached", "mapping", "posted"}
 
 
 def start_orphan(path: str, way: str) -> tuple[int, socket.socket]:
@@ -166,10 +165,14 @@ def main(path: str, ending: str, seconds: str, *ways: str) -> None:
     Path("/run/holds").touch()
     while not Path("/run/go").exists():
         time.sleep(0.05)
-    for _, link in orphans:
-        link.send(b"x")
-    for _, link in orphans:
-        assert link.recv(1)
+    links = {way: link for way, (_, link) in zip(ways, orphans)}
+    # Zeroing locks the device's cache for as long as it takes. A write that waited for that would
+    # end with the kill, so those to the cache must have returned once before.
+    for group in set(ways) - ZEROING, set(ways) & ZEROING:
+        for way in group:
+            links[way].send(b"x")
+        for way in [*group, *(group & TO_THE_CACHE)]:
+            assert links[way].recv(1)
     time.sleep(0.3)
     if ending == "kill":
         os.killpg(holder.pid, signal.SIGKILL)
