@@ -26,7 +26,8 @@ A socket shows only the user and the cgroup of its maker, and in those two tests
 be right in both, and a limit on the wait would free a lease while its bytes are still to be sent. Destroying the socket would be
 safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
 
-A socket that was closed before the grant is passed over. Linux does not date a close, so each grant notes those that are closed. It lists them only if `/proc/net/sockstat` counts an orphan, which is seldom.
+A socket that was closed before the grant is passed over. Linux does not date a close, so each grant notes those that are closed. It lists them only if the count of orphans in `/proc/net/sockstat` has changed, and is not 0.
+A first version listed them whenever there was an orphan. One such socket then took the median acquire of 40 hosts on one busy machine to 300 ms. The price of the count is a socket that replaces another between two grants: it is still awaited.
 The notes do not outlast the daemon, and the wait for root's sockets under a named device does not use them.
 
 The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
@@ -45,8 +46,8 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
-Only the forced cases are left, which await a second reading.
+Beside the forced cases, only those that the notes miss are left. They await a second reading.
 
 ## Cost
 
-One small read at each grant. While the host has an orphaned socket, a grant also lists the closed sockets of every network namespace.
+One small read at each grant. After a change in the count, that grant also lists the closed sockets of every network namespace, in 5 ms and a look at each process.

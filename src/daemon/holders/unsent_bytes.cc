@@ -149,6 +149,7 @@ Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
 // A grant's own note is the first to begin after it. So a socket that only a later note found is
 // dated after that grant, and any other before it.
 struct Notes {
+  size_t orphans = 0;  // At the last note. Only its thread uses this.
   std::mutex mutex;
   Duration last_began = read_clock(CLOCK_MONOTONIC);  // No earlier daemon's grant has had a note.
   std::map<uint64_t, Duration> closed;  // By cookie: when the last note that lacked it began.
@@ -158,11 +159,14 @@ Notes& notes() {
   return all;
 }
 
-// Linux counts those of every namespace, which spares most grants the listing.
-bool has_orphans() try {
-  return procfs::text_of("/proc/net/sockstat").find(" orphan 0 ") == std::string::npos;
+// Linux counts those of every namespace. It is 0 if that cannot be read.
+size_t count_orphans() try {
+  constexpr std::string_view kWord = " orphan ";
+  const std::string text = procfs::text_of("/proc/net/sockstat");
+  const size_t place = text.find(kWord);
+  return place == std::string::npos ? 0 : std::strtoul(&text[place + kWord.size()], nullptr, 10);
 } catch (const std::system_error&) {
-  return false;
+  return 0;
 }
 
 }  // namespace
@@ -170,9 +174,13 @@ bool has_orphans() try {
 void note_closed() {
   Notes& all = notes();
   const Duration began = read_clock(CLOCK_MONOTONIC);
-  const Sockets found = has_orphans() ? list({}).value_or(Sockets()) : Sockets();
+  // A listing takes longer than a ballot, and one orphan can stay for minutes.
+  const size_t orphans = count_orphans();
+  const bool has_changed = std::exchange(all.orphans, orphans) != orphans;
+  const Sockets found = has_changed && orphans > 0 ? list({}).value_or(Sockets()) : Sockets();
   const std::scoped_lock lock(all.mutex);
-  std::erase_if(all.closed, [&](const auto& socket) { return !found.contains(socket.first); });
+  if (has_changed)
+    std::erase_if(all.closed, [&](const auto& socket) { return !found.contains(socket.first); });
   for (const auto& [cookie, socket] : found) all.closed.try_emplace(cookie, all.last_began);
   all.last_began = began;
 }
