@@ -52,4 +52,4 @@ All of these ran on a machine with a load of 100 to 190 on 32 cores.
 | `failed_write_on_nvme` | It has not run. |
 
 On a loop device, with 1,400 processes and that load, a grant took 29 ms where 0.4.1 took 16. A release took 3.4 s where it took 29 ms. That is two searches of `/proc`, one before the flag and one after it.
-A logical volume needs neither, and a multipath map needs one.
+A logical volume needs neither, and a multipath map needs one. [The searches have since become faster](the-hosts-own-costs.md).
