@@ -13,8 +13,8 @@ A host may skip a disk if every peer uses all the others. Promise S15 allows 6 s
 | A host that lacks a disk posts that | Any late write of the marks hides it, which then fails unsafe. |
 | **One host surveys the pulses, and posts the date.** Kept. | A hidden post only costs time. Nothing is read or written while no disk lags. |
 
-Leave lasts 3 s from the survey's read, and a pulse tells of a lost disk within 2 s. While an array is far, each host reads one more sector every 2 s. A silent one needs leave
-only until 1.5 s after its first unanswered request, when it no longer counts as answering.
+Leave lasts 3 s from the survey's read, and a pulse tells of a lost disk within 2 s. While an array is far, each host reads one more sector every 2 s. Leave now counts only once it is [ripe](ripening.md#ending-the-wait), 3 s later,
+and a disk that stays silent goes on needing it.
 
 | Simulated | Before | After |
 | --- | --- | --- |

@@ -1,10 +1,5 @@
 # Claims ripen
 
-**This is built, and is not in the product.** [`ripening.patch`](ripening.patch) has the code, the Spin model, the stories, and the files of S180 and S181, which it would leave open. Its hunk in `reason_to_give_up` needs merging with [S261](bugs/S261.md)'s fix.
-It was kept out because it stops failovers: with one array down, hosts that waited for one image swapped its parts for their whole wait.
-On real processes, 13 of 24 free images went to nobody for over 25 s, and 11 of 24 failovers did not come in 80 s. With no ripening, none did.
-`BundleTaker::take_afresh` breaks such a tie by a pause of 250 ms, which is too short once a win takes 3 s. Mend that first, and then the failures listed below.
-
 ## The problem
 
 Two hosts that each lack a different disk share only one. If that disk goes back a few milliseconds and breaks no connection, it hides a grant ([R524](bugs/R524.md)).
@@ -26,18 +21,35 @@ The rival may have sent no pulse in that time. The options for such a *gap*:
 | Count it as a reconnection | Not built. Slow disks get a pulse every 5 s, so a host that needs one would never vote again. Each stall would stop grants for a fence time. |
 | **Wait for every host's check-in, and outwait only those that fell silent at the gap** | Chosen. After a stall of 15 s a grant takes under 4 s. It leaves S180. |
 
-The proof (in the patch) has the rules.
+[The proof](../docs/dev/safety.md#claims-ripen) has the rules.
+
+## Ending the wait
+
+An array stays down for days, and 3 s for each grant would pause every migrating guest. But if every host uses the same two disks, one of those is honest. That is what [leave](laggards.md) proves, so a host that lacks a disk now asks for it too.
+A peer that has just lost one of the two must then outwait that leave. The question was how it knows of it.
+
+| Option | Result |
+| --- | --- |
+| It always assumes that there is leave. | Not built. Leave could count at once, 2 s after the silence. But if an array and a host die together, as a rack's do, nobody could rule out that host's last grant, and all grants would stop for a fence time. |
+| It goes by the dates in the marks, which any survey posts. | The first version. A late host has every disk dated, so each death looked like leave, and the exception for that hid true leave over a lost disk. |
+| **Only a survey that gives leave dates a disk, and leave counts once the marks have shown it for 3 s.** | Chosen. An array that is lost to all never makes anybody outwait anything. |
+| Leave over a disk that is slow counts at once if the marks on all three show it, and a second survey follows. | Not built or modelled. It would spare a slow array's first 3 s. |
+| A survey believes a late host's last word. | Not built or modelled. A death beside a dead array would then cost nothing, where now each grant takes 3 s until the verdict. |
 
 ## What the model found
 
-`model/ripening.pml` broke four drafts.
+`model/ripening.pml` broke five drafts.
 
 1. A rollback too short to notice made a verdict early, and the second ballot believed it. A verdict now ripens too.
 2. A fence time after a gap, a holder was still renewing without its record. The record that a pulse names must now show, however old the gap is.
 3. A rollback erased a silent host's return. That is S180.
 4. A claim that was granted under the last of a leave was still young when its rival stopped waiting.
+5. One long rollback after the rival's first ballot erased both claims and the date of the leave. The rival now reads a pulse back after the marks.
 
-It also shows where the wait is needless: with four disks of five, once the missing disk has been gone for 3 s, and under leave to pass over a far disk, provided that a peer which loses a disk outwaits that leave.
+The search with leave has 35 million states, so only `scripts/model --large` makes it.
+
+It also shows where the wait is needless: with four disks of five, once the missing disk has been gone for 3 s, and under ripe leave.
+Leave alone is not enough after a gap in the host's own pulses: a survey ignores a host whose verdict was early.
 
 ## What the stories found
 
@@ -49,6 +61,7 @@ It also shows where the wait is needless: with four disks of five, once the miss
 | A check may use the gaps that are known as it begins. | After a freeze of 4 s the host learnt of the real gap 2 s later, and granted 5 s early. It looks again after the check-ins. |
 | Every lease can ripen. | A repair then came too late for two hosts that needed the new disk. Its lease is exempt. |
 | Overloaded arrays can ripen, or use all three disks. | Neither moved a lease in 55 s. See S181. |
+| A gap can be checked when a claim first needs that. | A host that died long after the gap, or before it, was then waited for until its verdict. A pulse that is dated after the gap now counts as a check-in, and a host that was silent before it needs none. |
 | A winner may withdraw for a slow drain, as before. | It then ripened twice, and a failover on disks of 1 s took 91 s. It keeps its claim. |
 
 ## The price
@@ -63,13 +76,3 @@ In the simulator, with 100 hosts on disks of 0.5 ms. They ask for 200 new names 
 
 Each claim that ripens costs a second search and two more writes. A failover on disks of 1 s, by a host that lacks one, takes up to a fence time more: 99 s in the worst of 24 seeds.
 A large batch that leaves a far disk behind takes 3 s and a second round more.
-
-## What keeps it off main
-
-| What | State |
-| --- | --- |
-| S320: with an array down, hosts that wait for one image livelock. | New with ripening, and not fixed. `BundleTaker::take_afresh` breaks ties with a pause of up to 250 ms, and a win now takes 3 s. Let all queue at the bundle's first part after a failed round, or scale the pause. The pause for marks is of the same kind. |
-| `test_crossed_faults.py`: ten cases fail. | Not diagnosed. Most refuse a request with no wait ("could not compare every disk") after a gap and a death. Look at `Ripening::undrained`, and at the patience in `Leases::final_refusal`. Some grants are late by up to 3 s. The expected failures of S162 and U20 now pass. |
-| `test_overload.py`, `flapping-fifo` | A failover takes 76 s, against 60 s. The limit is unchanged. |
-| `test_blackbox.py`, with a paused array | A failover takes 13.17 s, against 13 s. The limit is unchanged. |
-| Not run | Most seeds, the stories since the last change to the code, most of pytest, the older mutations (ripening may mask some), the sanitizers, libvirt, and a cluster mixed with 0.4.1. |

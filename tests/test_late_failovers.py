@@ -6,6 +6,7 @@ from simulated import (assert_fails_over, fleet, images_on, least_capacity, new_
                        open_bug, simulate)
 
 FENCE = 36
+TIME_TO_RIPEN = 3
 
 
 @pytest.mark.parametrize("latency", [0.9, 1.9])
@@ -31,7 +32,7 @@ def test_a_failover_is_on_time_when_each_host_lacks_one_array(bin_dir, tmp_path,
               at(20, "acquire", hosts=[1], leases=names, wait=80, tag="failover")]
     for seed in range(1, 21):
         report = simulate(bin_dir, tmp_path, fleet(6, 100, seed=seed), events)
-        assert_fails_over(report, 3, FENCE + 3)
+        assert_fails_over(report, 3, FENCE + 3 + TIME_TO_RIPEN)
 
 
 def restart_of_a_second_array(bin_dir, folder):

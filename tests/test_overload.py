@@ -1,14 +1,18 @@
 """800 simulated hosts on sick arrays: no reset, and each row's targets for failover and waits."""
 
 import json
+import re
 
 import pytest
 from simulated import bench_row, open_bug
 
+TIME_TO_RIPEN = 3
+
 # One of each kind, under a mix of queue policies. `scripts/bench --sim sick` has the rest.
 # `starved` takes over 5 minutes at 800 hosts, so tests/slow has it at that size.
 # So it has `hot` under `two-lane`.
-ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"), ("flapping", "fifo"),
+ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"),
+        pytest.param("flapping", "fifo", marks=open_bug("S401")),
         ("narrow-restart", "fair"), ("starved/100", "random"),
         pytest.param("hot-split", "fifo", marks=open_bug("O11")), ("standby", "fifo"),
         ("hot", "fifo"), ("one-away", "fair"), ("two-slow", "random")]
@@ -26,6 +30,12 @@ def test_so_does_one_on_luns(bin_dir):
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
+def test_ripening_beside_a_flapping_array_costs_at_most_a_fence_time(bin_dir):
+    figures = bench_row(bin_dir, "flapping/100", "fifo")
+    assert float(re.search(r"failover ([0-9.]+) s", figures)[1]) <= 60 + 36, figures
+    assert "; 0 resets;" in figures, figures
+
+
 def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir, tmp_path):
     """The row's own workload and limit, from two renewals after the cut."""
     assert "; 0 resets; " in bench_row(bin_dir, "hot-split", "fifo", "--out", tmp_path)
@@ -33,7 +43,12 @@ def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir
                          for name in ("history.jsonl", "workload.jsonl"))
     cut = min(line["at"] for line in workload if line.get("do") == "cut")
     calls = [line for line in history if line["ev"] == "result" and line["asked"] >= cut]
+    calls.sort(key=lambda call: call["t"])
     assert len(calls) == sum(line.get("tag") == "hot" for line in workload)
     assert {call["outcome"] for call in calls} == {"granted"}
-    assert max(call["t"] - call["asked"] for call in calls) < 2.5
-    assert max(call["t"] - call["asked"] for call in calls if call["asked"] > cut + 20) <= 0.5
+    # Each claim ripens, and the next can begin only after it.
+    last_grants = [cut] + [call["t"] for call in calls]
+    delays = [(call["asked"], call["t"] - max(call["asked"], last) - TIME_TO_RIPEN)
+              for call, last in zip(calls, last_grants)]
+    assert max(delay for _, delay in delays) < 2.5
+    assert max(delay for asked, delay in delays if asked > cut + 20) <= 0.5

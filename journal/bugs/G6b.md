@@ -33,7 +33,7 @@ And it holds from the other side for a peer that lacks the one real disk of a ho
 take over (F5). H reads what it would if R had died and C were down, where it must not be reset (R4).
 
 **One rollback.** H is granted on A and B, A goes back to just before that, and R asks at once. Until H next writes, R reads what it would if H had never asked and B had just died. There a free lease must be granted
-within 100 ms (A9). H may be hung for 10 s and keep its lease (R3), so no rate of pulses brings its next write within that time. R therefore grants the lease in both runs.
+within 100 ms (A9). H may be hung for 10 s and keep its lease (R3), so no rate of pulses brings its next write within that time. R therefore granted the lease in both runs, until A9 was given up for this.
 
 ## Attempts
 
@@ -52,7 +52,7 @@ A language model that wrote none of this compared what the rival reads in each s
 Outside it, the reader tried a holder that loses its last honest disk while a witness speaks for it. The verdict came up to 0.9 s early, which is [Q4](Q4.md) and is fixed.
 A lost claim is found within 1 s only on quick disks. On slow ones that takes up to 10 s, which the twin with a hung holder covers.
 
-A reader who wrote none of this checked it against the brief alone. The first two cases stand: the brief wants a dead host's leases moved, and a live one kept, while one disk is down. The third rests on A9's 100 ms, which is only the manual's, and the attempt waited in too few cases. It is open again as [R524](R524.md).
+A reader who wrote none of this checked it against the brief alone. The first two cases stand: the brief wants a dead host's leases moved, and a live one kept, while one disk is down. The third rests on A9's 100 ms, which is only the manual's, and the attempt waited in too few cases. It was opened again as [R524](R524.md), and is fixed.
 
 ## Cost
 

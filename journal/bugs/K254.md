@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `RestoreSigns.OutlastARestartWhichCostsNoTime` in `tools/sim/stories/restore_signs_test.cc`
+- **Test:** `RestoreSigns.OutlastARestart` in `tools/sim/stories/restore_signs_test.cc`
 - **Found by:** a tester of trust and restores, who wrote none of the code
 
 ## How it showed

@@ -24,7 +24,7 @@ Each case has a twin with honest disks, in which the rival reads the same and th
 
 Release 0.4.1 let verdicts go on after a break of under 5 s, and added 5 s to the probation. That left two cases. If the lost pulse ended a long cut, the verdict was early by far more than 5 s. And a host that waited to join began again only if it had seen another join.
 
-That exception is deleted. Any break of most connections begins the probation, and a newcomer's wait, again. [The decision](../breaks-and-verdicts.md) has the cheaper rules that were tried. A restore that a daemon's restart hides is [S163](S163.md).
+That exception is deleted. Any break of most connections begins the probation, and a newcomer's wait, again. [The decision](../breaks-and-verdicts.md) has the cheaper rules that were tried. A restore that a daemon's restart hid was [S163](S163.md).
 
 ## Cost
 

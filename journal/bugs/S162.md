@@ -1,10 +1,9 @@
 # S162. After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
 - **Test:** `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py`
 - **Found by:** the sweep of crossed faults, once [T800](T800.md)'s fix had redrawn it
-- **Known issue:** Just after a power loss, while an array holds writes, a lease that several hosts wait for can lie free for 7 to 17 s between them. Ask with a longer wait.
 
 ## How it showed
 
@@ -12,11 +11,11 @@ In run 535, three hosts each want one lease for a second. They join at 76 s, and
 
 ## Cause
 
-It has not been traced.
+It is [S400](S400.md)'s: each winner waited for a read of the wills, which got no turn on that array.
 
 ## Fix
 
-None was tried.
+The same. On 20 seeds of that run, the three turns took up to 19 s, and now take up to 4 s.
 
 ## Cost
 

@@ -79,7 +79,7 @@ Json lowered(LoweredLimit limit) {
 
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               checker, limit, spare, pioneer, luns, timers, order, auditor] = marks;
+               no_leave, checker, limit, spare, pioneer, luns, timers, order, auditor] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -101,6 +101,7 @@ Json marks(const Marks& marks) {
           {"ordered_to_reset", order.id},
           {"order_lapses", order.lapses},
           {"skipped", skipped},
+          {"no_leave", no_leave},
           {"pioneer", marks.pioneer_id()},
           {"checked_at", checker.date},
           {"checked", places_in(checker.disks)},

@@ -148,6 +148,7 @@ def judge(workload, code, output, history):
             group = leases_of(e) if e.get("together") else [lease]
             if any(
                 run.is_blind_to(host, disk, answered) or run.owes_a_drain(host, disk, answered)
+                or run.fears_a_hidden_holder(host, disk, answered)
                 for disk in {image_disk(each, len(run.disks)) for each in group}
             ):
                 continue

@@ -140,6 +140,26 @@ class Run:
         connected += [o[3] for o in self.outages if o[0] != disk and host in o[1]]
         return bool(lost) and any(min(lost) - self.R < t < before for t in connected)
 
+    def ends_of_leave(self, host):
+        """When the host has outlasted its peers' leave, after each loss of a disk for which there
+        may have been any: another disk was slow or out for some host just before."""
+        troubles = [(o[0], o[2], o[3]) for o in self.outages]
+        troubles += [(d, e["at"], e["at"] + e["for"])
+                     for _, e in self.events if e["do"] == "slow" for d in e["disks"]]
+        return [o[2] + 3 * (self.R + 2) for o in self.outages if host in o[1] and any(
+            d != o[0] and began < o[2] and o[2] < ended + 15 for d, began, ended in troubles)]
+
+    def fears_a_hidden_holder(self, host, disk, before):
+        """Whether the host has lost that disk for good, and another fell silent under such leave.
+
+        It then grants no lease that names the disk.
+        """
+        silences = [r["t"] - (self.F - 2) * (r["why"] == "reset") for r in self.records["down"]]
+        silences += [began for _, began, ended, _ in self.pauses if ended - began > self.F]
+        return disk not in self.sound(host, self.end) and any(
+            end < before and end - 18 < silence < end + 3
+            for end in self.ends_of_leave(host) for silence in silences)
+
     def owes_a_drain(self, host, disk, before):
         """Whether the host started among the dead, and lost that disk for good before it could
         have drained for them. It then grants no lease that names the disk."""
@@ -186,7 +206,9 @@ class Run:
 
     def due(self, host, asked, before, waits_for_deaths):
         """When the documents have a request granted, given all that happened until `before`."""
-        F, step = self.F, 6 + 30 * self.latency
+        # A claim ripens while its host lacks a disk.
+        ripening = (self.R + 2) * any(o[2] < before for o in self.outages)
+        F, step = self.F, 6 + 30 * self.latency + ripening
         times = [asked + step]
         clocks = [
             s["t"]
@@ -210,6 +232,15 @@ class Run:
         whole = all(o[3] < INF for o in self.outages if host in o[1])
         if waits_for_deaths or not whole:
             times += [t + F + 2 + step for t in clocks if t < before]
+        # After a gap in its pulses, such a host outwaits one that fell silent then.
+        gaps = [o[3] for o in self.outages if host in o[1]]
+        gaps += [p[2] for p in self.pauses if p[0] == host]
+        gaps += self.ends_of_leave(host)
+        times += [t + step for t in self.ends_of_leave(host) if t < before]
+        silences = [r["t"] for r in self.records["down"]]
+        if not whole:
+            times += [t + F + 2 + step for t in gaps
+                      if t < before and any(abs(t - s) < F + self.R for s in silences)]
         times += [t + F + 2 + step + F * (not whole) for _, t in self.losses if t < before]
         # No peer can end such a host's probation.
         times += [

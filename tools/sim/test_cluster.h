@@ -5,7 +5,9 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "protocol/time_to_ripen.h"
 #include "sim/story.h"
+#include "sim/world/no_ripening.h"
 
 namespace tenure::sim {
 
@@ -14,6 +16,8 @@ using Outcome = AcquireResult::Outcome;
 inline const Timers kDefaultTimers = *Timers::profile("default");
 // The longest that a failover may take with those.
 inline const Duration kFailover = kDefaultTimers.fence + 3s;
+// What a grant takes while its host lacks a disk.
+inline const Duration kRipe = time_to_ripen(kDefaultTimers);
 // For stories that act between two renewals: one every 10 s, an expiry of 38 s, and a fence of 44
 // s.
 inline const Timers kRareRenewals = *Timers::custom(10s, 44s);

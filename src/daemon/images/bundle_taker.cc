@@ -19,6 +19,8 @@ using Ending = AcquireResult::Outcome;
 using Part = BundlePlan::Part;
 
 constexpr Duration kLongestPause = 250ms;
+// A few ballots, even if their claims must ripen.
+constexpr Duration kPatienceWithATaker = 15s;
 // No longer than it takes a client to open an image after its grant, which nothing can check.
 constexpr Duration kImagesAreFreshFor = 100ms;
 
@@ -274,21 +276,46 @@ Task<BundleTaker::Refused> BundleTaker::take_afresh(Shared call) {
     (!is_identity(request.lease) && call->comes_last(place) ? names : images).push_back(place);
   }
 
-  // It keeps nothing while it waits: a part that it kept would show it as the image's holder, and
-  // could be what a presenter needs. So it waits for the one part in its way, and tries the rest.
-  for (bool has_waited = false;; has_waited = true) {
+  // It keeps nothing through a long wait: a part that it kept would show it as the image's holder,
+  // and could be what a presenter needs. So it waits for the one part in its way, and tries the
+  // rest.
+  for (int waits = 0;; ++waits) {
     Refused refusal = co_await try_each(call, images, names);
     if (!refusal || call->cancelled || call->order.wait == 0s ||
         refusal->result.outcome == Ending::kRefused)
       co_return refusal;
     if (scheduler_.now() >= call->deadline) co_return as_timeout(std::move(*refusal));
+    const size_t place = refusal->index;
+    // One part after another may just have had a holder, so it is patient only from the third on.
+    const Duration patience = waits > 1 ? (waits - 1) * kPatienceWithATaker : kLongestPause;
+    if (waits > 0 && co_await outwait_a_taker(call, place, patience)) continue;
     give_back_all(call);
-    // Two calls may each have won another part.
-    if (has_waited) co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
     if (call->cancelled) co_return std::nullopt;
-    refusal = co_await await_part(call, refusal->index);
+    refusal = co_await await_part(call, place, call->wait_left(scheduler_.now()));
     if (refusal || call->cancelled) co_return refusal;
   }
+}
+
+// Calls that have each won another part would swap them for ever, if a win takes long:
+//
+//     H has part 1, and is refused 2.        R has part 2, and is refused 1.
+//     gives 1 back, and waits for 2          gives 2 back, and waits for 1
+//
+// So all rank the parts alike. H keeps its earlier part for a while, and R gives way. Returns
+// whether this call has won the part in that time.
+Task<bool> BundleTaker::outwait_a_taker(Shared call, size_t place, Duration patience) {
+  const std::vector<Part>& parts = call->plan.parts;
+  const auto rank = [&](size_t part) {
+    const std::string_view lease = parts[part].request.lease;
+    return std::tuple(call->comes_last(part), !is_identity(lease), lease);
+  };
+  for (size_t other = 0; other < parts.size(); ++other) {
+    if (rank(other) >= rank(place) || call->comes_last(other)) give_back(call, other);
+  }
+  if (std::ranges::none_of(parts, &Part::generation)) co_return false;
+  const Duration wait = patience / 2 + scheduler_.random_up_to(patience / 2);
+  co_return !co_await await_part(call, place, std::min(call->wait_left(scheduler_.now()), wait)) &&
+      !call->cancelled;
 }
 
 bool BundleTaker::is_rescue(const Call& call, size_t place) const {
@@ -312,8 +339,7 @@ Task<BundleTaker::Refused> BundleTaker::try_each(Shared call, std::vector<size_t
 }
 
 // One that comes last is only claimed, until take_together gets to it.
-Task<BundleTaker::Refused> BundleTaker::await_part(Shared call, size_t place) {
-  const Duration wait = call->wait_left(scheduler_.now());
+Task<BundleTaker::Refused> BundleTaker::await_part(Shared call, size_t place, Duration wait) {
   const std::vector<size_t> places{place};
   if (!call->comes_last(place)) co_return co_await take_together(call, places, wait);
 
@@ -379,7 +405,8 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
   std::erase_if(early,
                 [&](size_t place) { return call->comes_last(place) || is_rescue(*call, place); });
 
-  while (!places.empty()) {
+  for (int clashes = 0; !places.empty(); ++clashes) {
+    const Time began = scheduler_.now();
     Refused refusal = co_await take_together(call, early, 0s);
     if (!refusal) refusal = co_await take_together(call, places, 0s);
     if (refusal || call->cancelled) co_return refusal;
@@ -397,10 +424,13 @@ Task<BundleTaker::Refused> BundleTaker::take_images(Shared call, std::vector<siz
     if (!refusal || call->cancelled || call->order.wait == 0s) co_return refusal;
     give_back_all(call);
     if (scheduler_.now() >= call->deadline) co_return refusal;
+    // Two calls that keep seeing each other's marks must get further apart than a try takes.
+    const Duration pause = kLongestPause + 2 * clashes * (scheduler_.now() - began);
     refusal =
         co_await pass_through(call, {marks[next]}, rivals[next], call->wait_left(scheduler_.now()));
     if (refusal || call->cancelled) co_return refusal;
-    co_await scheduler_.sleep(scheduler_.random_up_to(kLongestPause));
+    co_await scheduler_.sleep(
+        std::min(scheduler_.random_up_to(pause), call->wait_left(scheduler_.now())));
     if (call->cancelled) break;
   }
   co_return std::nullopt;

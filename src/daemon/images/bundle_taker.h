@@ -43,7 +43,8 @@ class BundleTaker {
   Task<Refused> take_afresh(Shared call);
   bool is_rescue(const Call& call, size_t place) const;
   Task<Refused> try_each(Shared call, std::vector<size_t> images, std::vector<size_t> names);
-  Task<Refused> await_part(Shared call, size_t place);
+  Task<bool> outwait_a_taker(Shared call, size_t place, Duration patience);
+  Task<Refused> await_part(Shared call, size_t place, Duration wait);
   Task<Refused> take_images(Shared call, std::vector<size_t> places);
   Task<Refused> take_together(Shared call, std::vector<size_t> places, Duration wait);
   Task<Refused> confirm(Shared call);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/core/offer_check.h"
+#include "protocol/core/ripening.h"
 #include "protocol/core/rounds.h"
 
 namespace tenure {
@@ -17,7 +18,8 @@ class Ballots {
           BallotPolicy& policy);
 
   // Carries the bid as far as it can go now. Its claim stays open after a kContended in which it
-  // asked first, and for a while after a kUndrained unless it presents. Handovers::rest ends it.
+  // asked first, after a kUnripe, and for a while after a kUndrained unless it presents.
+  // Handovers::rest ends it.
   Task<Outcome> attempt(Bid& bid);
   // For a bid that has won: takes a generation above every one that this host has seen since.
   Task<> renew_generation(Bid& bid);
@@ -34,10 +36,16 @@ class Ballots {
   void leave_line(Bid& bid);
 
   Rivals& rivals() { return rivals_; }
+  Ripening& ripening() { return ripening_; }
+  const Ripening& ripening() const { return ripening_; }
   const DrainDuties& duties() const { return duties_; }
 
  private:
   Task<std::optional<Outcome>> claim_and_read(Bid& bid);
+  Task<std::optional<Outcome>> claim_again(Bid& bid);
+  Task<std::optional<Outcome>> take_sight(Bid& bid);
+  bool outlasts(const Bid& bid, const Outcome& rival) const;
+  void show_as_won(Bid& bid);
   Task<std::optional<Outcome>> win_or_yield(Bid& bid);
   bool must_look_again(Bid& bid);
   Outcome await_drain(Bid& bid, Outcome undrained);
@@ -61,6 +69,7 @@ class Ballots {
   DrainDuties duties_{disks_, roster_, areas_};
   Rivals rivals_;
   OfferCheck offer_check_;
+  Ripening ripening_{disks_, roster_, member_};
   Rounds rounds_;
 };
 

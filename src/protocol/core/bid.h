@@ -10,6 +10,9 @@
 
 namespace tenure {
 
+// Whoever repairs a disk, or declares one gone, holds this.
+inline constexpr std::string_view kRepairLease = "tenure: disk repair";
+
 // How one attempt at a lease ended.
 struct Outcome {
   enum class Kind {
@@ -24,6 +27,7 @@ struct Outcome {
     kOutdated,   // The generation presented is not on offer, and never will be.
     kForbidden,  // It is on offer, in another user's name.
     kFull,
+    kUnripe,  // It has won, but on too few disks to be granted yet: see Ripening.
   };
 
   Kind kind = Kind::kContended;
@@ -65,6 +69,18 @@ inline bool may_take(uint32_t user, uint64_t offered_by) { return user == 0 || u
 // One request's pursuit of a lease, from its first attempt until it is closed.
 struct Bid {
   enum class Stage { kIdle, kAwaitingDrain, kQueued, kClaiming, kWon };
+  // Of the claim that it has open. See Ripening.
+  struct Ripeness {
+    Time claimed;   // The disks of its first round had acknowledged it by then.
+    Time searched;  // That round had ended by then.
+    // The marks had been read by then too. Only an earlier rollback can have hidden a grant.
+    Time looked = kNever;
+    uint64_t version = 0;  // Of the Mirror.
+    DiskSet used;          // By any of its rounds.
+    int later_rounds = 0;
+    Time ripe_at = kLongAgo;  // When the last of those began, if the claim was due by its age.
+    bool is_ripe = false;
+  };
 
   Bid(const std::string& lease, const AcquireRequest& request, DiskSet image_disks,
       Generation ticket)
@@ -127,6 +143,7 @@ struct Bid {
   bool reads_again = false;      // Once those suspects have gone, for readers that have ended.
   Time blind_since = kLongAgo;   // As Disks said then.
   std::vector<EarlierWriter> writers;
+  Ripeness ripeness;
   Time won_at;
   bool shown_as_won = false;
   Time keeps_claim_until;     // Once it has won, and waits for their writes. It may be put off.

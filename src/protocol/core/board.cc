@@ -111,7 +111,8 @@ void Board::absorb_marks(const Reading& reading) {
     // Their authors repeat these, and nothing is lost with them.
     if (std::optional<Marks>& copy = copies[place]) {
       copy->compared = marks_.compared;
-      copy->skipped = marks_.skipped;
+      skipped_on_[place] = std::exchange(copy->skipped, marks_.skipped);
+      copy->no_leave = marks_.no_leave;
       copy->checker = marks_.checker;
       copy->auditor = marks_.auditor;
       copy->summons = marks_.summons;

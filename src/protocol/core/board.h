@@ -45,6 +45,8 @@ class Board {
   bool owes_a_loss() const;
   const Marks& marks() const { return marks_; }
   Time marks_read() const { return marks_read_; }
+  // Marks::skipped, as it was last read from that disk.
+  const auto& skipped_on(size_t place) const { return skipped_on_[place]; }
   void post(const Marks& marks);
   // The highest generation that the notices tell of.
   Generation highest() const { return highest_; }
@@ -89,6 +91,7 @@ class Board {
   Page gates_;  // It has no notices.
   std::array<HostId, kMaxDisks> ids_open_on_{};
   Marks marks_;
+  std::array<decltype(Marks::skipped), kMaxDisks> skipped_on_{};
   DiskSet marks_seen_on_;
   Time marks_read_ = kLongAgo;
   bool joined_ = false;

@@ -26,6 +26,10 @@ class Ledger {
   // suspect, whose record then clears it and gives the floor.
   void let_slot_linger(std::string_view lease) { items_.find(lease)->second.slot_lingers = true; }
 
+  void publish_again(std::string_view lease) {
+    unpublished_.rows.set(row_of(items_.find(lease)->second.key));
+  }
+
   // They also go when anything else needs their room.
   void drop_bequests();
   // Whether it has them all, and the disks of one lease's: see bequests.h.

@@ -49,6 +49,8 @@ class Membership {
   // These change the ledger, and start to write it. `write` fails if there is no room.
   bool write(const Entry& entry, size_t sector = 0);
   void erase(std::string_view lease);
+  // The next version has all that shows that entry, even if a disk has acknowledged it before.
+  void write_again(std::string_view lease);
   void let_slot_linger(std::string_view lease) { ledger_.let_slot_linger(lease); }
   void set_watching(const std::string& lease, bool watching);
   // Pages and records that are written from now on have it.
@@ -58,6 +60,7 @@ class Membership {
   // A host that obeys an order leaves its will as it is, as one that has lost power does.
   bool may_write(size_t place) const { return !obeys_ && may_renew(place); }
   Mirror& mirror() { return mirror_; }
+  const Mirror& mirror() const { return mirror_; }
   Cells& cells() { return cells_; }
   Announcer& announcer() { return announcer_; }
   const Pulses& pulses() const { return pulses_; }

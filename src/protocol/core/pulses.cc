@@ -15,6 +15,7 @@ constexpr size_t kLostBeforeRationing = 2;
 constexpr int kRationedPauses = Layout::kPulseSlots - 2 - kLostBeforeRationing + 1;
 // A crash during a late pulse costs two slots.
 constexpr size_t kSpentBeforeRegaining = 3;
+constexpr Duration kLongestWaitForAReadBack = 100ms;
 constexpr Duration kTimeToConnect = 3s;
 // A stall delays only a pulse or two, so it takes several such answers to make a disk slow.
 constexpr Duration kSlowAnswer = 250ms;
@@ -106,7 +107,11 @@ void Pulses::send(Pulse pulse, Duration earned_fence) {
   newest_ = pulse;
   earned_fence_ = earned_fence;
   newest_sent_ = scheduler_.now();
-  for (Ring& ring : rings_) ring.sending_newest.reset();
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    Ring& ring = rings_[place];
+    ring.sending_newest.reset();
+    ring.skipped_since = pulse.skips[place] ? std::min(ring.skipped_since, newest_sent_) : kNever;
+  }
   disks_.changed().notify();
 }
 
@@ -243,7 +248,7 @@ std::optional<Pulses::Write> Pulses::next_write(size_t place) const {
   if (ring.bad.any() && (ring.bad & ended(place)).any()) return to(lowest(ring.bad & ended(place)));
   // With a copy elsewhere, the next pulse can go to the first slot too.
   if (!disks_.timers().alternates() && sent.count() == 1 && lost(place).none() &&
-      !slot_to_verify(place))
+      !slot_to_verify(place) && !ring.copy_unchecked)
     return to(next_slot(place, sent), true);
   return std::nullopt;
 }
@@ -305,6 +310,9 @@ Task<Pulses::Write> Pulses::await_a_write(size_t place) {
                verified > scheduler_.now() && verified < source_.expiry() - kTimeToRecover) {
       // One read's time is cheaper than a spare slot, which few hosts watch.
       co_await disks_.changed().wait(verified);
+    } else if (const auto [slot, given_until] = rings_[place].being_read;
+               slot == next->slot && given_until > scheduler_.now() && lacks_a_disk()) {
+      co_await disks_.changed().wait(given_until);
     } else if (const Time until = held_back_until(place); until > scheduler_.now()) {
       scheduler_.reached(rations_slots(place) ? "pulses: rationed the slots"
                                               : "pulses: spared a slow disk");
@@ -353,6 +361,17 @@ Task<> Pulses::write(size_t place, Write write) {
     ring.lost_a_slot = std::max(ring.lost_a_slot, sent);
   }
   if (session == link.session()) {
+    const Slots earlier = slots_where([&](size_t other) {
+      return ring.sessions[other] == session && noted.slots[other].number != pulse.stamp.version;
+    });
+    if (earlier.none()) ring.watch.start(scheduler_.now());
+    if (ring.sessions[slot] != session || noted.slots[slot].number != pulse.stamp.version)
+      ring.written[slot] = {sent, scheduler_.now()};
+    // That pulse may have covered up a loss that came just after its read-back. On a slow disk,
+    // looking for that would put the copy off until the next pulse.
+    ring.copy_unchecked |= !disks_.timers().alternates() && slot == 0 && !write.is_a_copy &&
+                           ring.sessions[1] == session && ring.slow_answers == 0 &&
+                           !slow()[place] && scheduler_.defends("the-copy-is-read-back");
     ring.is_used = true;
     ring.sessions[slot] = session;
     ring.word = pulse.word;
@@ -429,6 +448,9 @@ Task<> Pulses::insist_on_labels(size_t place) {
   }
 }
 
+// A read-back that is overtaken leaves a gap, which holds up the claims of such a host.
+bool Pulses::lacks_a_disk() const { return !disks_.has_all_in_use(disks_.taking_writes()); }
+
 void Pulses::read_back() {
   const Time refreshed = scheduler_.now() - disks_.timers().refresh() + disks_.timers().renew;
   for (size_t place = 0; place < disks_.size(); ++place) {
@@ -455,8 +477,16 @@ Task<> Pulses::keep_checking(size_t place) {
   const Link& link = disks_[place];
   Ring& ring = rings_[place];
   for (uint64_t checked = 0;;) {
-    co_await disks_.changed().until(
-        [&] { return link.session() != 0 && (ring.unchecked || link.session() != checked); });
+    co_await disks_.changed().until([&] {
+      return link.session() != 0 &&
+             (ring.unchecked || ring.copy_unchecked || link.session() != checked);
+    });
+    if (ring.copy_unchecked && link.session() == checked) {
+      co_await check(place, 1);
+      ring.copy_unchecked = false;
+      disks_.changed().notify();
+      continue;
+    }
     if (link.stale()) forget_slots_from_before_a_loss(place);
     const Progress::Disk& noted = progress_.disks[place];
     const size_t next = next_slot(place, {}).value_or(0);
@@ -482,7 +512,13 @@ Task<> Pulses::check(size_t place, size_t first_slot) {
   for (size_t turn = 0; turn < (whole ? Layout::kPulseSlots : 1); ++turn) {
     const size_t slot = (first_slot + turn) % Layout::kPulseSlots;
     const Stamp acknowledged{newest_->stamp.epoch, noted.slots[slot].number};
+    const auto [sent, written] = ring.written[slot];
+    const bool is_of_this_session = ring.sessions[slot] == link.session();
+    const Time read = scheduler_.now();
+    if (turn == 0) ring.being_read = {slot, read + kLongestWaitForAReadBack};
     const Buffer found = co_await link.read(Range{sector(slot)}, Lane::kHint);
+    ring.being_read.second = kLongAgo;
+    if (lacks_a_disk()) disks_.changed().notify();
     if (!found) {
       ring.checked_whole = kLongAgo;  // By the next, the link knows which slots are unreadable.
       co_return;
@@ -494,6 +530,9 @@ Task<> Pulses::check(size_t place, size_t first_slot) {
     } else if (turn == 0 && stamp_of(sector_at(*found, 0)) < acknowledged) {
       noted.slots = {};
       co_return source_.on_loss(place);
+    } else if (turn == 0 && is_of_this_session &&
+               stamp_of(sector_at(*found, 0)).version == acknowledged.version) {
+      ring.watch.note_intact(sent, written, read, disks_);
     }
   }
 }

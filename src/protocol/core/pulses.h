@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/core/loss_watch.h"
 #include "protocol/io/disks.h"
 #include "protocol/layout/pulse.h"
 
@@ -74,6 +75,9 @@ class Pulses {
   // Checks that each disk still has the pulse that the next will overwrite, to catch a loss that
   // broke no connection.
   void read_back();
+  // Since when each pulse has said that ballots may skip that disk, or kNever.
+  Time skipped_since(size_t place) const { return rings_[place].skipped_since; }
+  const LossWatch& watch(size_t place) const { return rings_[place].watch; }
 
   // The disks that keep taking long over a pulse. They get fewer pulses and read-backs.
   DiskSet slow() const;
@@ -90,6 +94,12 @@ class Pulses {
   // One disk's ring, as far as only this daemon knows it.
   struct Ring {
     std::array<uint64_t, Layout::kPulseSlots> sessions{};  // Of each slot's acknowledgement.
+    // When the pulse in each slot was first sent there, and first acknowledged.
+    std::array<std::pair<Time, Time>, Layout::kPulseSlots> written{};
+    LossWatch watch;
+    Time skipped_since = kNever;
+    // The slot that is being read back, and until when a pulse may wait for that.
+    std::pair<size_t, Time> being_read{0, kLongAgo};
     Slots sending;
     Slots sending_newest;
     Slots sending_a_copy;  // No pulse waits for this write.
@@ -102,6 +112,7 @@ class Pulses {
     int slow_answers = 0;         // In a row.
     Time slow_until = kLongAgo;
     bool unchecked = false;
+    bool copy_unchecked = false;   // The second slot has the only copy of the pulse before.
     uint64_t checked_session = 0;  // The last in which a check has ended.
     Time checked = kLongAgo;
     Time checked_whole = kLongAgo;
@@ -121,6 +132,7 @@ class Pulses {
   std::optional<size_t> slot_to_verify(size_t place) const;
   std::optional<size_t> next_slot(size_t place, Slots excluded) const;
   std::optional<Write> next_write(size_t place) const;
+  bool lacks_a_disk() const;
   bool rations_slots(size_t place) const;
   bool is_in_reserve(size_t place) const;
   Time held_back_until(size_t place) const;

@@ -67,9 +67,14 @@ DiskSet Disks::taking_writes() const {
 
 DiskSet Disks::keeping_up() const {
   const DiskSet up = in_use() & where([this](size_t d) { return links_[d].keeps_up(); });
-  if (scheduler_.now() >= leave_.until) return up;
-  const DiskSet sound = up & trusted() & taking_writes();
-  return (leave_.needed & ~sound).none() ? up & (leave_.needed | ~laggards_) : up;
+  return leave() ? up & (leave_.needed | ~laggards_) : up;
+}
+
+std::optional<Disks::Leave> Disks::leave() const {
+  if (scheduler_.now() >= leave_.until) return std::nullopt;
+  const DiskSet sound =
+      where([this](size_t d) { return links_[d].keeps_up(); }) & trusted() & taking_writes();
+  return (leave_.needed & ~sound).none() ? std::optional(leave_) : std::nullopt;
 }
 
 Task<> Disks::await_the_rest(std::function<bool()> done, Time since) {

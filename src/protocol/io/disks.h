@@ -142,7 +142,10 @@ class Disks {
   struct Leave {
     DiskSet needed;  // Every host uses these.
     Time until = kLongAgo;
+    Time shown = kNever;  // The marks on each of them have told of it ever since.
   };
+  // None unless it holds now, and this host can use each disk that it needs.
+  std::optional<Leave> leave() const;
   void set_leave(Leave leave);
 
   // Those that answer, whatever is on them: the images beside a blank LUN may be in use.

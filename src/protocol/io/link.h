@@ -149,6 +149,9 @@ class Link {
   static constexpr Duration kLongestLag = 1500ms;
   bool keeps_up() const;
   void note_lag();
+  // When a ballot's read last went without this disk.
+  Time last_missed() const { return last_missed_; }
+  void note_missed() { last_missed_ = scheduler_.now(); }
   // What fails on a disk that does answer, if anything.
   std::optional<Fault> fault() const { return channel_.fault(); }
   bool has_stray_writes() const { return !strays_.empty(); }
@@ -246,6 +249,7 @@ class Link {
   bool armed_ = false;
   bool header_is_bad_ = false;
   Time lags_until_ = kLongAgo;
+  Time last_missed_ = kLongAgo;
 
   std::vector<Stray> strays_;
   const std::shared_ptr<size_t> raw_writes_ = std::make_shared<size_t>();

@@ -93,6 +93,8 @@ class QuorumRead {
       co_await waiting_on_->wait(std::min(end, now + kLookAgainWithin));
     }
     for (const size_t place : places_in(awaited())) disks_[place].note_lag();
+    for (const size_t place : places_in(disks_.all() & ~reading_.answered()))
+      disks_[place].note_missed();
   }
 
   // What the other disks show must be posted before a disk is trusted blind: see Recovery.

@@ -73,6 +73,7 @@ bool Marks::names_another_lun(size_t place, std::string_view wwid) const {
 void Marks::merge(const Marks& other) {
   takeover_until = std::max(takeover_until, other.takeover_until);
   summons = std::max(summons, other.summons);
+  no_leave = std::max(no_leave, other.no_leave);
   if (other.checker.date > checker.date) checker = other.checker;
   pioneer = std::max(pioneer, other.pioneer);
   level = std::max(level, other.level);
@@ -111,7 +112,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   encode_setting(marks.setting, out);
   const auto& [lapses, id, host] = marks.order;
   out.put(lapses).put(id).put(host.epoch).put(host.salt);
-  out.put(marks.auditor.date).put(marks.auditor.id);
+  out.put(marks.auditor.date).put(marks.auditor.id).put(marks.no_leave);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -140,6 +141,7 @@ Marks decode_marks(SectorView sector) {
                  fields.get<HostId>(),
                  {fields.get<Epoch>(), fields.get<uint32_t>()}};
   marks.auditor = {fields.get<Generation>(), fields.get<HostId>()};
+  marks.no_leave = fields.get<Generation>();
   return marks;
 }
 

@@ -80,8 +80,11 @@ struct Marks {
   Generation summons = 0;
   // The least kFeatureLevel that a host must have to join.
   uint8_t level = 0;
-  // For each disk, the generation clock when some host was last found to skip it: see Laggards.
+  // For each disk, the generation clock when a survey last gave leave to pass it over: see
+  // Laggards.
   std::array<Generation, kMaxDisks> skipped{};
+  // A hint: that clock when a survey last gave none.
+  Generation no_leave = 0;
   // A hint: as of that generation clock, one host checks these disks for all dead hosts' writes.
   struct Checker {
     Generation date = 0;

@@ -10,6 +10,16 @@ namespace tenure::wills {
 namespace {
 
 constexpr Duration kLongestRest = 2s;
+constexpr Duration kQuick = 50ms;
+
+// A disk that holds writes may answer reads at once, and yet give them no turn behind those writes.
+DiskSet quick_to_read(const Disks& disks) {
+  const Time lately = disks.scheduler().now() - disks.timers().fence / 2;
+  return disks.usable() & disks.where([&](size_t d) {
+    return disks[d].last_answer() > lately && disks[d].latency() < kQuick &&
+           disks.scheduler().defends("a-disk-that-holds-writes-is-read");
+  });
+}
 
 }  // namespace
 
@@ -158,9 +168,14 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
   };
   Backoff backoff(disks_.scheduler(), kReadAgainAfter, kLongestRest);
   bool is_in_vain = false;
+  DiskSet unheard;
   const OnExit ended([&] { reads_in_vain_ -= is_in_vain ? 1 : 0; });
   for (From from = From::kWhole;; from = From::kEvery) {
-    Reading reading = co_await read(disks_, ranges, {from, lane});
+    ReadOptions options(from, lane);
+    options.unpaced = unheard;
+    if (unheard.any()) options.patience = Link::kLongestLag;
+    Reading reading = co_await read(disks_, ranges, options);
+    unheard = quick_to_read(disks_) & ~reading.answered();
     if (is_all_sure(reading)) co_return reading;
     if (!pairs && from == From::kEvery && is_sure(reading, reading.answered()) &&
         disks_.scheduler().defends("a-damaged-slot-holds-up-no-lease"))

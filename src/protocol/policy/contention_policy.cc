@@ -232,6 +232,9 @@ Task<bool> ContentionPolicy::await_news_of_drain(const Bid& bid, Outcome drain) 
     co_await await_offer_of_share(bid, drain);
   } else if (drain.kind == Kind::kAbandoned) {
     co_await exits_.await(bid, drain, Pace::kQuick, kNever);
+  } else if (id == 0 && drain.checks_since) {
+    co_await disks_.changed().until([&] { return ballots_.duties().still_undrained(drain).none(); },
+                                    scheduler_.now() + kRecheckHiddenAfter);
   } else if (id == 0) {
     const auto some_have = [&] {
       return roster_.drain_for_the_unknown(bid.key, drain.undrained) != drain.undrained;

@@ -124,6 +124,7 @@ class Leases {
     RequestId claim_covers = 0;           // The last request that came before the bid claimed.
     RequestId turn = 0;                   // Whose bid is running, if any.
     Need turn_need;
+    bool ripens = false;  // That bid has won, and waits for its claim to ripen.
 
     LeaseState state = LeaseState::kNone;
     Time holder_began = kLongAgo;
@@ -179,6 +180,7 @@ class Leases {
   Task<> contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outcome>& end);
   Task<Outcome> attempt(Bid& bid, Lease& lease, RequestId id, Manner& manner);
   Task<Outcome> run_ballot(Bid& bid, RequestId id);
+  Task<> let_ripen(Bid& bid, Lease& lease);
   Task<> pause(Bid& bid, RequestId id);
   Task<bool> make_room(Time deadline);
   void note_obstacle(const Bid& bid, Lease& lease, RequestId id, const Outcome& obstacle);

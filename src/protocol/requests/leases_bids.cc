@@ -1,5 +1,6 @@
 // A request's turn: its bid looks, attempts and backs off, until it wins or must let another by.
 
+#include "base/on_exit.h"
 #include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/refusal.h"
@@ -107,6 +108,10 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   if (is_pending(id)) manner.wait_ends = requests_.at(id).deadline;
   for (;;) {
     const Outcome outcome = co_await attempt(bid, lease, id, manner);
+    if (outcome.kind == Kind::kUnripe) {
+      co_await let_ripen(bid, lease);
+      continue;
+    }
     if (outcome.kind == Kind::kFull && is_pending(id)) {
       full_since = std::min(full_since, scheduler_.now());
       if (co_await make_room(std::max(requests_.at(id).deadline, full_since + kPatienceWithRoom)))
@@ -163,6 +168,15 @@ Task<Outcome> Leases::attempt(Bid& bid, Lease& lease, RequestId id, Manner& mann
 Task<Outcome> Leases::run_ballot(Bid& bid, RequestId id) {
   if (bid.urgent || bid.stage >= Stage::kClaiming || !is_pending(id)) return ballots_->attempt(bid);
   return claim_limit_.run(*requests_.at(id).asked.gives_up_at, ballots_->attempt(bid));
+}
+
+// What last stood in the way has gone, and naming it would be a false answer. So even a request
+// whose wait ends meanwhile sees its attempt through.
+Task<> Leases::let_ripen(Bid& bid, Lease& lease) {
+  if (scheduler_.defends("a-ripening-claim-ends-the-refusal")) lease.refusal.reset();
+  lease.ripens = true;
+  const OnExit ended([&] { lease.ripens = false; });
+  co_await ballots_->ripening().await_due(bid);
 }
 
 // A presenter's offer stays open meanwhile. One that is clean is taken with no pause.

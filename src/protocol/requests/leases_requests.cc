@@ -8,6 +8,7 @@
 #include "protocol/requests/leases.h"
 #include "protocol/requests/patience.h"
 #include "protocol/requests/refusal.h"
+#include "protocol/time_to_ripen.h"
 
 namespace tenure {
 namespace {
@@ -32,6 +33,11 @@ constexpr const char* kNoWills =
     "the list of lost leases cannot be read or written on a majority of disks";
 constexpr const char* kOverloaded =
     "the disks are overloaded: the cluster's hosts ask for more leases than they can serve";
+
+Duration patience_with_ripening(const Disks& disks) {
+  const Duration usual = kAnswerWithin - 1s + (disks.slow().any() ? kPatienceWithAudits : 0s);
+  return std::max(usual, time_to_ripen(disks.timers()) + 2s);
+}
 
 // Whether the refusal lasts until that host acts, or is found dead.
 bool awaits_its_host(const Outcome& refusal) {
@@ -243,6 +249,7 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return explain({Kind::kOutdated}, request.asked);
   if (now < request.deadline) return std::nullopt;
   const Duration overdue = now - request.deadline;
+  if (lease.ripens && overdue >= patience_with_ripening(disks_)) return reason_for_lateness(id);
   if (auto reason = reason_not_to_vote(overdue)) return reason;
   if (is_shed(id)) return unavailable(kOverloaded);
   // The join may have used up most of the time for an answer, and left too little for an attempt.
@@ -311,6 +318,15 @@ AcquireResult Leases::reason_for_lateness(RequestId id) const {
   if (lease.awaits_wills_since != kNever) return unavailable(kNoWills);
   if (lease.turn != 0 && lease.turn != id)
     return explain({Kind::kQueued, member_->as_holder(0)}, asked);
+  if (lease.ripens) {
+    const char* const why =
+        ballots_->ripening().awaits_check_ins()
+            ? " and has renewed late, so it cannot rule out that another has lost a claim: it "
+              "grants nothing until each host has renewed, or for a fence time"
+            : ", so each claim must ripen, and the wait ended first";
+    return unavailable(fmt::format("this host lacks a disk{}", why),
+                       disks_.in_use() & ~disks_.keeping_up());
+  }
   if (pacer_ && pacer_->crowds().is_holding_back()) return unavailable(kOverloaded);
   if (const DiskSet slow = disks_.slow(); slow.any()) {
     return unavailable(fmt::format("no attempt ended in time, as this host waits for {}, which {} "

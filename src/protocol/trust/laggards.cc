@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "protocol/core/rings.h"
 #include "protocol/io/queued_reads.h"
+#include "protocol/time_to_ripen.h"
 #include "protocol/trust/witnesses.h"
 
 namespace tenure {
@@ -10,6 +11,9 @@ namespace {
 
 // A survey learns of any disk that was lost over 3 s before. With this, that is promise S15's 6 s.
 constexpr Duration kLeaveLasts = 3s;
+// What a host has last read of the marks may be two surveys old, and still show no lapse.
+constexpr Duration kShownFor = 2 * kLeaveLasts;
+constexpr Duration kReadAgainAfter = 300ms;
 constexpr Duration kSurveyEvery = 1500ms;
 // A silent disk is noticed within 1.2 s, and must be passed over within 2 s.
 constexpr Duration kLastTurn = 600ms;
@@ -60,7 +64,7 @@ DiskSet quick_to_survey(const Disks& disks) {
     return disks[d].delay() > kTooSlowToSurvey &&
            disks.scheduler().defends("surveys-spare-slow-disks");
   });
-  return disks.usable() & ~disks.laggards() & ~queued & ~slow;
+  return disks.trusted() & ~disks.laggards() & ~queued & ~slow;
 }
 
 // The disks that the host's last two pulses say it skips, and those that had not acknowledged the
@@ -86,7 +90,37 @@ std::optional<DiskSet> word_of(const Disks& disks, const Reading& reading, HostI
   return skips;
 }
 
+// A survey that gives no leave counts as dating every disk.
+Generation date_of(const Marks& marks, size_t place) {
+  return std::max(marks.skipped[place], marks.no_leave);
+}
+
+// A date far ahead of this host's clock is forged, or that clock has yet to be set.
+Time time_of(Generation date, const Roster& roster, Time now) {
+  const Generation latest = roster.clock().at(now + kLastTurn);
+  if (date == 0 || latest - date > static_cast<Generation>(Duration(1h).count())) return kLongAgo;
+  return now + kLastTurn - Duration(latest - date);
+}
+
 }  // namespace
+
+bool is_leave_ripe(const Disks& disks, Time shown) {
+  return shown < disks.scheduler().now() - time_to_ripen(disks.timers()) ||
+         !disks.scheduler().defends("leave-ripens") || !disks.scheduler().defends("claims-ripen");
+}
+
+// The date may be as old as a peer lets it get, before and after a short rollback. A survey learns
+// of the loss from the second pulse after it, or finds that pulse late.
+Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time lost) {
+  const Timers& timers = disks.timers();
+  const Duration tells_for = kShownFor + 2 * time_to_ripen(timers) + kLeaveLasts;
+  const DiskSet dated = disks.where([&](size_t d) {
+    const Generation date = roster.board().marks().skipped[d];
+    const Time now = disks.scheduler().now();
+    return date != 0 && date + (tells_for + (now - lost)).count() >= roster.clock().at(now);
+  });
+  return (dated & uses).any() ? lost + timers.renew + lateness(timers) + kLeaveLasts : kLongAgo;
+}
 
 // A new daemon that has yet to connect lets the last one's word stand.
 DiskSet disks_skipped(const Disks& disks) {
@@ -117,7 +151,7 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
     return true;
   // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
   const DiskSet dated = disks.where([&](size_t d) {
-    return roster.board().marks().skipped[d] + disks.timers().fence.count() >=
+    return date_of(roster.board().marks(), d) + disks.timers().fence.count() >=
            roster.clock().at(now);
   });
   // Its own timing is no guide to what peers pass over: a short freeze makes every disk look far.
@@ -138,6 +172,7 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
 }
 
 Laggards::Laggards(Disks& disks, Roster& roster, bool resumed) : disks_(disks), roster_(roster) {
+  last_lost_.fill(kLongAgo);
   if (resumed) tasks_.spawn(time_the_disks());
   tasks_.spawn(keep_finding());
   tasks_.spawn(keep_getting_leave());
@@ -203,30 +238,53 @@ Task<> Laggards::keep_finding() {
   }
 }
 
-// A date far ahead of this host's clock is forged, or that clock has yet to be set.
-Time Laggards::skipped_at(size_t place) const {
+// Leave is of no use for a lost disk unless claims would ripen for the lack of it. One that is back
+// may take a moment to get this host's sectors.
+DiskSet Laggards::wanted() {
   const Time now = scheduler_.now();
-  const Generation latest = roster_.clock().at(now + kLastTurn);
-  const Generation date = roster_.board().marks().skipped[place];
-  if (date == 0 || latest - date > static_cast<Generation>(Duration(1h).count())) return kLongAgo;
-  return now + kLastTurn - Duration(latest - date);
+  const DiskSet is_lost = ~disks_.gone() & disks_.where([this](size_t d) {
+    return !disks_.taking_writes()[d] || !disks_[d].keeps_up();
+  });
+  // Without leave there is none to keep, and a new daemon's disks all begin as lost.
+  for (const size_t place : places_in(is_lost & shown_.passed_over)) last_lost_[place] = now;
+  const DiskSet lost =
+      is_lost | disks_.where([&](size_t d) { return last_lost_[d] + kLeaveLasts > now; });
+  const bool would_ripen = !leaves_two_in_common(disks_, lost | disks_.laggards()) &&
+                           scheduler_.defends("a-lost-disk-gets-leave");
+  return disks_.in_use() & (disks_.laggards() | (would_ripen ? lost : DiskSet()));
 }
 
 DiskSet Laggards::skipped_since(Time time) const {
-  return disks_.where([&](size_t d) { return skipped_at(d) > time; });
+  return disks_.where([&](size_t d) {
+    return time_of(date_of(roster_.board().marks(), d), roster_, scheduler_.now()) > time;
+  });
 }
 
 Task<> Laggards::keep_getting_leave() {
   const auto needs_a_survey = [this] {
     return disks_.is_majority(quick_to_survey(disks_)) &&
-           (disks_.laggards() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
+           (wanted() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
+  };
+  const auto read_marks = [this] {
+    return roster_.read({disks_.layout().marks()}, From::kMajority);
   };
   for (;;) {
-    co_await found_.until([this] { return disks_.laggards().any(); });
+    co_await found_.until([this] { return wanted().any(); });
     if (needs_a_survey()) {
-      co_await scheduler_.sleep(stagger(scheduler_, roster_.live_ids().size(), kLastTurn));
-      if (needs_a_survey()) co_await roster_.read({disks_.layout().marks()}, From::kOne);
+      const Time turn =
+          scheduler_.now() + stagger(scheduler_, roster_.live_ids().size(), kLastTurn);
+      // Ballots wait until the first leave is ripe, so no host sleeps through the news of it.
+      const bool is_first = skipped_since(scheduler_.now() - kShownFor).none();
+      while (is_first && needs_a_survey() && scheduler_.now() + kReadAgainAfter < turn) {
+        co_await read_marks();
+        if (needs_a_survey()) co_await scheduler_.sleep(kReadAgainAfter / 2);
+      }
+      if (needs_a_survey()) co_await scheduler_.sleep_until(turn);
+      if (needs_a_survey()) co_await read_marks();
       if (needs_a_survey()) co_await survey();
+    } else if (shown_.passed_over.any() && shown_.since == kNever &&
+               roster_.board().marks_read() + kReadAgainAfter < scheduler_.now()) {
+      co_await read_marks();
     }
     take_leave();
     co_await scheduler_.sleep(kLookAfter);
@@ -239,7 +297,7 @@ Task<> Laggards::survey() {
   const Reading reading = co_await roster_.read(
       Range::between(layout.pulse(1, 0), layout.pulse(1, 2)), {From::kMajority, Lane::kUrgent});
   const Generation date = roster_.clock().at(reading.started());
-  DiskSet skipped = disks_lost(disks_) | disks_.laggards();
+  DiskSet skipped = disks_lost(disks_) | wanted();
   std::vector<HostId> late;
   for (HostId id = 1; id <= roster_.size(); ++id) {
     if (!may_run(roster_, id)) continue;
@@ -250,7 +308,10 @@ Task<> Laggards::survey() {
   // A post hides all that its host has not read.
   co_await roster_.read({layout.marks()}, {From::kMajority, Lane::kUrgent});
   Marks marks;
-  for (const size_t place : places_in(skipped)) marks.skipped[place] = date;
+  skipped &= disks_.in_use();
+  if (!disks_.is_majority(~skipped)) marks.no_leave = date;
+  for (const size_t place : places_in(marks.no_leave == 0 ? skipped : DiskSet()))
+    marks.skipped[place] = date;
   roster_.board().post(marks);
   // If it is this host that is on snapshots, a late peer's ring on every disk shows it.
   if (late.empty()) co_return;
@@ -260,13 +321,37 @@ Task<> Laggards::survey() {
 }
 
 void Laggards::take_leave() {
-  const DiskSet skipped = skipped_since(scheduler_.now() - kLeaveLasts);
+  const Time now = scheduler_.now();
+  const Marks& marks = roster_.board().marks();
+  DiskSet skipped = disks_.in_use() & skipped_since(now - kLeaveLasts) &
+                    disks_.where([&](size_t d) { return marks.skipped[d] > marks.no_leave; });
+  if (!disks_.is_majority(~skipped) || !scheduler_.defends("slow-disk-sets-no-pace"))
+    skipped.reset();
+  follow_the_marks(skipped);
   Time surveyed = kLongAgo;
-  for (const size_t place : places_in(skipped)) surveyed = std::max(surveyed, skipped_at(place));
-  if (skipped.none() || disks_.is_majority(skipped) ||
-      !scheduler_.defends("slow-disk-sets-no-pace"))
-    return disks_.set_leave({});
-  disks_.set_leave({disks_.all() & ~skipped, surveyed + kLeaveLasts});
+  for (const size_t place : places_in(skipped))
+    surveyed = std::max(surveyed, time_of(marks.skipped[place], roster_, now));
+  // Until the leave is ripe, it costs less to wait for the disk than to let claims ripen.
+  const bool is_worth_it =
+      is_leave_ripe(disks_, shown_.since) || leaves_two_in_common(disks_, skipped);
+  if (skipped.none() || !is_worth_it) return disks_.set_leave({});
+  disks_.set_leave({disks_.in_use() & ~skipped, surveyed + kLeaveLasts, shown_.since});
+}
+
+// A post may fail or be hidden, so this goes by what it has read on each disk that the leave needs.
+void Laggards::follow_the_marks(DiskSet passed_over) {
+  const Time now = scheduler_.now();
+  const Board& board = roster_.board();
+  Time date = passed_over.any() ? now : kLongAgo;
+  for (const size_t needed : places_in(disks_.in_use() & ~passed_over)) {
+    for (const size_t place : places_in(passed_over))
+      date = std::min(date, time_of(board.skipped_on(needed)[place], roster_, now));
+  }
+  const bool goes_on = shown_.since != kNever && passed_over == shown_.passed_over &&
+                       board.marks().no_leave == shown_.no_leave &&
+                       std::min(date, shown_.date) > now - kShownFor;
+  const Time since = goes_on ? shown_.since : date > now - kLeaveLasts ? now : kNever;
+  shown_ = {passed_over, since, date, board.marks().no_leave};
 }
 
 }  // namespace tenure

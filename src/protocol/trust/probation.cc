@@ -25,6 +25,7 @@ Probation::Probation(Disks& disks, Roster& roster, Notebook& notebook, Source so
     : disks_(disks), roster_(roster), notebook_(notebook), source_(std::move(source)) {
   silent_since_.fill(kNever);
   returns_seen_.fill(kLongAgo);
+  last_break_.fill(kLongAgo);
 }
 
 void Probation::start(TakeHeadStart take_head_start) {
@@ -42,6 +43,7 @@ void Probation::run() {
 
 void Probation::resume(Time renewed) {
   is_open_ = is_unvouched_ = roster_.is_on_probation();
+  is_resumed_ = scheduler_.defends("a-restart-is-a-break");
   if (scheduler_.defends("probation-outlasts-a-restart")) {
     Notebook::Note note = notebook_.inherited(Notebook::Kind::kProbation)[""];
     std::apply([&](auto&... fields) { note.get(fields...); }, noted());
@@ -122,12 +124,22 @@ void Probation::look_for_a_break() {
   bool is_new = false;
   for (const size_t place : places_in(disks_.usable())) {
     const uint64_t session = disks_[place].session();
-    if (std::exchange(sessions_seen_[place], session) != session && session > 1)
+    if (std::exchange(sessions_seen_[place], session) != session && (session > 1 || is_resumed_)) {
       reconnected_[place] = is_new = true;
+      last_break_[place] = scheduler_.now();
+    }
   }
+  // An audit reads no pulses, so disks that are restored in turn can each lose a silent host's
+  // last. If that is more than a moment apart, the later has also lost this host's own.
+  const Duration lately = caught().any() ? disks_.longest_span().fence_with_drift()
+                                         : time_for_a_restore(disks_.timers());
+  const DiskSet in_turn = disks_.where([&](size_t d) {
+    return last_break_[d] + lately > scheduler_.now() &&
+           scheduler_.defends("breaks-in-turn-add-up");
+  });
   DiskSet away = disks_.all() & ~disks_.answering();
   if (!scheduler_.defends("absent-disks-count")) away.reset();
-  const bool is_a_sign = is_new && disks_.could_be_a_majority(reconnected_ | away) &&
+  const bool is_a_sign = is_new && disks_.could_be_a_majority(reconnected_ | in_turn | away) &&
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
   if (is_a_sign) begin(Sign::kBreak, scheduler_.now());

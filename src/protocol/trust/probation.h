@@ -15,7 +15,7 @@ namespace tenure {
 //
 // - when it starts, as old copies look just as the disks would after a power loss;
 // - on a *sign* of a restore: most disks have broken their connections, or have been caught losing
-//   writes. A quick restart of the daemon is a sign only if there is one disk.
+//   writes. A restart of the daemon breaks them all, however quick it is.
 //
 // Meanwhile it claims no ID and casts no ballot. After a sign it also trusts no disk, whatever
 // audits and vouchers say. The first of these ends it:
@@ -108,6 +108,7 @@ class Probation {
 
   bool is_open_ = true;
   bool saw_a_sign_ = false;
+  bool is_resumed_ = false;  // The disks may have broken the last daemon's connections unseen.
   // The copies may be so old that they lack whole hosts, so check-ins prove nothing.
   bool may_hide_hosts_ = true;
   // No change of the timers has waited for this host, so it cannot know how long they are by now.
@@ -124,6 +125,7 @@ class Probation {
   bool has_a_new_return_ = false;
   DiskSet caught_before_;
   DiskSet reconnected_;  // And not audited since.
+  std::array<Time, kMaxDisks> last_break_;
   std::array<uint64_t, kMaxDisks> sessions_seen_{};
   std::map<HostId, Epoch> shown_;  // The hosts that seemed to run as it began.
   TakeHeadStart take_head_start_;  // Null once it has been asked.

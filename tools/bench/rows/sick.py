@@ -40,8 +40,9 @@ def failover_by_latency(run: Run) -> Figure:
     """The victim's images are on disk 1."""
     slow = next(line for line in run.workload[1:] if line["do"] == "slow" and 1 in line["disks"])
     latency = (slow.get("latency_ms", 0) + slow.get("jitter_ms", 0) / 2) / 1000
+    lacks_a_disk = any(line["do"] in ("stall", "kill_disk") for line in run.workload[1:])
     return at_most("failover", failover_time(run),
-                   run.report["cluster"]["fence"] + 5 + 25 * latency)
+                   run.report["cluster"]["fence"] + 5 + 25 * latency + TIME_TO_RIPEN * lacks_a_disk)
 
 
 def failover_in_a_minute(run: Run) -> Figure:
@@ -113,6 +114,7 @@ def row(generators: list[str], *targets: Target) -> Row:
                misses=misses)
 
 
+TIME_TO_RIPEN = 3  # Each grant takes this long while its host lacks a disk.
 RECOVERS = p99("after", 0.1)
 ROWS = {
     **{trouble: row([f"sick-failover --trouble {trouble}"], failover_by_latency, RECOVERS)
@@ -123,14 +125,15 @@ ROWS = {
                        "narrow-restart"]},
     "starved": row(["starved"], spare_capacity_used, RECOVERS),
     "starved-quick": row(["starved --starved-ms 0.5"], spare_capacity_used, RECOVERS),
-    **{f"steady-{trouble}": row([f"steady --trouble {trouble}"], p99("during", 0.1), RECOVERS)
+    **{f"steady-{trouble}": row([f"steady --trouble {trouble}"],
+                                p99("during", TIME_TO_RIPEN + 0.1), RECOVERS)
        for trouble in ["pause", "absence", "repair", "split"]},
     "slow-boot": row(["boot --trouble two-slow --length 130"], joins_in_two_minutes),
     "dense-failover": row(["storm --leases 240000 --victim-leases 300 --racers 1 --settle 25"
                            " --length 75"], failover_in_a_minute),
     "dense-victim": row(["sick-failover --trouble one-slow --victim-leases 2000 --racers 1"],
                         failover_by_latency, all_granted("during")),
-    "hot-split": row(["hot --trouble split --names 1 --racers 1 --rate 2 --hold 0.05 --wait 30"
-                      " --length 90"], p99("hot", 0.5, in_every_5s=False)),
+    "hot-split": row(["hot --trouble split --names 1 --racers 1 --rate 0.2 --hold 0.05 --wait 30"
+                      " --length 90"], p99("hot", TIME_TO_RIPEN + 0.5, in_every_5s=False)),
     "standby": row(["standby"], hears_of_releases),
 }

@@ -1,5 +1,7 @@
 #include "sim/seed/ambush.h"
 
+#include "sim/world/no_ripening.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -33,6 +35,9 @@ void Ambush::run() {
   const bool for_an_id = plot == &Ambush::forget_before_an_old_answer ||
                          (plot != &Ambush::forget_unseen && random_.chance(0.3));
   if (for_an_id) id_ = story_.unused_id();
+  // The plots are timed for a grant that follows its ballot at once.
+  std::optional<NoRipening> no_ripening;
+  if (random_.chance(0.8)) no_ripening.emplace(world_);
   (this->*plot)();
   world_.run_until(story_.calm_at() + kDrain);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/time_to_ripen.h"
 #include "sim/seed/ambush.h"
 #include "sim/seed/sickness.h"
 #include "sim/world/audit.h"
@@ -140,7 +141,7 @@ void Drills::fail_over_past_a_lost_array() {
     ask.names_disk = false;
     calls.push_back(&story_.ask(rival, std::move(ask)));
   }
-  story_.wait(setup.timers.fence + kDrain + 3s);
+  story_.wait(setup.timers.fence + time_to_ripen(setup.timers) + 3s);
   if (std::ranges::none_of(calls, &Story::Call::granted) && !world_.halted())
     world_.context().fail("{} has not failed over, with only other arrays lost", lease);
 }

@@ -55,7 +55,9 @@ void Recovery::hand_a_lease_over() {
     story_.ask(third, {.lease = lease, .hold = 1ms, .election = ask.election});
   const Speed& speed = plan_.setup.speed;
   const Duration limit = 250ms + 60 * (speed.latency + speed.jitter);
-  demand([&] { return arrived() ? "" : "a handover has not finished"; }, limit, 1ms);
+  world_.run_until(arrived, limit, 1ms);
+  // Pulses stay rare for a while on disks that were slow, so the claim may also wait for check-ins.
+  demand([&] { return arrived() ? "" : "a handover has not finished"; }, 4 * ripening(), 1ms);
   story_.wait(limit);
   world_.boot(hosts[1])->clients().release(lease);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/time_to_ripen.h"
+
 namespace tenure::sim {
 namespace {
 
@@ -48,7 +50,8 @@ void Hazards::run(Kind kind) {
   if (!story_.start_all()) return world_.context().fail("the hosts of a calm cluster did not join");
   story_.wait(2 * timers().fence + random_.up_to(timers().renew));
   if (kind <= Kind::kSnapshots && random_.chance(0.5)) move_disks_far_away();
-  if (kind == Kind::kRollback) roll_back_a_grant();
+  if (kind == Kind::kRollback)
+    random_.chance(0.5) ? roll_back_a_grant() : roll_back_the_only_shared_disk();
   if (kind == Kind::kHiddenRenewals) hide_renewals();
   if (kind == Kind::kSnapshots) far_.empty() ? show_snapshots() : show_young_snapshots();
   if (kind == Kind::kRestore) restore_every_disk();
@@ -124,6 +127,28 @@ void Hazards::roll_back_a_grant() {
   world_.context().trace("FAULT disk {} is rolled back, and no connection breaks", shared_);
   story_.begin_doubt(shared_);
   world_.array(shared_).storage() = copy;
+  story_.await(ask(rival_, lease_, random_.pick<Duration>({0s, 2 * timers().fence})));
+}
+
+// S10. The two share one disk, perhaps only since a moment ago. It loses a grant and breaks no
+// connection. The holder may then fall silent, and the rival may have been frozen throughout.
+void Hazards::roll_back_the_only_shared_disk() {
+  world_.context().reach("sim: the only shared disk is rolled back unseen");
+  hide(rival_, holders_disks_, 8 * timers().fence);
+  if (random_.chance(0.5)) story_.wait(random_.any_scale(1ms, timers().fence));
+  hide(holder_, rivals_disks_, 8 * timers().fence);
+  story_.wait(random_.any_scale(1ms, timers().fence));
+  const Storage copy = world_.array(shared_).storage();
+  if (random_.chance(0.4))
+    story_.freeze(rival_, Part::kDaemon, random_.up_to(timers().ride_out() / 2));
+  const bool rival_is_early = random_.chance(0.3);
+  const Story::Call& first = ask(holder_, lease_, 2 * timers().fence);
+  rival_is_early ? story_.wait(random_.any_scale(1ms, time_to_ripen(timers())))
+                 : void(story_.await(first));
+  if (!story_.up(holder_) || !story_.up(rival_)) return;
+  story_.wait(random_.any_scale(1ms, timers().renew));
+  story_.roll_back_unseen(shared_, copy);
+  if (random_.chance(0.7)) hide(holder_, {shared_}, random_.any_scale(1s, 2 * timers().fence));
   story_.await(ask(rival_, lease_, random_.pick<Duration>({0s, 2 * timers().fence})));
 }
 

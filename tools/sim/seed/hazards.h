@@ -23,6 +23,7 @@ class Hazards {
   void move_disks_far_away();
   void show_young_snapshots();
   void roll_back_a_grant();
+  void roll_back_the_only_shared_disk();
   void hide_renewals();
   void show_snapshots();
   void restore_every_disk();

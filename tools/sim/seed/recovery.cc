@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/layout/pulse.h"
+#include "protocol/time_to_ripen.h"
 
 namespace tenure::sim {
 namespace {
@@ -37,6 +38,12 @@ bool keeps_a_write(World& world, Instant sent_by) {
 Duration Recovery::round() const {
   const Timers& timers = plan_.setup.timers;
   return plan_.setup.longest_fence() + timers.renew + 3 * kDrain;
+}
+
+// What each grant takes for want of a disk. A host also lacks one while it drains a failed write.
+Duration Recovery::ripening() {
+  const bool lacks_one = lost_.any() || !distrusted_disk().empty();
+  return lacks_one ? time_to_ripen(plan_.setup.timers) : 0s;
 }
 
 bool Recovery::demand(const Complaint& complaint, Duration limit, Duration period) {

@@ -23,6 +23,7 @@ class Recovery {
 
   bool demand(const Complaint& complaint, Duration limit, Duration period = 100ms);
   Duration round() const;
+  Duration ripening();
 
   std::string unclaimed_gate();
   void lose_a_minority();

@@ -67,7 +67,7 @@ void Recovery::outlast_a_stream(const std::string& lease, bool of_readers) {
     const Instant settles = world_.boot(host)->daemon().joined_at() + 2 * plan_.setup.timers.renew;
     newness = std::max<Duration>(newness, settles - world_.now());
   }
-  demand(starved, 3s + 4 * std::ssize(hosts) * hold + newness, hold / 8);
+  demand(starved, 3s + 4 * std::ssize(hosts) * (hold + ripening()) + newness, hold / 8);
   for (const HostNumber host : hosts) world_.boot(host)->clients().cancel_all();
   story_.wait(2 * hold);
 }

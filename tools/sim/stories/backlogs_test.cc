@@ -116,7 +116,10 @@ TEST(Drains, ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost) {
   cluster.kill_host(kRival);
   cluster.fail_sectors({kHolder}, {kB}, record, kForGood);
   cluster.set_depth(kHolder, 1024);
-  cluster.hold_images_for(1024);
+  {
+    const NoRipening no_ripening(cluster.world);
+    cluster.hold_images_for(1024);
+  }
   cluster.wait(5s);
   cluster.slow({kB}, {.iops = 50, .charges_images = true}, 10min);
   cluster.stall({kB}, 55s, Traffic::kWrites);

@@ -14,7 +14,7 @@ TEST(BlindGrants, ComeAFenceTimeAndADrainAfterARestartWhateverTheDraw) {
     cluster.crash_disk(kB, 10ms, 500ms);
     cluster.wait(500ms);
     const Story::Call& call = cluster.ask(kRival, image_on(kC), 5min);
-    cluster.wait(kDefaultTimers.fence + kDrain + 2 * kReconnect);
+    cluster.wait(kDefaultTimers.fence + kDrain + kRipe + 2 * kReconnect);
     EXPECT_TRUE(call.granted()) << seed;
   }
 }

@@ -42,7 +42,10 @@ TEST_F(BadRecordsOfTheDead, HideNoLastGrant) {
   cluster.hold_up(kHolder,
                   Range::between(layout.pulse(1, 0), layout.pulse(1, Layout::kPulseSlots)));
   cluster.hide(kHolder, {kB});
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 5s), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 5s), granted());
+  }
   cluster.wait(100ms);  // No write that could mend the record is still in flight.
   strike();
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 1min), granted());

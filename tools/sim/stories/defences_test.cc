@@ -137,6 +137,7 @@ TEST(Defences, AGenerationThatOnlyALostDiskHadIsStillExceeded) {
   // B must have that pulse too, or the witness would mark it stale, and the rival could not join.
   cluster.wait(10ms);
   const Storage old_b = cluster.contents(kB);
+  const NoRipening no_ripening(cluster.world);
   // Each request moves the holder's generations on.
   for (int other = 0; other < 1000; ++other) cluster.campaign(kHolder, std::to_string(other));
   const Generation lost = cluster.await(cluster.campaign(kHolder, "leader")).generation;
@@ -248,7 +249,7 @@ TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
   cluster.kill_disk(kA);
 
   const Story::Call& call = cluster.ask(kHolder, image_on(kC));
-  cluster.wait(1s);
+  cluster.wait(kRipe + 1s);
   EXPECT_TRUE(call.granted());
 }
 
@@ -266,7 +267,7 @@ TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
   cluster.wait(1min);
   const Story::Call& call = cluster.ask(kHolder, "vm");
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
-  cluster.wait(Link::kLongestLag + 100ms);
+  cluster.wait(Link::kLongestLag + kRipe + 100ms);
   EXPECT_TRUE(call.granted());
 }
 

@@ -77,6 +77,8 @@ void expect_a_drain_after_an_unseen_rollback(Grouping grouping, bool rival_has_l
     Stage cluster(
         {.seed = seed, .timers = kRareRenewals, .hostility = kHostile, .grouping = grouping});
     if (cluster.layout().has_cache()) cluster.wait(2min);  // For the audit of the pages.
+    // As in release 0.4.1.
+    cluster.world.context().defences_off.insert("the-copy-is-read-back");
     const Storage old_b = cluster.contents(kB);
     cluster.wait(35s);
     cluster.wait_for_renewal(kRival);
@@ -85,7 +87,10 @@ void expect_a_drain_after_an_unseen_rollback(Grouping grouping, bool rival_has_l
     cluster.hide(kWitness, {kB});
     cluster.hide(kRival, {kA});
     cluster.hide(kHolder, {kC});
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    {
+      const NoRipening no_ripening(cluster.world);
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
+    }
     if (rival_has_looked) cluster.clients(kRival).status({}, [](const ClusterStatus&) {});
     cluster.cut({kHolder}, {kB}, Cut::kHoldRequests, 1s);
     cluster.wait(600ms);

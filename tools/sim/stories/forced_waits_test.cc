@@ -83,7 +83,7 @@ TEST(ForcedWaits, DoNotBeginAgainAsTheSurvivorsRestartByTurns) {
   }
   cluster.wait(1s);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 2min), granted());
-  EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover));
+  EXPECT_LT(to_seconds(cluster.now() - died), to_seconds(kFailover + kRipe));
 }
 
 void expect_a_survivor_to_be_heard(uint32_t formatted_for) {

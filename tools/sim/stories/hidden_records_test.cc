@@ -60,7 +60,10 @@ TEST(LostRecord, IsStillDrainedFor) {
   cluster.stall({image}, 20min);
   const Instant stall_ends = cluster.now() + 20min;
   cluster.hide(kHolder, {image}, 1s);
-  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  }
   cluster.wait(1100ms);
   cluster.kill_host(kHolder);
   for (size_t i = 0; i < witnesses.size(); ++i) {
@@ -88,7 +91,10 @@ TEST(LostRecord, IsFoundOnASlowDisk) {
     for (const HostNumber host : {kRival, kWitness}) cluster.kill_host(host);
     cluster.wait(30s);
     cluster.hide(kHolder, {kA});
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 1min), granted());
+    {
+      const NoRipening no_ripening(cluster.world);
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kC), 1min), granted());
+    }
     cluster.stall({kC}, quick_again - cluster.now(), Traffic::kWrites);
     cluster.kill_host(kHolder);
     cluster.swap_disk(kB, old_b);

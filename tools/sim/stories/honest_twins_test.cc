@@ -6,18 +6,6 @@
 namespace tenure::sim {
 namespace {
 
-// A9. The holder never asks, and B has just died.
-TEST(HonestTwins, OfARollbackGrantAFreeLeaseAtOnce) {
-  Stage cluster;
-  cluster.hide(kHolder, {kC});
-  cluster.hide(kRival, {kB});
-  cluster.wait(2min);
-  cluster.kill_disk(kB);
-  const Instant asked = cluster.now();
-  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
-  EXPECT_LT(cluster.now() - asked, 100ms);
-}
-
 // F5. The holder and B die.
 TEST(HonestTwins, OfASplitTakeOverOnTime) {
   Stage cluster;

@@ -68,7 +68,8 @@ TEST(HungDisk, IsUsedAtFullPaceAfterALongAbsence) {
     EXPECT_THAT(cluster.acquire(kHolder, "b", 1min), granted());
     // After a fence time the host has given up on its write, which must then drain.
     const bool drains = stall > cluster.world.setup().timers.fence;
-    EXPECT_LT(cluster.now() - resumed, (drains ? kDrain : 0s) + 500ms);
+    // There was leave to do without that array, which the loss of another must outlast.
+    EXPECT_LT(cluster.now() - resumed, (drains ? kDrain : 0s) + 3 * kRipe + 500ms);
   }
 }
 

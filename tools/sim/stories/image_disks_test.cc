@@ -57,6 +57,7 @@ TEST_F(ImageDisks, ATakerThatNamesNoneWaitsOnlyForThoseOfTheLastHolder) {
 }
 
 TEST_F(ImageDisks, AreInTheClaimOfAHolderThatDiesBeforeItCanMarkItHeld) {
+  const NoRipening no_ripening(stage.world);
   stage.stall({kC}, 3min);
   wakes = stage.now() + 3min;
   const Story::Call& near = stage.ask(kHolder, named(on_a));
@@ -397,6 +398,7 @@ TEST(Leaders, AReleaseOnOneDiskNeverNamesItsOlderTermAgain) {
 TEST(SlowDrain, CostsAWinnerItsClaimOnlyAfterSixSeconds) {
   for (const auto& [latency, withdraws] : {std::pair(625ms, false), std::pair(1100ms, true)}) {
     Stage cluster({.hosts = 2});  // So the rival gives the verdict, and claims at once.
+    const NoRipening no_ripening(cluster.world);
     ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
     const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
     cluster.wait_for_renewal(kHolder);

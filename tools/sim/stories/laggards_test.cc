@@ -17,6 +17,7 @@ double seconds_to_acquire(Stage& stage, HostNumber host, const std::string& leas
 TEST(Laggards, APausedArrayCostsNoWaitAfterTwoSeconds) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Stage stage({.seed = seed, .hosts = seed == 1 ? 70U : 3U});
+    const NoRipening no_ripening(stage.world);
     stage.wait(15s + seed * 50ms);
     stage.stall({kB}, 7s);
     stage.wait(2s);

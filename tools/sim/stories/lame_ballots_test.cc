@@ -12,6 +12,7 @@ TEST(LameBallots, WaitForTheRollCallOfASlowDiskThatTheReadPassedOver) {
     stage.cut({kHolder, kRival, kWitness}, {kC}, Cut::kErrors, kForGood, Traffic::kWrites);
     stage.slow({kB}, {.latency = latency}, kForGood);
     stage.wait(40s);
+    const NoRipening no_ripening(stage.world);
     const Story::Call& call = stage.ask(kRival, "vm", 5s);
     stage.wait(1s + 6 * latency);
     EXPECT_TRUE(call.granted()) << to_seconds(latency);

@@ -7,9 +7,9 @@ namespace tenure::sim {
 namespace {
 
 TEST(LateFailovers, AreLateByNoMoreThanTheSlowDisksLatency) {
-  EXPECT_LT(fail_over_beside_a_slow_second_path(), kFailover + 3s);
+  EXPECT_LT(fail_over_beside_a_slow_second_path(), kFailover + 3s + kRipe);
   for (const Duration latency : {9s, 14s})
-    EXPECT_LT(fail_over_beside_a_very_slow_disk(latency), kFailover + latency);
+    EXPECT_LT(fail_over_beside_a_very_slow_disk(latency), kFailover + kRipe + latency);
 }
 
 }  // namespace

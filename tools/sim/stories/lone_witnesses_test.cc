@@ -66,7 +66,10 @@ TEST(RareWitnesses, DelayNoFailover) {
     cluster.wait(2min);
     cluster.wait_for_renewal(kHolder);
     cluster.kill_host(kHolder);
-    EXPECT_THAT(cluster.acquire(kRival, lease, kRareRenewals.fence + 3s), granted()) << seed;
+    EXPECT_THAT(
+        cluster.acquire(kRival, lease, kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s),
+        granted())
+        << seed;
   }
 }
 
@@ -81,7 +84,10 @@ TEST(RareWitnesses, DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath) {
     cluster.wait(100ms);
     cluster.stall({kB}, 5min);
     cluster.kill_host(kHolder);
-    EXPECT_THAT(cluster.acquire(kRival, lease, kRareRenewals.fence + 3s), granted()) << seed;
+    EXPECT_THAT(
+        cluster.acquire(kRival, lease, kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s),
+        granted())
+        << seed;
   }
 }
 
@@ -171,7 +177,7 @@ TEST_P(TroubledWitness, IsBelievedToTheEndOfTheFenceTime) {
   cluster.hide(kHolder, {kB});
 
   EXPECT_THAT(cluster.await(call), granted());
-  EXPECT_LT(call.returned - renewed, kFailover);
+  EXPECT_LT(call.returned - renewed, kFailover + kRipe);
 }
 
 // H41.
@@ -241,13 +247,15 @@ class SlowWitness : public TroubledWitness {};
 
 // F6.
 TEST_P(SlowWitness, HoldsUpNoFailoverForLong) {
+  // The rival lacks B, and its pulses have gaps, so it may have to outwait the holder again.
+  const Duration ripening = kDefaultTimers.fence;
   cluster.hide(kWitness, {kC});
   cluster.slow({kA, kB, kC}, {.latency = 1s}, kForGood);
   cluster.wait(2min);
   cluster.kill_host(kHolder);
   const Instant died = cluster.now();
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 5min), granted());
-  EXPECT_LT(cluster.now() - died, kDefaultTimers.fence + 5s + 25 * 1s);
+  EXPECT_LT(cluster.now() - died, kDefaultTimers.fence + 5s + 25 * 1s + ripening);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowWitness, testing::Range<uint64_t>(1, 25));
@@ -400,14 +408,17 @@ TEST_P(LoneWitnessesOfAFleet, AreToldOfAHostThatHasJustJoined) {
 }
 
 TEST_P(LoneWitnessesOfAFleet, GoByNoOldWordOfThatPeer) {
-  leave_one_witness();
+  {
+    const NoRipening no_ripening(cluster.world);
+    leave_one_witness();
+  }
   cluster.slow({kB}, {.latency = 8s}, kForGood);
   cluster.wait(1min);
   cluster.wait_for_renewal(kHolder);
   cluster.kill_host(kHolder);
   // The witness ends its word in its next pulse, and the judge reads that once a renewal.
   const Timers& timers = cluster.world.setup().timers;
-  const Duration limit = timers.fence + 18s + 2 * timers.renew;
+  const Duration limit = timers.fence + 18s + 2 * timers.renew + time_to_ripen(timers);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), limit), granted());
 }
 

@@ -13,7 +13,10 @@ TEST(MissingArrays, AreDrainedForADeadHostThatNeededThem) {
   cluster.wait_for_renewal(kRival);
   cluster.wait(1s);
   const Storage old_b = cluster.contents(kB);
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  }
   cluster.stall({kA}, 10min);
   const Instant back = cluster.now() + 10min;
   cluster.wait(1s);
@@ -38,7 +41,7 @@ TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
   cluster.wait(3s);
   cluster.stall({3}, 2min, Traffic::kWrites);
   for (int lease = 0; lease < 15; ++lease) {
-    cluster.wait(10s);
+    cluster.wait(10s - kRipe);
     const bool is_stalled = lease < 11;
     const Ask ask{.lease = is_stalled ? std::to_string(lease) : on_a, .names_disk = !is_stalled};
     ASSERT_THAT(cluster.await(cluster.ask(kHolder, ask)), granted()) << lease;
@@ -46,7 +49,7 @@ TEST(MissingArrays, MakeNoHostBlindThatHasThreeOfFive) {
   }
   // Now it does need the fourth.
   cluster.kill_disk(kC);
-  EXPECT_THAT(cluster.acquire(kHolder, on_a, kFailover + 3s), granted());
+  EXPECT_THAT(cluster.acquire(kHolder, on_a, kFailover + kRipe + 3s), granted());
 }
 
 // K123. B restarts, and so may have lost the claim of a dead host whose last write is queued at A.

@@ -43,7 +43,7 @@ struct OneArrayDown : testing::Test {
 TEST_F(OneArrayDown, ANewNameIsGrantedAfterASecondRestarts) {
   stage.crash_disk(kB, 10ms, 500ms);
   stage.wait(500ms);
-  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain);
+  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain + to_seconds(kRipe));
   stage.wait(5s);
   EXPECT_EQ(status_from_the_disks(stage, "vm").problem, "");
 }
@@ -64,7 +64,8 @@ TEST_F(OneArrayDown, AnUnmappedLeaseThenWaitsUntilThatArrayIsBack) {
 TEST_F(OneArrayDown, ANewNameIsGrantedAfterEveryDaemonCrashes) {
   for (const HostNumber host : stage.world.all_hosts()) stage.kill_daemon(host, 100ms);
   stage.wait(100ms);
-  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain);
+  const Duration check_ins = 2 * kDefaultTimers.renew;
+  EXPECT_LT(seconds_until_a_grant(kRival), fence_and_drain + to_seconds(check_ins + kRipe));
 }
 
 TEST_F(OneArrayDown, ANewNameIsGrantedOnABlindHostsVoucher) {
@@ -79,7 +80,7 @@ TEST_F(OneArrayDown, ADeadHostsLeaseStillWaitsForThatArray) {
   stage.kill_host(kHolder);
   stage.crash_disk(kB, 10ms, 500ms);
   EXPECT_THAT(stage.acquire(kRival, image_on(kA), 5min), testing::Not(granted()));
-  EXPECT_LT(seconds_until_a_grant(kRival), 0.1);
+  EXPECT_LT(seconds_until_a_grant(kRival), to_seconds(kRipe) + 0.1);
 }
 
 void reload_at_once(Stage& stage, const Hosts& hosts) {
@@ -99,6 +100,7 @@ void reload_at_once(Stage& stage, const Hosts& hosts) {
 }
 
 TEST_F(OneArrayDown, AReloadOfEveryDaemonCostsSeconds) {
+  const NoRipening no_ripening(stage.world);
   const Instant began = stage.now();
   reload_at_once(stage, stage.world.all_hosts());
   for (const HostNumber host : stage.world.all_hosts()) seconds_until_a_grant(host, false);
@@ -116,7 +118,7 @@ TEST_F(OneArrayDown, ReloadsTakeNoTurnsBehindAHostThatHasJustDied) {
   stage.wait(24s);
   reload_at_once(stage, hosts);
   EXPECT_THAT(stage.acquire(hosts.back(), image_on(kB), 2min), granted());
-  EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover));
+  EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover + kRipe));
 }
 
 // The grant is on A and B, and B comes back without it. Only the holder reaches A.

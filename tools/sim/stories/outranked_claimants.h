@@ -55,7 +55,10 @@ class OutrankedClaimants : public RepeatedEpochs {
     const Generation offered = cluster.acquire(kWitness, "vm", 4min).generation;
     cluster.clients(kWitness).offer("vm", [](const std::optional<Ask>& ask) { EXPECT_TRUE(ask); });
     cluster.wait(returns - cluster.now() - 200ms);
-    EXPECT_THAT(present(kRival, offered), granted());
+    {
+      const NoRipening no_ripening(cluster.world);
+      EXPECT_THAT(present(kRival, offered), granted());
+    }
     cluster.kill_host(kRival);
     return offered;
   }

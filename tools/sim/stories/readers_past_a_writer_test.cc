@@ -107,6 +107,8 @@ TEST_F(ReadersPastAWriter, WaitForAReaderWhoseIdHasANewHolder) {
 TEST(ReadersPastASlowWriter, WaitForAReaderThatEndedDuringTheirBallot) {
   Stage stage({.hostility = {.lingering = 1, .session_life = 20s}});
   ASSERT_THAT(stage.acquire(kRival, "other"), granted());
+  // The writer must not read the first reader's area from A, where its end will be held up.
+  stage.slow({kA}, {.latency = 2500us}, kForGood);
   // Between two renewals, so that a host's next read is its ballot's.
   stage.wait(2min + 300ms);
   const std::string lease = image_on(kA);

@@ -182,7 +182,10 @@ TEST(BlindClaimants, HoldUpNoGrantIfTheirLastRecordIsOnOneDisk) {
   Stage cluster;
   cluster.kill_disk(kC);
   for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.reboot(host);
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 5min), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 5min), granted());
+  }
   ASSERT_TRUE(cluster.start_all());
   cluster.start_disk(kC);
   cluster.wait(3min);

@@ -14,8 +14,11 @@ TEST(RestartedLookouts, KeepTheirClocksOnADeadHost) {
     cluster.wait_for_renewal(kHolder);
     cluster.kill_host(kHolder);
     const Instant died = cluster.now();
-    cluster.wait(after);
-    for (const HostNumber host : {kRival, kWitness}) cluster.kill_daemon(host, 100ms);
+    // If both were down at once, neither could rule out a restore.
+    cluster.wait(after - 4s);
+    cluster.kill_daemon(kRival, 100ms);
+    cluster.wait(4s);
+    cluster.kill_daemon(kWitness, 100ms);
     cluster.wait(200ms);
 
     EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), granted());

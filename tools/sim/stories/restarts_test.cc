@@ -112,6 +112,7 @@ TEST(Restart, RidesOutTheLongestAbsenceAtTheWorstPhase) {
 
 TEST(Restart, AnIdleDaemonNeedsNoDrainCheck) {
   Restarts cluster;
+  cluster.world.context().defences_off.insert("a-restart-is-a-break");  // That takes as long.
   cluster.wait_for_renewal(kHolder);
   cluster.wait(100ms);
   cluster.kill_daemon(kHolder, 1ms);
@@ -366,6 +367,7 @@ TEST(Restart, ComingTooLateFreesNothingBeforeTheReset) {
 
 TEST(Restart, APauseIsRefusedWhileTheDisksAreInTrouble) {
   Restarts cluster;
+  cluster.world.context().defences_off.insert("a-restart-is-a-break");  // It would hide a drain.
   cluster.stall({kA, kB}, 10s);
   const Story::Call& call = cluster.ask(kHolder, "vm", 1min);
   cluster.wait(5s);

@@ -118,7 +118,10 @@ TEST(Retiming, ToQuickIsRefusedOnOneDisk) {
 
 // The holder renews on A and B, and then B forgets. A host that boots reaches only B and C.
 void outlast_an_unseen_holder(RetimedStage& cluster, const Storage& old_b) {
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+  }
   cluster.hide(kHolder, {kB});
   cluster.swap_disk(kB, old_b);
   cluster.hide(kRival, {kA});

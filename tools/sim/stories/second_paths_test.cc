@@ -22,7 +22,8 @@ TEST(SecondPaths, DelayNoFailoverThoughAWitnessDies) {
   stage.kill_host(kWitness);
 
   ASSERT_THAT(stage.await(heir), granted());
-  EXPECT_LT(to_seconds(stage.now() - died), to_seconds(stage.world.setup().timers.fence + 3s));
+  EXPECT_LT(to_seconds(stage.now() - died),
+            to_seconds(stage.world.setup().timers.fence + 3s + kRipe));
 }
 
 // The array and the witness each die at any time before the verdict.
@@ -44,7 +45,10 @@ TEST(SecondPaths, DelayNoFailoverWheneverAWitnessDies) {
       stage.kill_host(kWitness);
 
       ASSERT_THAT(stage.await(heir), granted());
-      EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover)) << to_seconds(later);
+      // A witness that dies just after the array may have used the leave to do without B.
+      const Duration ripening = kRipe + (later < 4 * kRipe ? later : 0s);
+      EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover + ripening))
+          << to_seconds(later);
     }
   }
 }

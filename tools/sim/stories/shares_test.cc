@@ -379,6 +379,7 @@ TEST(ShareHandover, AShareThatEndsOnOneDiskProvesNothing) {
     const Generation generation =
         stage.await(stage.ask(kReader, {.lease = stage.lease, .shared = true})).generation;
     if (offered) stage.offer(kReader);
+    const NoRipening no_ripening(stage.world);
     stage.wait(20ms);
     stage.hide(kReader, {kB, kC}, 5s);
     stage.hide(kWriter, {kC}, 5s);

@@ -38,6 +38,7 @@ TEST(SilentLosses, ABallotDoesNotWaitForAnArrayThatIsPaused) {
   cluster.wait(20s);
   cluster.stall({kB}, 20s);
   cluster.wait(11s);
+  const NoRipening no_ripening(cluster.world);
   const Instant asked = cluster.now();
   const Story::Call& call = cluster.ask(kRival, image_on(kA));
   EXPECT_THAT(cluster.await(call), granted());

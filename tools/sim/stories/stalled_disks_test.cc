@@ -33,7 +33,7 @@ TEST(StalledDisks, AreNotAwaitedByEveryBallot) {
   const Instant asked = cluster.now();
   const Story::Call& call = cluster.ask(kRival, lease, 1min);
   ASSERT_THAT(cluster.await(call), granted());
-  EXPECT_LT(to_seconds(call.returned - asked), 0.25);
+  EXPECT_LT(to_seconds(call.returned - asked - kRipe), 0.25);
 }
 
 }  // namespace

@@ -95,6 +95,7 @@ TEST(Status, SaysThatItCannotTellWhenAHoldersAreaIsDamaged) {
 // The grant is on A and B. Its record is bad on A, and the rival cannot reach B.
 struct DamagedRecord : testing::Test {
   DamagedRecord() {
+    const NoRipening no_ripening(stage.world);
     stage.wait(2min);
     stage.wait_for_renewal(kHolder);
     stage.hide(kHolder, {kC}, 8s);

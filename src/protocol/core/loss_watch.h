@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/io/disks.h"
+#include "protocol/time_to_ripen.h"
+
+namespace tenure {
+
+// What this host's own pulses prove about one disk: until when it has had no *long rollback*, which
+// is one that erases the time to ripen of writes or more.
+//
+// A pulse that is read back shows that no long rollback came between its acknowledgement and the
+// read, as far as that time after it was sent. Such spans overlap while pulses are on time.
+// Where they do not, there is a *gap*, in which a long rollback would have gone unnoticed.
+class LossWatch {
+ public:
+  // The recent gaps, taken together.
+  struct Gaps {
+    Time began = kLongAgo;
+    Time ended = kLongAgo;
+    Duration longest{};  // The most that a rollback in one of them can have erased.
+  };
+
+  // For the first pulse on a connection. Recovery answers for what the disk lost before then.
+  void start(Time now) { until_ = last_sent_ = now; }
+  void note_intact(Time sent, Time acknowledged, Time read, const Disks& disks) {
+    if (acknowledged > until_) gaps_ = with_gap(acknowledged, disks);
+    until_ = std::max(until_, std::min(read, sent + time_to_ripen(disks.timers())));
+    last_sent_ = std::max(last_sent_, sent);
+  }
+
+  // But for the gaps, no long rollback came before this.
+  Time until() const { return until_; }
+  // A read-back that is overdue counts as a gap that has yet to end.
+  Gaps gaps(Time now, const Disks& disks) const {
+    return until_ + time_to_ripen(disks.timers()) < now ? with_gap(now, disks) : gaps_;
+  }
+
+ private:
+  // Each host has renewed or been reset since a gap that is a fence time old.
+  Gaps with_gap(Time end, const Disks& disks) const {
+    const Gaps gap{last_sent_, end, end - last_sent_};
+    if (gaps_.ended + disks.time_to_settle() < gap.began) return gap;
+    return {gaps_.began, end, std::max(gaps_.longest, gap.longest)};
+  }
+
+  Time until_ = kLongAgo;
+  Time last_sent_ = kLongAgo;  // Of the pulses that were read back.
+  Gaps gaps_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,340 @@
+#include "protocol/core/ripening.h"
+
+#include "protocol/core/rings.h"
+#include "protocol/trust/laggards.h"
+#include "protocol/trust/rises.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kLookEvery = 100ms;
+constexpr Duration kReadPulsesEvery = 1100ms;
+// A disk may look well, and yet fail each round. Further rounds then wait for the claim's age.
+constexpr int kMostEarlyRounds = 2;
+// Pulses take turns in the first two slots. The rest of a ring is read only for the last few hosts.
+constexpr size_t kMostWholeRings = 16;
+constexpr Duration kMostSkew = 2s;
+
+// A third read or a second ballot would then put failovers off for minutes. See
+// journal/bugs/S181.md.
+bool is_every_array_overloaded(const Disks& disks) {
+  const DiskSet behind = disks.where([&](size_t d) { return disks[d].queue().was_slow_lately(); });
+  return disks.has_all_in_use(disks.answering()) && disks.is_majority(behind) &&
+         disks.scheduler().defends("an-overload-is-no-missing-disk");
+}
+
+}  // namespace
+
+Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
+    : disks_(disks), roster_(roster), member_(member) {}
+
+Duration Ripening::time_to_ripen() const {
+  const Duration time = tenure::time_to_ripen(disks_.timers());
+  return time + drift_allowance(time);
+}
+
+// A rival that still uses a disk which is gone learns better from the marks, once they are as old
+// as a ripe claim.
+bool Ripening::shares_two_with_all(DiskSet used) {
+  const Time now = scheduler_.now();
+  DiskSet unused = disks_.all() & ~used;
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    std::optional<Time>& since = gone_since_[place];
+    since = disks_.gone()[place] ? std::optional(since.value_or(now)) : std::nullopt;
+    if (since && *since + time_to_ripen() < now) unused.reset(place);
+  }
+  return leaves_two_in_common(disks_, unused) || is_every_array_overloaded(disks_);
+}
+
+DiskSet Ripening::excused() const {
+  if (is_every_array_overloaded(disks_)) return disks_.all();
+  const std::optional<Disks::Leave> leave = disks_.leave();
+  if (!leave || !is_leave_ripe(disks_, leave->shown)) return {};
+  // A survey ignores a host that has had its verdict, which a rollback can make early. So this host
+  // must be as sure of those verdicts as a ripe claim would make it.
+  const Time now = scheduler_.now();
+  const bool has_a_gap = std::ranges::any_of(places_in(leave->needed), [&](size_t place) {
+    return member_.pulses().watch(place).gaps(now, disks_).ended > checked_until_;
+  });
+  if ((has_a_gap || !is_watched(leave->needed, leave->shown)) &&
+      scheduler_.defends("leave-needs-sure-verdicts"))
+    return {};
+  return disks_.all() & ~leave->needed;
+}
+
+bool Ripening::is_watched(DiskSet disks, Time until) const {
+  return checked_until_ >= until || std::ranges::all_of(places_in(disks), [&](size_t place) {
+           return member_.pulses().watch(place).until() >= until;
+         });
+}
+
+// From then on, surveys find that this host goes without that disk, or its claim is there.
+Time Ripening::lost_at(size_t place, const Bid::Ripeness& ripeness) const {
+  const Time lost = std::min(
+      {disks_[place].last_answer(), member_.pulses().skipped_since(place), ripeness.searched});
+  return std::max(lost, joined_);
+}
+
+void Ripening::note_first_round(Bid& bid) {
+  bid.ripeness = {.claimed = bid.sight.read_at,
+                  .searched = scheduler_.now(),
+                  .version = member_.mirror().newest()};
+  bid.ripeness.used = bid.sight.used;
+}
+
+bool Ripening::begin_round(Bid& bid) {
+  const bool is_old = is_old_and_sure(bid);
+  bid.ripeness.ripe_at = is_old ? scheduler_.now() : kLongAgo;
+  ++bid.ripeness.later_rounds;
+  return is_old;
+}
+
+// A rollback that is too short to be noticed may still have erased that host's last pulse, and so
+// made its verdict a little early.
+void Ripening::note_dead_rival(Bid& bid, HostId id) const {
+  if (scheduler_.defends("a-verdict-ripens"))
+    bid.ripeness.claimed = std::max(bid.ripeness.claimed, roster_.board().retired_at(id));
+}
+
+// A reader that joins this host's share relies on that share's claim. Rounds that used different
+// disks have together used more than a bare majority. A repair guards no image, and hosts that need
+// the new disk are reset if it is late.
+bool Ripening::is_needed(const Bid& bid) {
+  return bid.joins == 0 && bid.lease != kRepairLease &&
+         (!shares_two_with_all(bid.ripeness.used) || is_draining(bid)) &&
+         scheduler_.defends("claims-ripen");
+}
+
+bool Ripening::is_draining(const Bid& bid) {
+  return (drain_for_the_silent(bid) & disks_.taking_writes()).any();
+}
+
+bool Ripening::is_ripe(const Bid& bid) {
+  return !is_needed(bid) || bid.ripeness.ripe_at >= bid.ripeness.claimed + time_to_ripen();
+}
+
+bool Ripening::is_due(Bid& bid) {
+  const DiskSet has_claim = member_.mirror().holders(bid.ripeness.version);
+  const DiskSet at_hand = (has_claim & disks_.keeping_up() & ~disks_.slow()) | excused();
+  const bool may_use_more = bid.ripeness.later_rounds < kMostEarlyRounds && !is_draining(bid) &&
+                            shares_two_with_all(bid.ripeness.used | at_hand);
+  return may_use_more || is_old_and_sure(bid);
+}
+
+Task<> Ripening::await_due(Bid& bid) {
+  scheduler_.reached("ripening: a claim waited");
+  const Time old = bid.ripeness.claimed + time_to_ripen();
+  while (!is_due(bid)) {
+    const Time now = scheduler_.now();
+    co_await scheduler_.sleep_until(now < old ? std::min(old, now + kLookEvery) : now + kLookEvery);
+  }
+}
+
+// Such disks have no room for check-ins, which would put failovers off for minutes. See
+// journal/bugs/S181.md.
+bool Ripening::are_overloaded(DiskSet disks) const {
+  const Time lately = scheduler_.now() - disks_.timers().fence;
+  return std::ranges::any_of(places_in(disks), [&](size_t place) {
+    return disks_[place].queue().was_crowded_after(lately);
+  });
+}
+
+// If a survey gave peers leave before it found that this host had lost a disk, the marks show that
+// by the time that it is ripe.
+bool Ripening::has_read_the_marks(Bid::Ripeness& ripeness) {
+  if (ripeness.looked != kNever) return true;
+  Time shown = kLongAgo;
+  for (const size_t place : places_in(disks_.in_use() & ~ripeness.used))
+    shown = std::max(shown, lost_at(place, ripeness) + time_to_ripen());
+  if (marks_read_.began >= shown) {
+    ripeness.looked = std::max(ripeness.searched, marks_read_.ended);
+    return true;
+  }
+  if (scheduler_.now() >= shown && !std::exchange(marks_read_.is_under_way, true))
+    reads_.spawn(read_the_marks());
+  return false;
+}
+
+Task<> Ripening::read_the_marks() {
+  const Reading reading =
+      co_await roster_.read({disks_.layout().marks()}, {From::kMajority, Lane::kBallot});
+  marks_read_ = {reading.started(), scheduler_.now()};
+}
+
+bool Ripening::is_old_and_sure(Bid& bid) {
+  const Bid::Ripeness& ripeness = bid.ripeness;
+  const Time now = scheduler_.now();
+  const bool is_old = now >= ripeness.claimed + time_to_ripen();
+  if (are_overloaded(ripeness.used)) {
+    tasks_.cancel();
+    is_checking_ = false;
+    return is_old;
+  }
+  const bool has_looked = has_read_the_marks(bid.ripeness);
+  if (const Time ended = unchecked_gaps(ripeness).ended; ended > checked_until_) {
+    if (now >= ended && !std::exchange(is_checking_, true)) tasks_.spawn(check(ripeness));
+    return false;
+  }
+  return has_looked && is_watched(ripeness.used, ripeness.looked) && is_old && !is_draining(bid);
+}
+
+// A peer with leave to pass over a disk is granted at once, so even a short rollback can hide its
+// claim. The time until the last such claim is ripe counts as a gap. It begins as long before the
+// loss, as a peer that fell silent then may have had leave until the loss.
+LossWatch::Gaps Ripening::unchecked_gaps(const Bid::Ripeness& ripeness) const {
+  LossWatch::Gaps all{.began = kNever};
+  const auto add = [&](const LossWatch::Gaps& gaps) {
+    if (gaps.ended <= checked_until_) return;
+    all = {std::min(all.began, gaps.began), std::max(all.ended, gaps.ended),
+           std::max(all.longest, gaps.longest)};
+  };
+  if (checked_until_ < ripeness.looked && scheduler_.defends("gaps-need-check-ins")) {
+    for (const size_t place : places_in(ripeness.used))
+      add(member_.pulses().watch(place).gaps(scheduler_.now(), disks_));
+  }
+  for (const size_t place : places_in(disks_.in_use() & ~ripeness.used)) {
+    const Time since = lost_at(place, ripeness);
+    const Time end = end_of_leave(disks_, roster_, ripeness.used, since);
+    if (end != kLongAgo && scheduler_.defends("ripening-outlasts-leave"))
+      add({since - (end - since), end + time_to_ripen()});
+  }
+  return all;
+}
+
+// After a recent gap, or on a slow disk, there may be more, which this host has yet to learn of. So
+// the check-ins must then be all new.
+Task<> Ripening::check(Bid::Ripeness ripeness) {
+  const Duration fence = disks_.longest_span().fence_with_drift();
+  const Time began = scheduler_.now();
+  LossWatch::Gaps gaps = unchecked_gaps(ripeness);
+  const Time known = gaps.ended;
+  const bool may_be_more =
+      began < known + time_to_ripen() || (member_.pulses().slow() & ripeness.used).any();
+  const Time covered = may_be_more ? began : known;
+  co_await await_check_ins({gaps.began, covered});
+  gaps = unchecked_gaps(ripeness);
+  gaps.ended = std::clamp(gaps.ended, known, covered);
+  if (const Silent silent = co_await find_silent_hosts(gaps);
+      silent.reset_by != kLongAgo && scheduler_.defends("a-gap-outlasts-a-verdict")) {
+    scheduler_.reached("ripening: outwaited a silent host");
+    const Time reset_by = std::min(silent.reset_by, gaps.ended + fence);
+    co_await scheduler_.sleep_until(reset_by);
+    silent_.reset_by = std::max(silent_.reset_by, reset_by);
+    silent_.disks = ripeness.used;
+    disks_.drain_since(silent_.reset_by, silent_.disks);
+    for (const auto& [id, disks] : silent.lacked) silent_.lacked[id] = disks & ~ripeness.used;
+  }
+  checked_until_ = covered;
+  is_checking_ = false;
+}
+
+// Starts the checks that the bid needs for hosts that never checked in, and returns those disks.
+// No leave spares them, nor the disk's return.
+DiskSet Ripening::drain_for_the_silent(const Bid& bid) {
+  if (bid.joins != 0 || !scheduler_.defends("a-hidden-holder-is-drained")) return {};
+  // A peer that drains a disk which this host lacks has seen the true pulses there.
+  DiskSet owed = silent_.disks;
+  for (auto& [id, disks] : silent_.lacked) owed |= disks &= ~roster_.drained(id);
+  return disks_.drain_since(silent_.reset_by, bid.drains() & owed);
+}
+
+// A check that can pass is part of ripening, so that a request with no wait sees it through.
+std::optional<Outcome> Ripening::undrained(const Bid& bid) {
+  const DiskSet undrained = drain_for_the_silent(bid);
+  const DiskSet can_pass = bid.ripeness.is_ripe ? DiskSet() : disks_.taking_writes();
+  if ((undrained & ~can_pass).none()) return std::nullopt;
+  return Outcome{.kind = Outcome::Kind::kUndrained,
+                 .undrained = undrained,
+                 .checks_since = silent_.reset_by,
+                 .unmapped = true,
+                 .blind = true};
+}
+
+// Each host's clock follows the others', so one that is far ahead shows as a leap.
+bool Ripening::has_renewed_since(HostId id, Time time) const {
+  const Pulse& pulse = roster_.pulse(id);
+  return pulse.stamp.incarnation() == roster_.incarnation(id) &&
+         pulse.clock > roster_.clock().at(time + kMostSkew) &&
+         roster_.clock().leapt_to() < roster_.clock().at(time);
+}
+
+Time Ripening::last_pulse_of(HostId id) const {
+  const Time now = scheduler_.now();
+  const bool is_known = roster_.pulse(id).stamp.incarnation() == roster_.incarnation(id);
+  return is_known ? now - roster_.silence(id, now) : now;
+}
+
+// A fence time after the gaps, a host that still runs shows a pulse that is newer than they are. A
+// host can renew while it cannot write its record, so the record that its pulse names must show
+// too.
+//
+// A host that was silent before the gaps began had a gap of its own, and was granted nothing before
+// this host had checked in.
+Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
+  const Time all_reset = gaps.ended + disks_.longest_span().fence_with_drift();
+  scheduler_.reached("ripening: waited for check-ins");
+  const Layout& layout = disks_.layout();
+  std::map<HostId, Rises> rises;
+  std::map<HostId, Generation> named;
+  std::set<HostId> long_silent;
+  const auto has_checked_in = [&](HostId id) {
+    return named.contains(id) && roster_.record(id).highest >= named.at(id);
+  };
+  co_await roster_.read(layout.table(), From::kMajority);
+  for (Time next = scheduler_.now();; next = scheduler_.now() + kReadPulsesEvery) {
+    std::vector<HostId> awaited = roster_.live_ids();
+    std::erase_if(awaited, [&](HostId id) {
+      return id == member_.id() || has_checked_in(id) || long_silent.contains(id);
+    });
+    if (awaited.empty()) co_return;
+    co_await scheduler_.sleep_until(next);
+    Ranges ranges;
+    add_records(add_notices(ranges, layout, awaited), layout, awaited);
+    const bool are_many = awaited.size() > kMostWholeRings;
+    add_rings(ranges, layout, awaited, are_many ? 2 : Layout::kPulseSlots);
+    const Reading reading = co_await roster_.read(std::move(ranges), From::kMajority);
+    for (const HostId id : awaited) {
+      const Pulse& pulse = roster_.pulse(id);
+      rises[id].note(pulse.stamp);
+      if (rises[id].show_new(pulse.stamp) || has_renewed_since(id, gaps.ended) ||
+          reading.started() > all_reset)
+        named.try_emplace(id, pulse.saved);
+      if (!are_many && last_pulse_of(id) + time_to_ripen() < gaps.began) long_silent.insert(id);
+    }
+  }
+}
+
+// The dead hosts that fell silent around those gaps. Their verdicts do not prove that they have
+// been reset, as the rollback may also have erased their last pulses:
+//
+//     H                              A                     R
+//     renews on time                                       freezes for 10 s
+//     claims, ripens, is granted
+//     is cut off                     goes back 10 s        wakes
+//     runs for a fence time                                gives the verdict 10 s early
+Task<Ripening::Silent> Ripening::find_silent_hosts(LossWatch::Gaps gaps) {
+  std::vector<HostId> dead = roster_.ids();
+  std::erase_if(dead, [&](HostId id) {
+    return roster_.board().retired_at(id) <= std::max(checked_until_, gaps.began) ||
+           (!roster_.in_use(id) && roster_.record(id).left);
+  });
+  if (dead.empty()) co_return Silent();
+  Ranges ranges;
+  add_records(add_rings(ranges, disks_.layout(), dead), disks_.layout(), dead);
+  co_await roster_.read(std::move(ranges), From::kMajority);
+  Silent silent;
+  for (const HostId id : dead) {
+    Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
+    if (!roster_.in_use(id)) last_pulse = std::min(last_pulse, last_pulse_of(id));
+    const bool had_checked_in = !roster_.in_use(id) && has_renewed_since(id, gaps.ended) &&
+                                roster_.record(id).highest >= roster_.pulse(id).saved;
+    if (had_checked_in || last_pulse + time_to_ripen() < gaps.began) continue;
+    const Duration fence = disks_.longest_span().fence_with_drift();
+    const Duration hidden = time_to_ripen() + std::min(gaps.longest, fence);
+    silent.reset_by = std::max(silent.reset_by, last_pulse + hidden + fence);
+    if (const auto& reach = roster_.pulse(id).reach) silent.lacked[id] = reach->answering;
+  }
+  co_return silent;
+}
+
+}  // namespace tenure
