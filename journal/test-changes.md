@@ -855,6 +855,9 @@ Somebody who wrote none of them read the diffs.
 | `FirstSweeps.NorWhileAnArrayRefusesWrites` | Stricter | It is new, and has a mutation. No other test changed. |
 | Sizes, labels and groups in the guests' chaos | Stricter | The room is the same share of the load, and its check has one more way to fail, which has a test. |
 | Two tests take more fields from a list of guests, and `TenureGuestsDown` has new words | As strict | Their checks are the same. |
+| The tests of [D33](bugs/D33.md) and [S260](bugs/S260.md) | Stricter | Each old case must now pass, and each bug has a new expected failure. |
+| The order of the writers in the SAN's `orphans` | As strict | The test was wrong if its cause is, which was only inferred. A write to the cache that begins behind a zeroing is no longer the first of its writer. |
+| `protected_volumes`, and the split of `protected_lun_under_its_holder` | Stricter | The failing step is still expected to fail, and the steps behind it now run. |
 | [S309](bugs/S309.md)'s test is no longer an expected failure | Stricter | Its steps are the same. |
 
 ## Two more cold starts

@@ -46,7 +46,7 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
-Beside the forced cases, only those that the notes miss are left. They await a second reading.
+A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes miss it in three cases.
 
 ## Cost
 

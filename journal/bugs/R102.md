@@ -41,7 +41,9 @@ The host sees the same calls in both, and the bytes have left it. Only the silen
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. That pair holds. A second did not: a failed write through the kernel, under a lease with no known image disks. That case now drains.
-Only the forced case is left, which awaits a second reading.
+
+A third reader kept it open. The pair holds only if the address is not that of a lock disk's server. The daemon knows those, so a connection to one on an unusual TCP port can be told from a log's, and gets no drain yet.
+The expected failure connects to a lock disk's own Unix socket, which Linux 6.1 cannot note.
 
 ## Cost
 

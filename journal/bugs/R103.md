@@ -42,7 +42,7 @@ Linux shows no request of a running task's ring, so a wait for the first never e
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for R102's failed write and for the debugger, which are now fixed.
-Only the forced cases are left, which await a second reading.
+A third reader kept it open for the same case as R102: a connection to a lock disk's own server on an unusual TCP port.
 
 ## Cost
 

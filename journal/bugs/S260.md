@@ -1,6 +1,6 @@
 # S260. A named mount of an inner folder is not always caught
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_or_it_is_moved_into_that_folder_under_its_holder`, `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own`, `test_an_images_folder_that_cannot_carry_the_name_is_refused` in `tests/test_carried_names.py`
 - **Found by:** the work on [S310](S310.md)
@@ -30,4 +30,5 @@ Beta sees the same folder, the same file and the same lock disks in both. A moun
 
 The same holds for a second link on a file system that reports only one.
 
-Only these forced cases are left, and nobody else has checked them yet.
+Somebody who did not write this has checked it. As it stands, alpha could tell the runs apart if beta waited for it to look, as its file has gone in only one.
+So let alpha's mount hang in both, with a write on its way. Beta's wait would then never end in the second run, where its storage is healthy. With that, the pair holds.
