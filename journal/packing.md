@@ -46,6 +46,7 @@ In every row, room was added at random only until first fit held the guests, so 
 
 - **Going by the count of leases in a dead host's last pulse.** Only hosts with a count above 0 were packed for. The forecast was wrong in 7 of the first 24 fleets of real processes. In the two that I traced, a host had died
   before any pulse counted its guests, and all seven are right since the fix. The simulated fleet always gave a count of 1. A small fleet now packs for every silent host.
+- **Reading the wills unchecked in a team, but checked for a forecast.** They differ on guests that were stopped: see [S521](bugs/S521.md). None of my fleets had stopped one.
 - **A head start of 8 s for a share, if the fit was tight.** I took it that a host which took a slow one's guest would spoil the fit. With a host that was 6 s slow, none of the 100 fleets needed it. It only delayed the guests of a host that hung, and is gone.
 - **Trusting offers that had just changed.** Older tests cut every host's memory at the moment of a death. Hosts then read different offers, and lesser guests took the room. A host whose own room has just fallen by an eighth now makes no packing.
 - **Keeping room for a share that this host could not start.** The random faults found a guest that stayed lost beside such room.

@@ -181,8 +181,10 @@ std::map<HostId, Berth> berths_of(const View& view, const LostList& fleet) {
   // By name, since a host that has booted again under another ID starts its own guests first.
   for (const LostLease& guest : fleet.leases) {
     const auto found = by_name.find(guest.host_name);
-    const bool needs_room = guest.state != GuestState::kLost ||
-                            std::ranges::binary_search(view.maybe_failed, guest.host_id);
+    // A will does not tell a paused guest from one that was stopped, so the offer allows for those.
+    const bool needs_room = guest.state == GuestState::kLost
+                                ? std::ranges::binary_search(view.maybe_failed, guest.host_id)
+                                : guest.state != GuestState::kPaused;
     if (found == by_name.end() || !needs_room) continue;
     Berth& berth = *found->second;
     berth.free -= std::min(berth.free, guest.guest.memory_bytes);

@@ -45,7 +45,7 @@ void kill_together(TestFleet& fleet, const std::vector<HostId>& hosts, Duration 
 Names lost_in(const TestFleet& fleet) {
   Names lost;
   for (const Guest& guest : fleet.guests) {
-    if (guest.state != Guest::kRunning) lost.insert(guest.lease.name);
+    if (guest.state > Guest::kStopped) lost.insert(guest.lease.name);
   }
   return lost;
 }
@@ -215,6 +215,7 @@ std::vector<HostId> draw_fleet(TestFleet& fleet, std::mt19937_64& random) {
       if (random() % 3 == 0) guest.apart = fmt::format("group-{}", random() % 5);
     }
     host.memory = host.used() + random() % most_spare * kGiB;
+    if (host.id % 2 == 0) fleet.stop(fleet.add_guest(host.id, 0, 8 * kGiB));
     host.cordoned = random() % 15 == 0;
     if (random() % 15 == 0) host.lacks.set(random() % 3);
   }
@@ -254,6 +255,21 @@ TEST(Forecast, ForeseesWhatADeathDoesInRandomFleets) {
              without, overcautious);
   EXPECT_GT(with_casualties, 60);
   EXPECT_GT(without, 60);
+}
+
+// S521.
+TEST(Forecast, CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs) {
+  TestFleet fleet(5);
+  fill(fleet, {4}, {0, 0, 0, 10});
+  fleet.host(1).memory = 4 * kGiB;
+  fleet.add_guest(5, 0, 3 * kGiB).lease.state = GuestState::kPaused;
+  fleet.add_guest(2, 0, 4 * kGiB).holds_up_claims = true;
+  publish(fleet);
+  EXPECT_EQ(foresee(fleet, {1, 2}).down.size(), 1);
+  EXPECT_EQ(foresee(fleet, {1}).down, Names());
+  fleet.kill(2);
+  fleet.env.run_for(10s);
+  EXPECT_EQ(foresee(fleet, {1}).down, Names{"vm-0"});
 }
 
 TEST(Forecast, NamesWhatKeepsAGuestDown) {

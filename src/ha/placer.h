@@ -75,7 +75,8 @@ class Placer {
   // The hosts whose wills it needs to read for a packing, if one is due. Pass pack() their guests
   // and facts, if those can be had.
   std::vector<HostId> to_survey(Time now);
-  void pack(const LostList& fleet);
+  // Returns a line for the log.
+  std::string pack(const LostList& fleet);
 
   // The estates in which this host's turn may have come, or for whose guests it may have to keep
   // room, and whose guests it has yet to list.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/words.h"
 #include "ha/packing.h"
 #include "ha/placer.h"
 
@@ -48,7 +49,7 @@ std::vector<HostId> Placer::to_survey(Time now) {
   return wills;
 }
 
-void Placer::pack(const LostList& fleet) {
+std::string Placer::pack(const LostList& fleet) {
   const std::map<HostId, Berth> berths = berths_of(view_, fleet);
   const std::vector<const Berth*> team = berths_in(packing_.team, berths);
   std::vector<Wants> guests;
@@ -64,6 +65,9 @@ void Placer::pack(const LostList& fleet) {
                                    guests[index].memory};
   }
   draw_lines();
+  return fmt::format("packed {} among {}: {} for this one, and {} left over",
+                     counted(guests.size(), "guest"), counted(team.size(), "host"),
+                     std::ranges::count(hosts, view_.self.id), std::ranges::count(hosts, 0));
 }
 
 // A failed start gives the guest another generation. Its own host, if that is back, comes first.

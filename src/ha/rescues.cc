@@ -74,6 +74,17 @@ Means Rescues::means(const std::vector<LostLease>& here) const {
   return means;
 }
 
+// A claim counts only once it is late. Before that, the team may still be reading this host's
+// offer.
+uint64_t Rescues::hidden_memory(const std::vector<LostLease>& here) const {
+  uint64_t memory = 0;
+  for (const LostLease& guest : here)
+    memory += guest.state == GuestState::kPaused ? guest.guest.memory_bytes : 0;
+  for (const auto& [name, rescue] : rescues_)
+    memory += rescue.is_late && !rescue.won ? rescue.guest.guest.memory_bytes : 0;
+  return memory;
+}
+
 Task<> Rescues::rescue(LostLease guest) {
   Rescue& rescue = rescues_[guest.name] = {guest};
   const std::string title = title_of(guest);

@@ -25,6 +25,8 @@ class Rescues {
   // Those whose leases this host has.
   Task<std::vector<LostLease>> guests_here();
   Means means(const std::vector<LostLease>& here) const;
+  // The memory that those take up, but which this host's will does not show as running.
+  uint64_t hidden_memory(const std::vector<LostLease>& here) const;
   // Whether the daemon has refused a lease since the last call, as it does once it is cordoned.
   bool was_refused() { return std::exchange(was_refused_, false); }
 

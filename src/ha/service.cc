@@ -45,20 +45,20 @@ Task<> Service::watch_estates() {
   }
 }
 
-Task<uint64_t> Service::limit() {
+uint64_t Service::limit(const std::vector<LostLease>& here) const {
   uint64_t promised = 0;
-  for (const LostLease& guest : co_await rescues_.guests_here())
-    promised += guest.guest.memory_bytes;
-  co_return hypervisor_.limit(promised);
+  for (const LostLease& guest : here) promised += guest.guest.memory_bytes;
+  return hypervisor_.limit(promised);
 }
 
 // The daemon writes only what has changed. One of release 0.4.1 writes nothing, and then no packing
 // counts on this host.
 Task<> Service::keep_offering() {
   for (;;) {
-    const uint64_t memory = co_await limit();
+    const std::vector<LostLease> here = co_await rescues_.guests_here();
+    const uint64_t memory = limit(here);
     offered_ = {memory, offered_[0]};
-    HostFacts facts{.memory_bytes = memory,
+    HostFacts facts{.memory_bytes = memory - std::min(memory, rescues_.hidden_memory(here)),
                     .labels = labels_,
                     .starts_libvirt = hypervisor_.can_start(std::string(kLibvirt)),
                     .starts_commands = hypervisor_.can_start("command")};
@@ -143,8 +143,8 @@ Task<> Service::survey() {
       co_await with_deadline(scheduler_, deadline, daemon_.lost(std::move(query)));
   // If much of this host's room has just gone, its team may have read either offer, and so differ.
   // A share that it took could then be the room of a guest that matters more.
-  if (co_await limit() < std::ranges::max(offered_) / 8 * 7) co_return;
-  if (fleet && *fleet) co_return placer_.pack(**fleet);
+  if (limit(co_await rescues_.guests_here()) < std::ranges::max(offered_) / 8 * 7) co_return;
+  if (fleet && *fleet) co_return scheduler_.log(LogLevel::kInfo, "{}", placer_.pack(**fleet));
   scheduler_.log(LogLevel::kWarning, "placing guests without knowing the other hosts' room: {}",
                  fleet ? printable(fleet->error().message) : "the disks are too slow");
 }

@@ -13,7 +13,7 @@ class Service {
 
  private:
   Task<> watch_estates();
-  Task<uint64_t> limit();
+  uint64_t limit(const std::vector<LostLease>& here) const;
   Task<> keep_offering();
   Task<> serve();
   Task<> survey();
@@ -28,7 +28,7 @@ class Service {
   const Hypervisor& hypervisor_;
   const std::string labels_;
   Placer placer_;
-  std::array<uint64_t, 2> offered_{};  // The memory in its last offers, the newest first.
+  std::array<uint64_t, 2> offered_{};  // The limits behind its last offers, the newest first.
   Time viewed_ = kLongAgo;
   Duration view_lasts_ = Duration::max();
   std::optional<Estates> news_;

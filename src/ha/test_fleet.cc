@@ -99,7 +99,13 @@ void TestFleet::stop_service(HostId id) {
   }
 }
 
-void TestFleet::stop(Guest& guest) { move(guest, Guest::kStopped, 0); }
+void TestFleet::stop(Guest& guest) {
+  LostLease& left = host(guest.host).stopped.emplace_back(guest.lease);
+  left.state = GuestState::kPaused;
+  left.host_id = guest.host;
+  left.host_name = host(guest.host).name;
+  move(guest, Guest::kStopped, 0);
+}
 
 Task<> TestFleet::sweep() {
   const auto is_spent = [this](const auto& will) {
@@ -131,7 +137,7 @@ LostList TestFleet::list_guests(const std::vector<HostId>& ids) const {
     for (const Guest* guest : host.guests) {
       if (guest->state != Guest::kRunning) continue;
       LostLease& lease = latest[guest->lease.name] = guest->lease;
-      lease.state = GuestState::kRunning;
+      if (lease.state != GuestState::kPaused) lease.state = GuestState::kRunning;
       lease.estate = lease.host_id = host.id;
       lease.host_name = host.name;
     }
@@ -174,7 +180,10 @@ Task<Expected<LostList>> TestFleet::Host::lost(LostQuery query) {
   co_await fleet_.round_trip();
   if (query.scope == LostQuery::Scope::kGuests && !is_old) {
     fleet_.wills_read += query.estates.size();
-    co_return fleet_.list_guests(query.estates);
+    LostList list = fleet_.list_guests(query.estates);
+    for (const HostId other : query.estates)
+      std::ranges::copy(fleet_.host(other).stopped, std::back_inserter(list.leases));
+    co_return list;
   }
   LostList list;
   for (const HostId estate : query.estates) {

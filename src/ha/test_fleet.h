@@ -67,6 +67,7 @@ class TestFleet {
     std::string labels;  // Its service reads them as it starts.
     std::optional<HostFacts> offer;
     std::set<Guest*> guests;
+    std::vector<LostLease> stopped;  // An unchecked list takes these for paused.
     std::unique_ptr<Service> service;
 
    private:

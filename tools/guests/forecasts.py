@@ -12,6 +12,8 @@ from .shapes import GOLD, draw_shape, shape_of
 PATIENCE = 120
 # Time for a guest that was foreseen to stay down to start all the same.
 SETTLE = 15
+# A host says what it can take every 5 s.
+OFFERS_SETTLE = 7
 
 
 def await_forecast(fleet: Fleet, what: str) -> tuple[int, Json]:
@@ -38,11 +40,19 @@ def run(out: Path, hosts: int | None, seed: int, fence: float) -> tuple[str, lis
             for names in guests]
     rack = draw.randrange(min(racks, hosts))
     victims = list(range(rack, hosts, racks))
+    stopped = [[draw_shape(draw, 32, []).name(host, 99)] for host in range(hosts)]
     lost = {name for host in victims for name in guests[host]}
 
     with Fleet(out, {"hosts": hosts, "timers": {"renew": 1, "fence": fence}},
                lambda host: {"memory": f"{room[host]} GiB", "labels": labels[host]}) as fleet:
         fleet.create_guests(guests)
+        # The wills still name these.
+        fleet.create_guests(stopped)
+        for host, [name] in enumerate(stopped):
+            fleet.boots[host].order(f"stop {name}")
+        if fleet.await_each("stopped", [name for [name] in stopped], PATIENCE):
+            raise RuntimeError(f"some guests could not be stopped: see {out}")
+        time.sleep(OFFERS_SETTLE)
         status, forecast = await_forecast(fleet, f"rack=r{rack}")
         (out / "forecast.json").write_text(json.dumps(forecast))
         foreseen = {guest["lease"] for guest in forecast["losses"][0]["stay_down"]}
