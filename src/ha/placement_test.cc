@@ -257,6 +257,15 @@ TEST(Forecast, ForeseesWhatADeathDoesInRandomFleets) {
   EXPECT_GT(without, 60);
 }
 
+// Otherwise each host of a team would pack as if it alone reached that array.
+TEST(View, AHostCountsItselfAsItsPeersSeeIt) {
+  Status status{.host_name = "a", .host_id = 1};
+  status.timers = {1, 34, 36, 2};
+  status.disks = {{.state = "ok"}, {.state = "unverified"}, {.state = "ok"}};
+  status.hosts = {{.id = 1, .name = "a", .state = "live", .lacks = {1}}};
+  EXPECT_EQ(View::of(status).takers().at(0).lacks, set_of({1}));
+}
+
 // S521.
 TEST(Forecast, CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs) {
   TestFleet fleet(5);

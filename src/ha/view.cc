@@ -23,6 +23,7 @@ View View::of(const Status& status) {
     if (host.id == view.self.id) {
       view.cordoned = host.cordoned;
       view.joined_at = host.joined_at;
+      view.said_to_lack = set_of(host.lacks) & ~gone;
     } else if (renews && !host.cordoned) {
       view.others.push_back({host.id, host.name, set_of(host.lacks) & ~gone});
     }
@@ -46,7 +47,9 @@ HostId View::find(const std::string& name) const {
 
 std::vector<View::Peer> View::takers() const {
   std::vector<Peer> all = others;
-  if (!cordoned) all.insert(std::ranges::lower_bound(all, self.name, {}, &Peer::name), self);
+  if (!cordoned)
+    all.insert(std::ranges::lower_bound(all, self.name, {}, &Peer::name),
+               {self.id, self.name, said_to_lack});
   return all;
 }
 

@@ -20,6 +20,7 @@ struct View {
   };
 
   Peer self;
+  DiskSet said_to_lack;  // By this host's pulse, which is all that the others know.
   bool cordoned = false;
   std::vector<Peer> others;    // Those that renew, and are not cordoned, by name.
   size_t renewing = 0;         // With this one, and those that are cordoned.
@@ -36,7 +37,7 @@ struct View {
   static View of(const Status& status);
   // The ID of this host or another with that name, or 0.
   HostId find(const std::string& name) const;
-  // The others, with this one unless it is cordoned, by name.
+  // The others, with this one unless it is cordoned, by name. Every host gets the same list.
   std::vector<Peer> takers() const;
   // The failed hosts whose guests are packed. In a large fleet, each takes up a team.
   const std::vector<HostId>& to_be_packed() const;
