@@ -858,6 +858,11 @@ Somebody who wrote none of them read the diffs.
 | The tests of [D33](bugs/D33.md) and [S260](bugs/S260.md) | Stricter | Each old case must now pass, and each bug has a new expected failure. |
 | The order of the writers in the SAN's `orphans` | As strict | The test was wrong if its cause is, which was only inferred. A write to the cache that begins behind a zeroing is no longer the first of its writer. |
 | `protected_volumes`, and the split of `protected_lun_under_its_holder` | Stricter | The failing step is still expected to fail, and the steps behind it now run. |
+| Limits that grow by the time to ripen, by a second round or by the wait for leave; the deleted twin; [S163](bugs/S163.md)'s | Price | Each matches [R524](bugs/R524.md)'s or S163's stated cost, but for the next row. |
+| `EveryDisk.ADiskThatFallsSilent…` and `due()` of the crossed faults | **Eased** | The first takes 3 s off each of its grants, though leave ends that wait after 6 s. The second allows it for good once any disk has been out, even after it is back. |
+| Scenes that are set under `NoRipening` | As strict | They stand for a grant by release 0.4.1, and their checks run on the shipped rules. |
+| Whole stories under `NoRipening`, and four in five of the seeds' ambushes | **Eased** | Their limits are the same, but they no longer run the shipped rules. The hot lease's twin has 20 hosts, and not 80. |
+| `SlowWitness`, the row `flapping`, and crossed runs 474 and 652 | **Eased** | All passed before. The first allows 102 s in the place of 66. The others are the open regressions [S401](bugs/S401.md) and [S402](bugs/S402.md). |
 | [S309](bugs/S309.md)'s test is no longer an expected failure | Stricter | Its steps are the same. |
 
 ## Two more cold starts

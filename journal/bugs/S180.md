@@ -27,6 +27,11 @@ R reads the same in both, as none of its own writes is lost. H reads what it wou
 
 To be safe R would wait until 67 s, in every failover with a disk down. It could do so only after a pause of 3 s in its own pulses, which would leave the shorter windows. That would put a failover at up to 73 s whenever the arrays stall while one is down, and at more on slow arrays.
 
+## Checked
+
+Somebody who did not write this agreed that R reads the same in both runs, and kept it open. Only a time stands against the fix: a wait of two fence times is safe against one rollback, and [Q1](Q1.md)'s fix has paid as much.
+So it is a choice between two holders and a late failover, and not forced.
+
 ## Cost
 
 None.
