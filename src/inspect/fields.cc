@@ -77,9 +77,22 @@ Json lowered(LoweredLimit limit) {
   return {{"allowed", seconds(limit.allowed)}, {"awaited", seconds(limit.awaited)}};
 }
 
+Json step(const Step& step) {
+  const auto& [term, count, standby, out, kept_out, gone, blind] = step;
+  if (!step.is_taken()) return nullptr;
+  return {{"term", term},
+          {"count", count},
+          {"standby", places_in(standby)},
+          {"out", places_in(out)},
+          {"kept_out", places_in(kept_out)},
+          {"gone", places_in(gone)},
+          {"blind", blind}};
+}
+
 Json marks(const Marks& marks) {
   const auto& [lost, healed, copies, admitted, compared, takeover_until, summons, level, skipped,
-               no_leave, checker, limit, spare, pioneer, luns, timers, order, auditor] = marks;
+               no_leave, checker, limit, spare, pioneer, luns, timers, order, auditor,
+               newest_step] = marks;
   DiskSet stale;
   for (size_t place = 0; place < kMaxDisks; ++place) stale[place] = marks.stale(place);
   Json comparisons = Json::array();
@@ -105,13 +118,14 @@ Json marks(const Marks& marks) {
           {"pioneer", marks.pioneer_id()},
           {"checked_at", checker.date},
           {"checked", places_in(checker.disks)},
+          {"step", step(newest_step)},
           {"level", level}};
 }
 
 Json record(const Record& record) {
-  const auto& [stamp, renewal, left, inherited, unpaged, area_lags, misses_a_disk, replacements,
-               area_sectors, changes, floor, highest, renewed, fence, vouched, ordered, stripe_ages,
-               page_ages, filter, host_name, timers] = record;
+  const auto& [stamp, renewal, left, inherited, unpaged, area_lags, misses_a_disk,
+               counts_fewer_disks, replacements, area_sectors, changes, floor, highest, renewed,
+               fence, vouched, ordered, stripe_ages, page_ages, filter, host_name, timers] = record;
   int filter_bits = 0;
   for (const uint64_t word : filter.words) filter_bits += std::popcount(word);
   return {{"host_name", host_name},
@@ -124,6 +138,7 @@ Json record(const Record& record) {
           {"unpaged", unpaged},
           {"area_lags", area_lags},
           {"misses_a_disk", misses_a_disk},
+          {"counts_fewer_disks", counts_fewer_disks},
           {"replacements", replacements},
           {"area_sectors", area_sectors},
           {"changes", changes},
@@ -150,7 +165,8 @@ Json pulse(const Pulse& pulse) {
   const auto& [stamp, clock, interval, age, saved, lags, vouches, fully, has_served, has_settled,
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
-               votes, owes_drains, open_ids, release, leases, slow, image_names, limit] = pulse;
+               votes, owes_drains, open_ids, release, leases, slow, image_names, limit, own_step,
+               acknowledges] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -190,6 +206,8 @@ Json pulse(const Pulse& pulse) {
           {"summons", word.summons},
           {"unusable", places_in(word.unusable)},
           {"lowered_limit", lowered(limit)},
+          {"step", step(own_step)},
+          {"acknowledges", acknowledges},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},
           {"skips", places_in(skips)},

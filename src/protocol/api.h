@@ -9,6 +9,7 @@
 
 #include "base/release.h"
 #include "base/time.h"
+#include "protocol/layout/step.h"
 #include "protocol/timers.h"
 #include "protocol/types.h"
 
@@ -151,6 +152,7 @@ struct DiskStatus {
   std::string address;
   State state = State::kUnreachable;
   std::string detail;
+  Vote vote = Vote::kVoting;
 
   bool is_usable() const { return state == State::kOk || state == State::kDegraded; }
 };
@@ -227,6 +229,7 @@ struct ClusterStatus {
   Duration wanted_ride_out{};  // and what the operator asked for, or 0.
   Duration fence_limit{};
   HostId host_ids = 0;
+  Step step;               // In force on this host.
   size_t own_entries = 0;  // How much of its room for leases this host is using.
   std::vector<DiskStatus> disks;
   std::vector<HostStatus> hosts;

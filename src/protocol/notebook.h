@@ -27,6 +27,7 @@ class Notebook {
     kProgress = 'p',   // Renewals, versions, and the writes in flight.
     kPulses = 'u',     // The slots of the ring that are in use.
     kSpans = 'a',      // Those of its last two pulses, and what they go by.
+    kStep = 'S',       // Which disks vote.
     kSightings = 't',  // When this host saw its peers' pulses.
     kProbation = 'b',  // Its doubt of disks that may have been restored, and the drains it owes.
     kEntries = 'e',    // By sector of the area.

@@ -33,6 +33,8 @@ constexpr std::string_view kFit = "could succeed\n";
 // Not in the option's value, which a program of another version must find equal to its own.
 constexpr const char* kCopiesVariable = "TENURE_WORKING_COPIES";
 constexpr const char* kIdentitiesVariable = "TENURE_DEMANDS_IDENTITIES";
+// Added to that value, so that a program which knows of no steps finds it unequal.
+constexpr std::string_view kWithSteps = ", and disks that have been voted out or in";
 constexpr Duration kPatienceWithDisks = 5s;
 constexpr Duration kPatienceWithProgram = 15s;
 
@@ -159,11 +161,13 @@ Result<> check_names_are_carried(const Candidate& own) {
 
 void Heritage::take_from(const Vitals& vitals) {
   cluster = vitals.cluster ? vitals.cluster->id : 0;
+  has_stepped = vitals.step.is_taken();
   places = describe_places(vitals, routes);
   working_copies.clear();
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
     // One that has yet to be compared takes renewals. One whose failed write cannot drain may not.
     const Vitals::Disk& disk = vitals.disks[place];
+    if (disk.status.vote != Vote::kVoting) continue;
     using State = DiskStatus::State;
     if (disk.status.state == State::kOk || disk.status.state == State::kUnverified ||
         (disk.status.is_usable() && disk.writable))
@@ -176,7 +180,8 @@ void Heritage::take_from(const Vitals& vitals) {
 // Only its words count, since any program can exit with 0.
 Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                                const Heritage& heritage) {
-  arguments.insert(arguments.begin() + 1, fmt::format("{}={}", kVetOption, describe(heritage)));
+  arguments.insert(arguments.begin() + 1, fmt::format("{}={}{}", kVetOption, describe(heritage),
+                                                      heritage.has_stepped ? kWithSteps : ""));
   std::vector<std::string> environment = heritage.places;
   environment.push_back(variable_for(heritage));
   if (heritage.demands_identities) environment.push_back(fmt::format("{}=1", kIdentitiesVariable));
@@ -213,7 +218,8 @@ bool Candidate::was_vetted_as(const std::string& words) const {
   return words.find(describe(*this)) != std::string::npos;
 }
 
-bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own) {
+bool answer_vetting(EventLoop& loop, std::string asked, const Candidate& own) {
+  if (asked.ends_with(kWithSteps)) asked.resize(asked.size() - kWithSteps.size());
   const Result<std::string> fit =
       check_host_name(own.host_name)
           .and_then(check_holders_can_be_followed)

@@ -25,6 +25,7 @@ struct Heritage {
   Routes routes;
   bool demands_identities = false;  // See NodeConfig.
   ClusterId cluster = 0;            // 0 until the disks have shown it.
+  bool has_stepped = false;         // Then a program of feature level 1 will not do.
   // The copy of each disk that takes this host's renewals, by place. A successor needs a majority
   // of these, since it cannot tell by reading that a disk fails writes or has been replaced. Empty
   // if the daemon has no such majority itself.
@@ -51,6 +52,6 @@ struct Candidate {
 Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                                const Heritage& heritage);
 // `asked` is the value of kVetOption. It writes to no disk.
-bool answer_vetting(EventLoop& loop, const std::string& asked, const Candidate& own);
+bool answer_vetting(EventLoop& loop, std::string asked, const Candidate& own);
 
 }  // namespace tenure

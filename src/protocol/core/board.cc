@@ -126,6 +126,12 @@ void Board::learn(const Marks& marks) {
   marks_.merge(marks);
   if (marks_.setting != before.setting) disks_.adopt(marks_.setting);
   disks_.adopt(marks_.limit);
+  if (const Step& step = marks_.step; step.follows(before.step)) {
+    heard_a_step_.notify();
+    if (!joined_ && step.follows(disks_.step()) && step.fits(disks_.size()) &&
+        disks_.scheduler().defends("a-joiner-follows-steps"))
+      disks_.adopt(step);
+  }
   for (size_t place = 0; place < disks_.size(); ++place) {
     uint32_t& newest = marks_.copies[place];
     if (disks_[place].session() != 0) newest = std::max(newest, disks_[place].label().copy);
@@ -136,6 +142,11 @@ void Board::learn(const Marks& marks) {
     disks_[place].standing().set_stale(marks_.stale(place));
   }
   disks_.set_gone(disks_.where([this](size_t d) { return marks_.gone(d); }));
+}
+
+// A daemon of an earlier level knows of no steps, and must not join.
+void Board::hear_of(const Step& step) {
+  if (step.follows(marks_.step)) learn(Marks{.level = kFeatureLevel, .step = step});
 }
 
 void Board::set_armed(bool armed) {

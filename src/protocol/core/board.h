@@ -44,6 +44,9 @@ class Board {
   // Whether too few disks were last seen to have such a notice.
   bool owes_a_loss() const;
   const Marks& marks() const { return marks_; }
+  // A host with no ID follows each newer step at once. A member chooses: see core/steps.h.
+  void hear_of(const Step& step);
+  Signal& heard_a_step() { return heard_a_step_; }
   Time marks_read() const { return marks_read_; }
   // Marks::skipped, as it was last read from that disk.
   const auto& skipped_on(size_t place) const { return skipped_on_[place]; }
@@ -99,6 +102,7 @@ class Board {
   Generation highest_ = 0;
   std::set<HostId> laggards_;
   DiskSet due_;
+  Signal heard_a_step_{disks_.scheduler()};
   Signal posted_{disks_.scheduler()};
   Tasks tasks_;
 };

@@ -134,6 +134,7 @@ class Claim {
     const bool blind = disks_.blind_since() != kLongAgo;
     door.begin_sector(door_).put<uint32_t>(
         blind ? Incarnation::draw(nonce_.epoch, nonce_.version, true).salt : 0);
+    encode_step(step_, door);
     return write(link, door.finish());
   }
 
@@ -167,6 +168,7 @@ class Claim {
   const bool half_closed_;  // A failed claim has closed this door on some disk.
   const Stamp door_;
   const Stamp nonce_;
+  const Step step_ = disks_.step();
   DiskSet won_;
   DiskSet lost_;
   RollCall::Sessions sessions_{};

@@ -425,6 +425,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const Disks::Hurry hurry(disks_);
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
+  const Step step = disks_.step();
   co_await await_open_cluster();
   // The board may be all that is left of an earlier claim or record, and no audit has read it.
   if (disks_.puts_off_audit() && scheduler_.defends("an-unaudited-heir-heeds-the-board")) {
@@ -440,6 +441,11 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   co_await hear_of_replacements();
   if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
     co_return nullptr;
+  // A leader posts its step and then reads the doors. Here the order is the reverse, so either its
+  // round waits for this host, or this host sees that it may have won on a disk that is going out.
+  co_await hear_of_steps();
+  const bool has_its_rules = disks_.step().standby == step.standby && disks_.step().out == step.out;
+  if (!has_its_rules && scheduler_.defends("a-claim-keeps-to-its-step")) co_return nullptr;
   // Whoever raises the level posts it first, and then looks for claims.
   if (needs_a_later_release()) co_return nullptr;
 
@@ -486,6 +492,18 @@ Task<> Joiner::hear_of_replacements() {
   const HostId first =
       std::min<HostId>(live.empty() ? 1 : live.front(), roster_.size() - count + 1);
   co_await roster_.read(Ranges(layout.board()).add({layout.record(first), count}), From::kMajority);
+}
+
+// A late write can take a step off the marks. But once its round is over, each live record says
+// that there is one, and that host's pulses say which.
+Task<> Joiner::hear_of_steps() {
+  std::vector<HostId> ids = roster_.live_ids();
+  std::erase_if(ids, [this](HostId id) { return !roster_.record(id).counts_fewer_disks; });
+  if (ids.empty() || !scheduler_.defends("records-tell-of-steps")) co_return;
+  const auto last =
+      std::ranges::max(ids, {}, [this](HostId id) { return roster_.record(id).highest; });
+  Ranges ring;
+  co_await roster_.read(add_rings(ring, disks_.layout(), std::array{last}), From::kMajority);
 }
 
 // Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this

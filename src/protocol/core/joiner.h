@@ -59,6 +59,7 @@ class Joiner {
   Task<std::unique_ptr<Membership>> take(HostId id, Epoch epoch, Time armed);
   Task<std::optional<HostId>> await_own_old_id();
   Task<> hear_of_replacements();
+  Task<> hear_of_steps();
   Task<> await_first_survey();
   Task<> poll_board();
   Task<> await_open_cluster();

@@ -74,6 +74,10 @@ class Membership {
   void agree_on_stated_names();
   const NameSet& agreed_names() const { return names_.agreed; }
 
+  // See steps.h. The second returns once the pulses acknowledge the step in force.
+  void adopt(const Step& step);
+  Task<> acknowledge_step();
+
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish();
   // Returns at the expiry, or on reading its own verdict.
@@ -185,6 +189,7 @@ class Membership {
     NameSet stated;  // In the newest pulse.
     NameSet agreed;
   } names_;
+  Step acknowledged_;
   Signal renewal_saved_{scheduler_};
   Mirror mirror_;
   Pulses pulses_;

@@ -80,6 +80,8 @@ void Membership::note_progress() {
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
                  note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_,
                  names_.stated, names_.agreed);
+  if (const auto& [term, count, standby, out, kept_out, gone, blind] = disks_.step(); term != 0)
+    notebook_->put(Kind::kStep, "", term, count, standby, out, kept_out, gone, blind);
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -112,6 +114,10 @@ void Membership::resume(Notebook& notebook) {
   if (!on_probation) roster_.end_probation();
   ordered_ = obeys_ = obeys_ || hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
+  // It has promised to count no write on a disk that does not vote.
+  if (auto& [term, count, standby, out, kept_out, gone, blind] = marks.step;
+      scheduler_.defends("a-step-outlasts-a-restart"))
+    notebook.inherited(Kind::kStep)[""].get(term, count, standby, out, kept_out, gone, blind);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
   roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);

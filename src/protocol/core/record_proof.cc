@@ -27,6 +27,9 @@ Task<std::optional<HostId>> find_unknown_record(Disks& disks, Roster& roster,
     for (SectorNo sector = std::max(first, range.first); sector < range.end(); ++sector) {
       const HostId id = sector - first + 1;
       if (reading.proves(sector) || reading.is_exhaustive(sector)) continue;
+      // Only a host that has acknowledged the step is known to be on both of two disks.
+      const DiskSet good = reading.intact(sector) & reading.trusted();
+      if (roster.in_use(id) && disks.meets_every_majority(good, reading.started())) continue;
       const bool harmless = co_await is_harmless(disks, roster, id);
       if (!harmless) co_return id;
     }

@@ -307,7 +307,9 @@ void Roster::absorb_pulse(const Reading& reading, HostId id, size_t slot, Time n
   hear_of(kept.setting);
   if (kept.limit.with(disks_.lowered_limit()) != disks_.lowered_limit())
     board_.learn(Marks{.level = kFeatureLevel, .limit = kept.limit});
+  if (scheduler_.defends("pulses-tell-of-steps")) board_.hear_of(kept.step);
   note_epoch(id, kept.stamp.epoch);
+  promises_.review(id);
 }
 
 // A claim that left no record is timed from when its door was seen closed on a majority: whoever
@@ -326,6 +328,7 @@ void Roster::absorb_doors(const Reading& reading, HostId id, Time now) {
   const DiskSet closed = disks_.where([&](size_t d) { return door(d) == host.door; });
   if (disks_.is_majority(closed) && host.door > host.outlived)
     host.renewals.note_claim({.epoch = host.door}, now);
+  promises_.note_doors(reading, id, host.door, closed);
 }
 
 // An epoch is claimed only once the one before it is retired. That does not show whose it was.
@@ -343,6 +346,7 @@ void Roster::note_news(HostId id) {
   if (!in_use(id) && !record(id).filter.empty()) news_of_the_dead_ = scheduler_.now();
   strays_.review(id);
   hidden_.review(id);
+  promises_.review(id);
   listener_(id);
   live_ids_outdated_ = true;
   changed_.notify();

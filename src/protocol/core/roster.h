@@ -10,6 +10,7 @@
 #include "protocol/core/drains.h"
 #include "protocol/core/filter_index.h"
 #include "protocol/core/generation_clock.h"
+#include "protocol/core/promises.h"
 #include "protocol/core/renewals.h"
 #include "protocol/io/quorum_read.h"
 #include "protocol/layout/record.h"
@@ -62,6 +63,7 @@ class Roster {
   const HiddenRecords& hidden() const { return hidden_; }
   StrayRecords& strays() { return strays_; }
   const StrayRecords& strays() const { return strays_; }
+  const Promises& promises() const { return promises_; }
   BlindDoors& blind_doors() { return blind_doors_; }
   // For a stray that renews. It is the ID's holder again, until the next verdict.
   void revive(HostId id, Record record);
@@ -202,6 +204,7 @@ class Roster {
   Board board_;
   Drains drains_;
   BlindDoors blind_doors_{disks_, board_};
+  Promises promises_{disks_, *this};
   std::vector<Host> hosts_;
   std::vector<Time> watched_ = std::vector(hosts_.size(), kLongAgo);  // Each pulse scans these.
   SparseArray<Record> records_{hosts_.size()};

@@ -167,7 +167,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 }  // namespace
 
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
-  return disks.is_majority(heard & settled(disks, reading)) || disks.has_all_in_use(heard);
+  return disks.meets_every_majority(heard & settled(disks, reading), reading.started()) ||
+         disks.has_all_in_use(heard, reading.started());
 }
 
 Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {

@@ -6,7 +6,7 @@ namespace tenure {
 
 using State = DiskStatus::State;
 
-DiskStatus status_of(const Disks& disks, size_t place) {
+static DiskStatus health_of(const Disks& disks, size_t place) {
   const Link& link = disks[place];
   const std::string address = link.disk().address();
   if (disks.gone()[place] && disks.reached()[place] && !disks.blank()[place]) {
@@ -40,6 +40,12 @@ DiskStatus status_of(const Disks& disks, size_t place) {
     return {address, State::kForeign, "it " + *why};
   }
   return {address, State::kUnverified, "newly connected, and not yet compared with the others"};
+}
+
+DiskStatus status_of(const Disks& disks, size_t place) {
+  DiskStatus status = health_of(disks, place);
+  status.vote = disks.step().vote(place);
+  return status;
 }
 
 std::string describe_own_drain(const Disks& disks) {

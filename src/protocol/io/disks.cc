@@ -42,6 +42,33 @@ void Disks::adopt(const TimerSetting& setting) {
   for (Link& link : links_) link.keep_pace_with(timers_);
 }
 
+void Disks::adopt(const Step& step) {
+  if (!scheduler_.check(step.follows(step_) && step.fits(size()), "steps fit, and only go forward"))
+    return;
+  for (const size_t place : places_in(all())) {
+    if (step.vote(place) == step_.vote(place)) continue;
+    constexpr std::array kWords{"votes again", "is on standby, and does not vote", "is voted out"};
+    scheduler_.log(LogLevel::kWarning, "disk {} {}", place,
+                   kWords[static_cast<size_t>(step.vote(place))]);
+  }
+  const DiskSet before = in_use();
+  step_ = step;
+  stepped_at_ = scheduler_.now();
+  note_change_of_use(before);
+}
+
+void Disks::set_counted_by_peers(DiskSet disks) {
+  const DiskSet before = in_use();
+  counted_by_peers_ = disks;
+  if (in_use() != before) note_change_of_use(before);
+}
+
+void Disks::note_change_of_use(DiskSet before) {
+  if ((before & ~in_use()).any() && scheduler_.defends("a-read-begins-under-its-rules"))
+    went_out_at_ = scheduler_.now();
+  changed_.notify();
+}
+
 Span Disks::longest_span() const {
   const bool may_be_any = is_unvouched_ && scheduler_.defends("newcomers-outlast-the-limit");
   return at_least_a_claims(std::max<Duration>(setting_.awaited, may_be_any ? awaited_limit() : 0s));

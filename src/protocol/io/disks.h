@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/io/link.h"
+#include "protocol/layout/step.h"
 #include "protocol/layout/timer_setting.h"
 
 namespace tenure {
@@ -45,6 +46,14 @@ class Disks {
   Duration awaited_limit() const { return std::min<Duration>(header_limit_, lowered_.awaited); }
   LoweredLimit lowered_limit() const { return lowered_; }
   void adopt(LoweredLimit limit) { lowered_ = limit; }
+  // The step in force here: see core/steps.h.
+  const Step& step() const { return step_; }
+  void adopt(const Step& step);
+  Time stepped_at() const { return stepped_at_; }
+  // The disks that are out, but on which some host may count a write all the same: see Promises.
+  // They are treated as on standby.
+  DiskSet disputed() const { return step_.out & counted_by_peers_; }
+  void set_counted_by_peers(DiskSet disks);
   bool is_unvouched() const { return is_unvouched_; }
   void set_unvouched(bool unvouched) { is_unvouched_ = unvouched; }
 
@@ -62,9 +71,13 @@ class Disks {
   // Every place. Each is also an array that may have images, so drains go by this.
   DiskSet all() const { return (1U << size()) - 1; }
   // The places that this host's majorities are made of.
-  DiskSet voting() const { return all(); }
+  DiskSet voting() const { return all() & ~step_.not_voting(); }
   // Those, and any other on which some host may count a write. An audit needs them all.
-  DiskSet in_use() const { return all(); }
+  // For a read, give its start: a host may have counted on a disk that has gone out since.
+  DiskSet in_use(Time since = kNever) const {
+    return since >= went_out_at_ ? all() & (~step_.out | disputed()) : all();
+  }
+  Time went_out_at() const { return went_out_at_; }
   // Connected, and labelled as this cluster's disk for their place.
   DiskSet usable() const;
   // Usable, and neither failing nor silent.
@@ -127,14 +140,19 @@ class Disks {
   DiskSet settled_for_peers(Time time) const;
   // A blank disk is not excused: the path may be wrong, and the real disk have more to tell.
   bool is_everything(DiskSet set) const { return set == all(); }
-  bool has_all_in_use(DiskSet set) const { return (in_use() & ~set).none(); }
+  bool has_all_in_use(DiskSet set, Time since = kNever) const {
+    return (in_use(since) & ~set).none();
+  }
   // Whether they are enough for this host to read or write.
   bool is_majority(DiskSet set) const { return (set & voting()).count() >= majority(); }
   // Whether they may be enough for any host. Doubts go by this: a write can be on these alone.
-  bool could_be_a_majority(DiskSet set) const {
-    return is_majority(set) || (set & in_use()).count() >= majority_of(in_use().count());
+  bool could_be_a_majority(DiskSet set, Time since = kNever) const {
+    return (set & in_use(since)).count() >= majority();
   }
-  bool meets_every_majority(DiskSet set) const { return !could_be_a_majority(all() & ~set); }
+  // Whether every write that counted is on one of them. One of two disks will do.
+  bool meets_every_majority(DiskSet set, Time since) const {
+    return !could_be_a_majority(~set, since);
+  }
 
   // See Laggards.
   DiskSet laggards() const { return laggards_; }
@@ -204,6 +222,7 @@ class Disks {
   Signal& changed() { return changed_; }
 
  private:
+  void note_change_of_use(DiskSet before);
   void count_hurries(int change);
   Task<> follow_gone_disk(size_t place);
 
@@ -214,6 +233,10 @@ class Disks {
   TimerSetting setting_;
   Duration header_limit_{};
   LoweredLimit lowered_;
+  Step step_;
+  DiskSet counted_by_peers_;
+  Time stepped_at_ = kLongAgo;
+  Time went_out_at_ = kLongAgo;
   Timers timers_{};
   uint32_t deepest_queue_ = 0;
   DiskSet deserted_before_;

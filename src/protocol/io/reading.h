@@ -27,6 +27,7 @@ class Reading {
   // No request was sent before this.
   Time started() const { return started_; }
   DiskSet answered() const { return answered_; }
+  DiskSet trusted() const { return trusted_; }
   DiskSet settled() const { return settled_; }
 
   // The disks whose copy has a good checksum. The others say nothing about this sector, and none

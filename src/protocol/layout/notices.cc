@@ -81,6 +81,7 @@ void Marks::merge(const Marks& other) {
   limit = limit.with(other.limit);
   order = std::max(order, other.order);
   auditor = std::max(auditor, other.auditor);
+  if (other.step.follows(step)) step = other.step;
   for (size_t i = 0; i < spare.size(); ++i) spare[i] = std::max(spare[i], other.spare[i]);
   for (size_t place = 0; place < kMaxDisks; ++place) {
     lost[place] = std::max(lost[place], other.lost[place]);
@@ -113,6 +114,7 @@ void encode_marks(const Marks& marks, ExtentBuilder& out) {
   const auto& [lapses, id, host] = marks.order;
   out.put(lapses).put(id).put(host.epoch).put(host.salt);
   out.put(marks.auditor.date).put(marks.auditor.id).put(marks.no_leave);
+  encode_step(marks.step, out);
 }
 
 Marks decode_marks(SectorView sector) {
@@ -142,6 +144,7 @@ Marks decode_marks(SectorView sector) {
                  {fields.get<Epoch>(), fields.get<uint32_t>()}};
   marks.auditor = {fields.get<Generation>(), fields.get<HostId>()};
   marks.no_leave = fields.get<Generation>();
+  marks.step = decode_step(fields);
   return marks;
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/layout/layout.h"
 #include "protocol/layout/record.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/step.h"
 #include "protocol/layout/timer_setting.h"
 
 namespace tenure {
@@ -109,6 +110,7 @@ struct Marks {
 
     auto operator<=>(const Auditor&) const = default;
   } auditor;
+  Step step;  // The newest. A late write can take it back, so records and pulses tell of it too.
 
   HostId pioneer_id() const { return pioneer & 0xffff; }
   void set_pioneer(HostId id, Generation date) { pioneer = date >> 16 << 16 | id; }

@@ -57,6 +57,8 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint32_t>(0);  // Unused.
   out.put_bytes(pulse.image_names.bytes);
   encode_limit(pulse.limit, out);
+  encode_step(pulse.step, out);
+  out.put<uint8_t>(pulse.acknowledges ? 1 : 0);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -97,7 +99,9 @@ Pulse decode_pulse(SectorView sector) {
           .leases = fields.get<uint16_t>(),
           .slow = fields.get_disks(),
           .image_names = decode_names(fields),
-          .limit = decode_limit(fields)};
+          .limit = decode_limit(fields),
+          .step = decode_step(fields),
+          .acknowledges = (fields.get<uint8_t>() & 1) != 0};
 }
 
 }  // namespace tenure

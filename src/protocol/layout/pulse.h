@@ -6,6 +6,7 @@
 #include "base/release.h"
 #include "base/time.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/step.h"
 #include "protocol/layout/timer_setting.h"
 #include "protocol/layout/voucher.h"
 
@@ -79,6 +80,9 @@ struct Pulse {
   DiskSet slow;             // The disks that take its host longer than its latency_limit.
   NameSet image_names;      // See NameAgreement.
   LoweredLimit limit;
+  Step step;  // In force on its host.
+  // A majority under that step has an earlier pulse, and its host's record, pages and area.
+  bool acknowledges = false;
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -13,6 +13,7 @@ static_assert(4 + 1 + 2 + 4 + 4 * 8 + Record::kStripes + Layout::kRows + sizeof(
 // These are stored beside the count of the area's sectors.
 constexpr uint16_t kUnpaged = 1 << 15;
 constexpr uint16_t kAreaLags = 1 << 14;
+constexpr uint16_t kCountsFewerDisks = 1 << 13;
 // Record::ordered is stored in the place of `vouched`, plus one. No deadline is that low.
 constexpr Generation kMostOrdered = 1 << 16;
 
@@ -30,7 +31,8 @@ void encode_record(const Record& record, ExtentBuilder& out) {
   out.put<uint8_t>((record.left ? 1 : 0) | (record.inherited ? 2 : 0) |
                    (record.misses_a_disk ? 4 : 0) | record.replacements << 3);
   out.put<uint16_t>(record.area_sectors | (record.unpaged ? kUnpaged : 0) |
-                    (record.area_lags ? kAreaLags : 0))
+                    (record.area_lags ? kAreaLags : 0) |
+                    (record.counts_fewer_disks ? kCountsFewerDisks : 0))
       .put(record.changes)
       .put(record.floor)
       .put(record.highest)
@@ -55,8 +57,9 @@ Record decode_record(SectorView sector) {
                 .unpaged = (area & kUnpaged) != 0,
                 .area_lags = (area & kAreaLags) != 0,
                 .misses_a_disk = (flags & 4) != 0,
+                .counts_fewer_disks = (area & kCountsFewerDisks) != 0,
                 .replacements = static_cast<uint8_t>(flags >> 3),
-                .area_sectors = std::min<uint16_t>(area % kAreaLags, Layout::kAreaSectors),
+                .area_sectors = std::min<uint16_t>(area % kCountsFewerDisks, Layout::kAreaSectors),
                 .changes = fields.get<uint32_t>(),
                 .floor = fields.get<Generation>(),
                 .highest = fields.get<Generation>(),

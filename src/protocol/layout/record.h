@@ -41,7 +41,9 @@ struct Record {
   // Some sector that it names lacks a change that the filter shows: see decode_entries.
   bool area_lags = false;
   bool misses_a_disk = false;  // The host could not write to some disk then.
-  uint8_t replacements = 0;    // Marks::replacements, as far as the host has heard.
+  // Some disk does not vote for its host. There is no room for the step, which its pulses have.
+  bool counts_fewer_disks = false;
+  uint8_t replacements = 0;  // Marks::replacements, as far as the host has heard.
   uint16_t area_sectors = 0;
   uint32_t changes = 0;  // Counts changes to the area, so that waiters can ignore renewals.
   Generation floor = 0;  // At least every generation that the ID has held and the filter lacks.

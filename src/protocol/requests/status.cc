@@ -125,7 +125,8 @@ Task<bool> read_hosts_and_leases(Disks& disks, Roster& roster, Areas& areas,
   const Reading reading = co_await roster.read(disks.layout().table(), from);
   const Time as_of = co_await read_pulses(disks, roster, from);
   // A disk that may have forgotten proves nothing, unless every other has answered too.
-  if (from == From::kAll && !disks.has_all_in_use(reading.answered())) co_return false;
+  if (from == From::kAll && !disks.has_all_in_use(reading.answered(), reading.started()))
+    co_return false;
   // A record that cannot be read may be that of a host that has joined again.
   status.hosts = hosts_as_of(roster, as_of);
   std::erase_if(status.hosts, [&](const HostStatus& host) {

@@ -36,7 +36,7 @@ bool lags_behind(Duration one, Duration other) { return one > kLagsIfSlowerBy * 
 
 DiskSet disks_lost(const Disks& disks) {
   const DiskSet writable = disks.taking_writes();
-  return disks.where([&](size_t d) {
+  return disks.in_use() & disks.where([&](size_t d) {
     return !writable[d] || !disks[d].keeps_up() ||
            disks[d].longest_wait() > kMayBeLost + disks[d].latency();
   });

@@ -99,13 +99,21 @@ Lane Recovery::audit_lane() const {
   return audits_first() || !disks_.is_majority(disks_.trusted()) ? Lane::kBallot : Lane::kHint;
 }
 
+// Whether an audit of those disks makes a host that is not blind.
+bool Recovery::can_prove(DiskSet disks) const {
+  return disks_.step().blind && scheduler_.defends("a-blind-step-makes-audits-blind")
+             ? disks_.is_everything(disks)
+             : disks_.has_all_in_use(disks);
+}
+
 // A disk that was only slow or stalled returns on its old connection.
 bool Recovery::could_end_blindness() const {
-  if (unproved().none() || !disks_.has_all_in_use(disks_.answering())) return false;
+  if (unproved().none() || !can_prove(disks_.answering())) return false;
   const auto is_older = [this](size_t d) {
     return disks_[d].session_opened() <= last_reads_.survey;
   };
-  return !disks_.has_all_in_use(last_reads_.surveyed & disks_.where(is_older));
+  return last_reads_.survey < disks_.went_out_at() ||
+         !can_prove(last_reads_.surveyed & disks_.where(is_older));
 }
 
 // No voucher can spare the fleet its audits of a stale disk, which are void once it has caught up.
@@ -160,13 +168,19 @@ Task<> Recovery::audit() {
     co_await look_at_pulses();
     note_roster_filled();
   }
-  if (disks_.has_all_in_use(reading.answered())) {
+  if (disks_.has_all_in_use(reading.answered(), reading.started())) {
+    const bool fully = can_prove(reading.answered());
     // A bad sector on another disk may be the only copy of what this one forgot.
     const DiskSet damaged = co_await damaged_disks(disks_, roster_, reading);
-    const DiskSet passed = unproved() & unchanged() &
+    const DiskSet passed = (fully ? unproved() : unaudited()) & unchanged() & reading.answered() &
                            disks_.where([&](size_t d) { return DiskSet(damaged).reset(d).none(); });
-    for (const size_t place : places_in(passed)) trust(place, true);
-    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), true));
+    // A disk that is out may have the last copy of a dead host's record, which is then hidden.
+    const bool complete = disks_.is_everything(reading.answered()) ||
+                          !scheduler_.defends("an-out-disk-can-hide-a-record");
+    for (const size_t place : places_in(passed)) trust(place, complete, fully);
+    // A holder that the step's leader could not see had been reset before the step was posted.
+    if (!fully && passed.any()) roster_.hidden().note_blindness(disks_.stepped_at());
+    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), fully));
   }
 
   last_reads_.survey = began;
@@ -195,7 +209,7 @@ Task<> Recovery::audit() {
   last_reads_.rings = rings_asked;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) {
-    trust(place, false);
+    trust(place, false, false);
     roster_.hidden().note_blindness(blind_trust_from(place) - disks_.timers().drain);
   }
   tasks_.spawn(vouch_once_sound(passed, std::move(saved), false));
@@ -246,10 +260,10 @@ Task<> Recovery::look_at_pulses() {
   co_await roster_.divergence().settle();
 }
 
-void Recovery::trust(size_t place, bool complete) {
-  scheduler_.reached(complete ? "recovery: compared every disk" : "recovery: trusted a disk blind");
+void Recovery::trust(size_t place, bool complete, bool fully) {
+  scheduler_.reached(fully ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
-  disks_[place].standing().pass_audit(complete);
+  disks_[place].standing().pass_audit(fully);
 }
 
 Task<> Recovery::await_another_chance(Duration rest) {
@@ -497,8 +511,8 @@ Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
 // Each write that the disk forgot is also on one of any majority of the sound disks.
 Task<bool> Recovery::has_caught_up(size_t place) {
   const uint64_t session = disks_[place].session();
-  const auto is_enough = [&](DiskSet disks) {
-    return disks_.is_majority(disks & sound()) || disks_.has_all_in_use(disks);
+  const auto is_enough = [&, began = scheduler_.now()](DiskSet disks) {
+    return disks_.is_majority(disks & sound()) || disks_.has_all_in_use(disks, began);
   };
   if (!is_enough(disks_.answering())) co_return false;
   std::optional<Disks::Hurry> hurry;

@@ -59,9 +59,9 @@ class Recovery {
     Traces on_a_minority;
   };
 
-  DiskSet unaudited() const { return disks_.usable() & ~disks_.audited(false); }
+  DiskSet unaudited() const { return disks_.usable() & disks_.in_use() & ~disks_.audited(false); }
   // Those, and the disks that are trusted only blind.
-  DiskSet unproved() const { return disks_.usable() & ~disks_.audited(true); }
+  DiskSet unproved() const { return disks_.usable() & disks_.in_use() & ~disks_.audited(true); }
   DiskSet sound() const {
     return disks_.where([this](size_t d) { return !disks_[d].stale(); });
   }
@@ -77,10 +77,11 @@ class Recovery {
   Task<> keep_auditing();
   Task<> audit_until_all_pass();
   Task<> audit();
+  bool can_prove(DiskSet disks) const;
   bool could_end_blindness() const;
   Task<> look_at_pulses();
   Task<> await_another_chance(Duration rest);
-  void trust(size_t place, bool complete);
+  void trust(size_t place, bool complete, bool fully);
   Task<> vouch_once_sound(DiskSet passed, Traces traces, bool fully);
   Task<> keep_hearing_vouchers(size_t place);
   Task<> accept_a_voucher(size_t place);

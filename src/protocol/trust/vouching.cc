@@ -25,6 +25,7 @@ constexpr Duration kLongestWaitToReload = 12s;
 // had landed.
 struct LivePulses {
   Disks& disks;
+  Board& board;
   Link& link;
   Hearing hearing;
   uint64_t session = link.session();
@@ -39,6 +40,7 @@ struct LivePulses {
       if (rises.count >= needed && pulse.stamp == rises.seen) live.push_back(pulse);
     }
     for (const Pulse& pulse : live) {
+      board.hear_of(pulse.step);
       if (link.session() == session && pulse.has_settled)
         link.standing().note_a_settled_peer(disks.at_least_a_claims(pulse.setting.awaited).fence);
     }
@@ -137,7 +139,7 @@ Task<> await_soundness(Disks& disks, Roster& roster, Traces traces, Time excused
 }
 
 Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
-  LivePulses live{disks, disks[place], {disks, roster, place}};
+  LivePulses live{disks, roster.board(), disks[place], {disks, roster, place}};
   // A disk may be trusted blind for as long as another is away.
   const bool audited = disks[place].standing().audited();
   const Duration rest = disks.timers().refresh() / (audited ? 1 : kLooksPerRenewal);
@@ -152,7 +154,7 @@ Task<bool> await_voucher(Disks& disks, Roster& roster, size_t place) {
 }
 
 Task<> await_a_settled_peer(Disks& disks, Roster& roster, size_t place) {
-  LivePulses live{disks, disks[place], {disks, roster, place}};
+  LivePulses live{disks, roster.board(), disks[place], {disks, roster, place}};
   for (;; co_await disks.scheduler().sleep(disks.timers().refresh() / kLooksPerRenewal)) {
     const std::vector<Pulse> pulses = co_await live.listen();
     if (std::ranges::any_of(pulses, &Pulse::has_settled)) co_return;

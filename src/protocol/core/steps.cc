@@ -1,0 +1,107 @@
+#include "protocol/core/steps.h"
+
+#include "base/backoff.h"
+#include "protocol/core/record_proof.h"
+#include "protocol/core/rings.h"
+#include "protocol/trust/witnesses.h"
+
+namespace tenure {
+namespace {
+
+constexpr int kLooksPerRenewal = 4;
+constexpr Duration kSpreadPerId = 2ms;
+constexpr Duration kLongestRest = 1min;
+
+bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
+  Scheduler& scheduler = disks.scheduler();
+  const Step& own = disks.step();
+  if (!next.fits(disks.size())) return false;
+  // It would otherwise drop a promise, or rely on one, before the others are ready.
+  if (!next.is_within_a_notch_of(own) && scheduler.defends("a-member-moves-by-one-notch"))
+    return false;
+  // A leader that ended before this host joined can say nothing of the hosts that have run since.
+  if ((next.out & ~own.out).any() && next.term != own.term &&
+      scheduler.defends("a-disk-goes-out-within-a-term"))
+    return false;
+  // A host that needs the disk carries on as it was, and the leader takes the step back.
+  const DiskSet reached = member.pulses().holders() & disks.taking_writes() & ~disks.disowned();
+  return (next.not_voting() & ~own.not_voting()).none() ||
+         disks.is_majority(reached & ~next.not_voting()) ||
+         !scheduler.defends("a-step-needs-a-majority");
+}
+
+Task<Step> await_next_step(Disks& disks, Board& board, const Membership& member) {
+  const Step& heard = board.marks().step;
+  co_await board.heard_a_step().until([&] { return heard.follows(disks.step()); });
+  while (!may_adopt(disks, member, heard))
+    co_await disks.scheduler().sleep(disks.timers().renew / kLooksPerRenewal);
+  co_return heard;
+}
+
+// A host that joins at an old step closes its door and then reads the records. This host has a
+// record and now reads the doors, so one of the two sees the other: see Promises. Most disputes
+// only come from a record that this host had not read since the round, and those end here too.
+Task<> look_for_disputes(Disks& disks, Roster& roster, bool has_just_joined) {
+  Scheduler& scheduler = disks.scheduler();
+  Backoff backoff(scheduler, disks.timers().renew, kLongestRest);
+  for (bool must_look = has_just_joined;; must_look = false) {
+    co_await disks.changed().until([&] { return must_look || disks.disputed().any(); });
+    co_await scheduler.sleep(scheduler.random_up_to(kSpreadPerId * roster.live_ids().size()));
+    co_await roster.read(survey_of(disks.layout()), {From::kMajority, Lane::kHint});
+    co_await scheduler.sleep(backoff.next());
+  }
+}
+
+bool holds_out(const Roster& roster, const Step& step, HostId id) {
+  if (const std::optional<Step> claimants = roster.promises().claimants_step(id);
+      claimants && *claimants != step)
+    return true;
+  if (roster.strays().may_run(id)) return true;
+  if (!may_run(roster, id)) return false;
+  const Pulse& pulse = roster.pulse(id);
+  return pulse.step != step || !pulse.acknowledges ||
+         pulse.stamp.incarnation() != roster.incarnation(id);
+}
+
+Task<std::vector<HostId>> survey_holdouts(Disks& disks, Roster& roster, const Step& step) {
+  const Layout& layout = disks.layout();
+  const Reading survey = co_await roster.read(survey_of(layout), From::kMajority);
+  if (const std::optional<HostId> id = co_await find_unknown_record(disks, roster, survey))
+    co_return std::vector{*id};
+  std::vector<HostId> ids = roster.ids();
+  std::erase_if(ids, [&](HostId id) { return !holds_out(roster, step, id); });
+  Ranges rings;
+  if (!ids.empty()) co_await roster.read(add_rings(rings, layout, ids), From::kMajority);
+
+  // A bad door may hide a claimant that missed the step, until it has a record or has been reset.
+  const bool claims_have_ended =
+      survey.started() > disks.stepped_at() + 2 * disks.claim_span().fence_with_drift();
+  ids = roster.ids();
+  std::erase_if(ids, [&](HostId id) {
+    return !holds_out(roster, step, id) && (claims_have_ended || survey.proves(layout.doors(id)));
+  });
+  co_return ids;
+}
+
+}  // namespace
+
+Task<> follow_steps(Disks& disks, Roster& roster, Membership& member) {
+  for (bool has_just_joined = !member.resumed();; has_just_joined = false) {
+    Tasks chores;
+    if (disks.step().is_taken()) chores.spawn(member.acknowledge_step());
+    if (disks.step().out.any()) chores.spawn(look_for_disputes(disks, roster, has_just_joined));
+    const Step next = co_await await_next_step(disks, roster.board(), member);
+    chores.cancel();
+    disks.scheduler().reached("steps: a member adopted one");
+    member.adopt(next);
+  }
+}
+
+// A claimant closes its door, and then reads the marks and some records. The marks may have lost
+// the step. So the survey that counts begins once an earlier one has shown every record with it.
+Task<std::vector<HostId>> read_holdouts(Disks& disks, Roster& roster, Step step) {
+  const std::vector<HostId> ids = co_await survey_holdouts(disks, roster, step);
+  co_return ids.empty() ? co_await survey_holdouts(disks, roster, step) : ids;
+}
+
+}  // namespace tenure
