@@ -445,7 +445,10 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   // round waits for this host, or this host sees that it may have won on a disk that is going out.
   co_await hear_of_steps();
   const bool has_its_rules = disks_.step().standby == step.standby && disks_.step().out == step.out;
-  if (!has_its_rules && scheduler_.defends("a-claim-keeps-to-its-step")) co_return nullptr;
+  if (!has_its_rules && scheduler_.defends("a-claim-keeps-to-its-step")) {
+    scheduler_.reached("join: missed a step");
+    co_return nullptr;
+  }
   // Whoever raises the level posts it first, and then looks for claims.
   if (needs_a_later_release()) co_return nullptr;
 

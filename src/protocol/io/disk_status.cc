@@ -44,7 +44,7 @@ static DiskStatus health_of(const Disks& disks, size_t place) {
 
 DiskStatus status_of(const Disks& disks, size_t place) {
   DiskStatus status = health_of(disks, place);
-  status.vote = disks.step().vote(place);
+  status.vote = disks.disputed()[place] ? Vote::kStandby : disks.step().vote(place);
   return status;
 }
 

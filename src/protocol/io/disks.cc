@@ -64,8 +64,7 @@ void Disks::set_counted_by_peers(DiskSet disks) {
 }
 
 void Disks::note_change_of_use(DiskSet before) {
-  if ((before & ~in_use()).any() && scheduler_.defends("a-read-begins-under-its-rules"))
-    went_out_at_ = scheduler_.now();
+  if ((before & ~in_use()).any()) went_out_at_ = scheduler_.now();
   changed_.notify();
 }
 

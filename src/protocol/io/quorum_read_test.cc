@@ -86,5 +86,15 @@ TEST_F(QuorumReads, DoNotIfItsLastLargeAnswerWasAsSlow) {
   EXPECT_FALSE(asks_c_for_the_table());
 }
 
+TEST_F(QuorumReads, NeedADiskThatHasGoneOutSinceTheyBegan) {
+  const Time began = disks.scheduler().now();
+  env.run_for(1ms);
+  disks.adopt(Step{.term = 1, .out = 0b001});
+  EXPECT_FALSE(disks.has_all_in_use(0b110, began));
+  EXPECT_FALSE(disks.meets_every_majority(0b100, began));
+  EXPECT_TRUE(disks.has_all_in_use(0b110, disks.scheduler().now()));
+  EXPECT_TRUE(disks.meets_every_majority(0b100, disks.scheduler().now()));
+}
+
 }  // namespace
 }  // namespace tenure
