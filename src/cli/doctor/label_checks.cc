@@ -129,6 +129,10 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
     return check.fail(name + " was declared gone, but it answers",
                       fmt::format("Unmap it, or run: tenure disk repair {}", place));
   }
+  if (marks.at(label.cluster.id).step.not_voting()[place]) {
+    return check.warn(name + " does not vote, so it cannot stand in for another",
+                      fmt::format("If it is sound, run: tenure disk add {}", place));
+  }
   check.ok(fmt::format("{} is in its place in cluster {:016x}, laid out for {}-byte sectors", name,
                        label.cluster.origin, disk.slot_bytes()));
 }

@@ -1,6 +1,7 @@
 // What members and joiners do with the steps that take disk A off the vote, and put it back.
 
 #include "sim/stories/forged_steps.h"
+#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
@@ -72,7 +73,7 @@ TEST(OutDisk, StandsInForAnotherOnceItVotesAgain) {
   EXPECT_EQ(cluster.resets(), 0U);
 }
 
-// The offer is taken on A and B. The receiver dies, A is voted out, and B forgets.
+// The offer is taken on A and B. The receiver dies, B forgets, and only the witness reaches A.
 TEST(OutDisk, MayHaveTheOnlyRecordOfATakenOffer) {
   ForgedSteps cluster;
   const std::string lease = image_on(kC);
@@ -81,25 +82,36 @@ TEST(OutDisk, MayHaveTheOnlyRecordOfATakenOffer) {
   cluster.clients(kHolder).offer(lease, [](const std::optional<Ask>&) {});
   cluster.wait(1s);
   const Ask present{.lease = lease, .wait = 10s, .presents = generation};
-  cluster.kill_host(kWitness);
-  const Range record = record_of(cluster, kRival);
-  const Bytes before = *cluster.contents(kB).read(record.first, 1);
-  cluster.fail_sectors({kRival}, {kC}, record, 1min);
+  cluster.hide(kHolder, {kA});
+  cluster.hide(kRival, {kC}, 10s);
+  const Storage before = cluster.contents(kB);
   ASSERT_THAT(cluster.await(cluster.ask(kRival, present)), granted());
-  const HostId spare = cluster.unused_id();
   cluster.kill_host(kRival);
-  cluster.wait(1min);
+  cluster.wait(10ms);
+  cluster.swap_disk(kB, before);
+  cluster.wait(3min);
   cluster.kill_disk(kA);
   cluster.vote_a_out();
-  cluster.crash_disk(kB, 1ms, 10ms);
-  cluster.contents(kB).write(record.first, before);
-  cluster.wait(1min);
-  cluster.kill_daemon(kHolder, 10ms);
-  cluster.wait(1min);
-  cluster.world.start(kWitness, {.host_id = spare});
-  ASSERT_TRUE(cluster.joins(kWitness));
+  cluster.kill_daemon(kWitness, 10ms);
+  cluster.wait(10s);
 
   EXPECT_THAT(cluster.await(cluster.ask(kWitness, present)), Not(granted()));
+}
+
+TEST(OutDisk, CanStandInForALostOneAfterAMaintenance) {
+  ForgedSteps cluster;
+  cluster.kill_disk(kA);
+  cluster.vote_a_out();
+  const Generation generation = cluster.acquire(kHolder, "vm").generation;
+  cluster.kill_disk(kB);
+  cluster.start_disk(kA);
+  cluster.wait(2min);
+  ASSERT_EQ(cluster.resets(), 3U);
+  Maintainer maintainer(cluster.world, kWitness, {.without = 1 << kB});
+  ASSERT_TRUE(maintainer.await());
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_FALSE(cluster.view(kRival).step.is_taken());
+  EXPECT_GT(cluster.acquire(kRival, image_on(kC), 2min).generation, generation);
 }
 
 TEST(BlindStep, HoldsUpOnlyTheImagesOfItsDisk) {
@@ -174,8 +186,7 @@ TEST(Member, KeepsItsPromiseThroughARestart) {
 
 TEST(Member, HearsOfAStepThatTheMarksHaveLost) {
   ForgedSteps cluster;
-  for (const HostNumber host : cluster.world.all_hosts())
-    cluster.hold_up(host, {cluster.layout().marks()});
+  cluster.fail_sectors({kHolder, kRival, kWitness}, {kA, kB, kC}, {cluster.layout().marks()}, 1min);
   cluster.freeze(kRival, Part::kDaemon, 15s);
   cluster.post(kAOnStandby);
   cluster.wait(10s);
@@ -214,8 +225,7 @@ struct LateClaimant : testing::Test {
 TEST_F(LateClaimant, GivesItsClaimUp) { EXPECT_TRUE(gives_its_claim_up()); }
 
 TEST_F(LateClaimant, GivesItUpThoughTheMarksHaveLostTheStep) {
-  for (const HostNumber host : {kHolder, kWitness})
-    cluster.hold_up(host, {cluster.layout().marks()});
+  cluster.fail_sectors({kHolder, kWitness}, {kA, kB, kC}, {cluster.layout().marks()}, 20s);
   cluster.wait(100ms);
   cluster.post({}, {kA, kB, kC});
   EXPECT_TRUE(gives_its_claim_up());
@@ -252,13 +262,13 @@ TEST(Fork, GivesNoLeaseToTwoHosts) {
 }
 
 TEST(Fork, IsSuspectedOfAClaimantUntilItWouldHaveARecord) {
-  ForgedSteps cluster({.hosts = 4, .ids = 8});
+  ForgedSteps cluster;
   cluster.kill_disk(kA);
   cluster.vote_a_out();
   const SectorNo door = cluster.layout().door(cluster.unused_id(), 1);
   cluster.contents(kB).write(
       door, *ExtentBuilder(cluster_id(cluster), door).begin_sector({1, 0}).finish().data);
-  cluster.crash_disk(kC, 1ms, 10ms);
+  cluster.kill_daemon(kRival, 10ms);
   cluster.wait(5s);
   EXPECT_EQ(cluster.vote_of(kA, kRival), Vote::kStandby);
   cluster.wait(2min);
