@@ -136,8 +136,8 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
     return !disks[d].label().wwid.empty() ||
            disks[d].session_opened() < now - lateness(disks.timers()) - kLeaveLasts;
   });
-  const bool may_be_on_snapshots =
-      !disks.is_majority(no_snapshots) && scheduler.defends("new-connections-outlast-leave");
+  const bool may_be_on_snapshots = !disks.meets_every_majority(no_snapshots, now) &&
+                                   scheduler.defends("new-connections-outlast-leave");
   // The first leave may be news that has yet to reach it, and never will through snapshots.
   const bool has_reconnected =
       ((resumed && scheduler.defends("a-restart-is-a-reconnection")) ||

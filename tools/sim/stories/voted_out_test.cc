@@ -141,8 +141,8 @@ TEST(VotedOut, AFenceTakesTenSecondsJustAfterEveryDaemonRestarts) {
   EXPECT_LE(cluster.time_to_grant(cluster.guest, cluster.now()), 10);
 }
 
-// T702.
-TEST(VotedOut, AColdStartTakesNoLongerThanWithEveryArray) {
+// T702. A daemon that starts waits a second for the last label.
+TEST(VotedOut, AColdStartTakesASecondLongerThanWithEveryArray) {
   const auto cold_start = [](Stage& cluster) {
     for (const HostNumber host : {kHolder, kWitness}) cluster.kill_host(host);
     cluster.reboot(kRival, {.host_id = cluster.id_of(kRival)});
@@ -153,7 +153,7 @@ TEST(VotedOut, AColdStartTakesNoLongerThanWithEveryArray) {
   Stage whole;
   whole.wait(2min);
   WithoutA cluster;
-  EXPECT_LE(cold_start(cluster), cold_start(whole) + 0.5);
+  EXPECT_LE(cold_start(cluster), cold_start(whole) + 1.5);
 }
 
 }  // namespace
