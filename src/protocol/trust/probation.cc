@@ -100,7 +100,7 @@ void Probation::look_for_an_outage() {
     if (scheduler_.defends("hosts-check-in") && !has_outlasted_on_a_majority())
       begin(Sign::kBreak, last_connected(returned_));
   }
-  returned_ &= ~disks_.audited(false);
+  returned_ &= disks_.in_use() & ~disks_.audited(false);
 }
 
 // Whether most disks have kept their connections for a fence time since the last sign. Each host
@@ -143,7 +143,7 @@ void Probation::look_for_a_break() {
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
   if (is_a_sign) begin(Sign::kBreak, scheduler_.now());
-  reconnected_ &= ~disks_.audited(false);
+  reconnected_ &= disks_.in_use() & ~disks_.audited(false);
 }
 
 DiskSet Probation::caught() const {
