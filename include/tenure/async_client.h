@@ -170,6 +170,8 @@ class AsyncClient {
   Expected<> repair_vacated_disk(uint32_t disk, OnDone done);
   // Says that its array will never write again, so that no grant waits for it to drain.
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);
+  Expected<> remove_disk(uint32_t disk, bool keep_out, OnDone done);
+  Expected<> add_disk(uint32_t disk, OnDone done);
   Expected<> fence(std::string host, OnDone done);
   Expected<> set_timers(std::chrono::milliseconds ride_out, OnDone done);
   Expected<> limit_timers(std::chrono::milliseconds ride_out, OnDone done);

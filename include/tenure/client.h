@@ -126,6 +126,10 @@ class Client {
   Expected<> repair_disk(uint32_t disk);
   Expected<> repair_vacated_disk(uint32_t disk);
   Expected<> declare_disk_gone(uint32_t disk);
+  // These vote a disk out and back in, and return once every host has the outcome. A disk that no
+  // host uses returns by itself once all can, unless it is kept out.
+  Expected<> remove_disk(uint32_t disk, bool keep_out = false);
+  Expected<> add_disk(uint32_t disk);
   // Orders another host, by name or ID, to reset itself. It returns once that is sure to have
   // happened, or with kBusy if the host does not obey.
   Expected<> fence(const std::string& host);

@@ -151,6 +151,9 @@ struct Status {
     std::vector<BadSector> bad_sectors;  // The first 64.
     // It is newly connected, so for this long grants may wait while another disk is down.
     double settles_in_s = 0;
+    std::string vote = "voting";  // Or out, or standby on its way between those.
+    bool is_kept_out = false;     // It votes again only after `tenure disk add`.
+    std::string progress{};       // What a vote on it that this host leads is waiting for.
   };
   struct Host {
     uint32_t id = 0;

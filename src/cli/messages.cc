@@ -46,6 +46,8 @@ bool speaks_json() { return json_wanted; }
 
 void say(std::string_view message) { tell("note", message); }
 
+void say_progress(std::string_view message) { tell("progress", message); }
+
 void say_waiting(const Error& obstacle) {
   tell("waiting", "waiting for " + obstacle.message, details_of(obstacle));
 }

@@ -29,6 +29,7 @@ bool speaks_json();
 
 // These write a line to stderr.
 void say(std::string_view message);
+void say_progress(std::string_view message);
 void say_waiting(const Error& obstacle);
 void say_granted(std::span<const LeaseRequest> leases, std::span<const uint64_t> generations);
 void say_offered(std::span<const LeaseRequest> leases, std::span<const uint64_t> generations);

@@ -200,6 +200,14 @@ Expected<> AsyncClient::declare_disk_gone(uint32_t disk, OnDone done) {
   return impl_->call(wire::DeclareDiskGone{0, disk}, std::move(done));
 }
 
+Expected<> AsyncClient::remove_disk(uint32_t disk, bool keep_out, OnDone done) {
+  return impl_->call(wire::ChangeVote{.disk = disk, .keep_out = keep_out}, std::move(done));
+}
+
+Expected<> AsyncClient::add_disk(uint32_t disk, OnDone done) {
+  return impl_->call(wire::ChangeVote{.disk = disk, .votes = true}, std::move(done));
+}
+
 Expected<> AsyncClient::repair_disk(uint32_t disk, OnDone done) {
   return impl_->call(wire::RepairDisk{0, disk}, std::move(done));
 }

@@ -145,6 +145,19 @@ Expected<> Client::declare_disk_gone(uint32_t disk) {
   });
 }
 
+Expected<> Client::remove_disk(uint32_t disk, bool keep_out) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->remove_disk(disk, keep_out, done); },
+                            kWaitForever);
+  });
+}
+
+Expected<> Client::add_disk(uint32_t disk) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>([&](auto done) { return turn->add_disk(disk, done); }, kWaitForever);
+  });
+}
+
 Expected<> Client::repair_disk(uint32_t disk) {
   return connection_->use(nullptr, [&](Turn& turn) {
     return turn.await<void>([&](auto done) { return turn->repair_disk(disk, done); }, kWaitForever);

@@ -137,6 +137,8 @@ void add_disks(const Figures& figures, Exposition& out) {
       out.add(disks[d].status.state == state, disk_labels(d, {{"state", name_of(state)}}));
     }
   }
+  out.gauge("disk_votes", "1 unless the disk is voted out, or on its way out or back in.");
+  each([&](size_t d) { return disks[d].status.vote == Vote::kVoting; });
   out.gauge("disk_latency_seconds", "What a small request takes now. It rises during a stall.");
   each([&](size_t d) { return disks[d].delay; });
   out.gauge("disk_bad_sectors",

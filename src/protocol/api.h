@@ -153,6 +153,8 @@ struct DiskStatus {
   State state = State::kUnreachable;
   std::string detail;
   Vote vote = Vote::kVoting;
+  bool is_kept_out = false;  // It does not return by itself.
+  std::string progress{};    // What a vote on it that this host leads is waiting for.
 
   bool is_usable() const { return state == State::kOk || state == State::kDegraded; }
 };

@@ -43,6 +43,8 @@ struct NodeConfig {
   // Whether it writes its events to the disks. Every daemon does.
   bool keeps_events = false;
   TakeHeadStart take_head_start = [](ClusterId) { return std::nullopt; };
+  // It votes out a disk that no host has used for this long.
+  std::optional<Duration> vote_out_after;
 };
 
 struct NodeEvents {
@@ -159,8 +161,9 @@ class Node {
   // Adds it to this host's log of events, in the background.
   void record(events::Event event);
 
-  // These two read nothing. The hosts are as this one last saw them.
+  // These three read nothing. The hosts are as this one last saw them.
   Vitals vitals() const;
+  Step step() const;
   std::vector<HostStatus> hosts() const;
   // For checks of a disk's sectors. A failure gives null, and counts against the disk's health.
   Task<Buffer> read(size_t disk, Range range);
@@ -172,6 +175,9 @@ class Node {
   void repair_vacated_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // Waives the drain of an array that no host reaches, until its disk is repaired.
   void declare_disk_gone(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
+  // These vote a disk out and back in: see StepLeader.
+  void remove_disk(size_t disk, bool keep_out, Wanted wanted, std::function<void(Chore<>)> done);
+  void add_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
   // Has every host ride that out. It succeeds once each live one does. Once posted, the change goes
   // on, even if it is no longer wanted.
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);

@@ -27,7 +27,7 @@ auto fields(OneOf<Error> auto& v) {
 auto fields(OneOf<Status::BadSector> auto& v) { return std::tie(v.sector, v.part); }
 auto fields(OneOf<Status::Disk> auto& v) {
   return std::tie(v.address, v.state, v.detail, v.latency_s, v.bad_sector_count, v.bad_sectors,
-                  v.settles_in_s);
+                  v.settles_in_s, v.vote, v.is_kept_out, v.progress);
 }
 auto fields(OneOf<Status::Host> auto& v) {
   return std::tie(v.id, v.epoch, v.name, v.state, v.renewed_ago_s, v.lacks, v.cordoned, v.expiry_s,
@@ -88,6 +88,7 @@ auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); 
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
 auto fields(OneOf<SetTimers, LimitTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
+auto fields(OneOf<ChangeVote> auto& v) { return std::tie(v.id, v.disk, v.votes, v.keep_out); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }

@@ -13,6 +13,7 @@ inline bool runs_at_most_once(const Request& request) {
          std::holds_alternative<SetTimers>(request) ||
          std::holds_alternative<LimitTimers>(request) ||
          std::holds_alternative<RepairDisk>(request) ||
+         std::holds_alternative<ChangeVote>(request) ||
          std::holds_alternative<DeclareDiskGone>(request);
 }
 

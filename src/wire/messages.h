@@ -166,6 +166,12 @@ struct LimitTimers {
   Id id = 0;
   uint32_t ride_out_ms = 0;
 };
+struct ChangeVote {
+  Id id = 0;
+  uint32_t disk = 0;
+  bool votes = false;
+  bool keep_out = false;
+};
 struct DeclareDiskGone {
   Id id = 0;
   uint32_t disk = 0;
@@ -327,10 +333,10 @@ struct Goodbye {
 };
 
 // A message's place in its list is its type on the wire, so add only at the end.
-using Request =
-    std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk, Abandon,
-                 Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush, DeclareDiskGone,
-                 Cordon, AboutLost, SetTimers, Fence, AskEvents, RecordRescue, LimitTimers>;
+using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
+                             Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
+                             DeclareDiskGone, Cordon, AboutLost, SetTimers, Fence, AskEvents,
+                             RecordRescue, LimitTimers, ChangeVote>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply, LostReply, EventBatch>;
 

@@ -72,6 +72,10 @@ ErrorCode code_of(AcquireResult::Outcome outcome) {
 
 }  // namespace
 
+const char* name_of(Vote vote) {
+  return vote == Vote::kVoting ? "voting" : vote == Vote::kStandby ? "standby" : "out";
+}
+
 const char* name_of(DiskStatus::State state) {
   switch (state) {
     case DiskStatus::State::kOk:
@@ -168,7 +172,12 @@ Status to_client(ClusterStatus cluster) {
                      to_seconds(cluster.fence_limit)};
   }
   for (DiskStatus& disk : cluster.disks) {
-    status.disks.push_back({std::move(disk.address), name_of(disk.state), std::move(disk.detail)});
+    status.disks.push_back({.address = std::move(disk.address),
+                            .state = name_of(disk.state),
+                            .detail = std::move(disk.detail),
+                            .vote = name_of(disk.vote),
+                            .is_kept_out = disk.is_kept_out,
+                            .progress = std::move(disk.progress)});
   }
   const SilentHosts silent = silent_hosts(cluster);
   for (HostStatus& host : cluster.hosts) {

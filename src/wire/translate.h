@@ -15,6 +15,7 @@ Error cancelled_error();
 // For any outcome but a grant.
 Error to_error(AcquireResult result);
 
+const char* name_of(Vote vote);
 const char* name_of(DiskStatus::State state);
 const char* name_of(HostStatus::State state);
 const char* name_of(LeaseStatus::State state);

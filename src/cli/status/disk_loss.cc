@@ -14,14 +14,16 @@ DiskLoss loss_of_disk(const Status& status, uint32_t disk) {
                                      std::set<uint32_t> missing) {
     missing.insert(lacked.begin(), lacked.end());
     missing.insert(disk);
-    return 2 * missing.size() < all;
+    std::erase_if(missing,
+                  [&](uint32_t other) { return other >= all || !votes(status.disks[other]); });
+    return 2 * std::ssize(missing) < std::ranges::count_if(status.disks, votes);
   };
   const Duration limit =
       latency_limit(from_seconds(status.timers.value_or(Status::Timing()).expiry_s));
   std::set<uint32_t> unfit;
   for (uint32_t other = 0; other < all; ++other) {
     const Status::Disk& seen = status.disks[other];
-    if (other != disk && (seen.state != "ok" || seen.latency_s > to_seconds(limit)))
+    if (other != disk && votes(seen) && (seen.state != "ok" || seen.latency_s > to_seconds(limit)))
       unfit.insert(other);
   }
   DiskLoss loss;

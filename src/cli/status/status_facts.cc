@@ -59,15 +59,22 @@ std::optional<std::string> standstill(const Status& status) {
 Health health_of(const Status& status) {
   const size_t all = status.disks.size();
   const size_t ok = std::ranges::count(status.disks, "ok", &Status::Disk::state);
-  const size_t degraded = std::ranges::count(status.disks, "degraded", &Status::Disk::state);
-  const std::string disks = fmt::format("{} of {} disks are ok", ok, all);
+  const auto counts = [](const Status::Disk& disk) {
+    return votes(disk) && (disk.state == "ok" || disk.state == "degraded");
+  };
+  const auto voting = std::ranges::count_if(status.disks, votes);
+  std::string disks = fmt::format("{} of {} disks are ok", ok, all);
+  for (size_t place = 0; place < all; ++place) {
+    if (!votes(status.disks[place])) disks += fmt::format(", and disk {} has no vote", place);
+  }
   if (status.state == "expired") return {"unavailable", "this host has expired, and will be reset"};
-  if (2 * (ok + degraded) <= all) return {"unavailable", disks + ", and acquires need a majority"};
+  if (2 * std::ranges::count_if(status.disks, counts) <= voting)
+    return {"unavailable", disks + ", and acquires need a majority"};
   if (!status.problem.empty()) return {"unavailable", status.problem};
   if (const auto why = standstill(status)) return {"unavailable", *why + "; " + disks};
   if (const auto troubles = troubles_of_peers(status); !troubles.empty())
     return {"degraded", fmt::format("{} here; {}", disks, fmt::join(troubles, "; "))};
-  return {ok < all ? "degraded" : "healthy", disks};
+  return {ok < all || voting < std::ssize(status.disks) ? "degraded" : "healthy", disks};
 }
 
 std::string guest_name_of(const LostLease& lease) {
@@ -122,6 +129,15 @@ std::vector<std::string> troubles_of_peers(const Status& status) {
   if (const std::string hosts = peers_that(status, is_silent, "is", "are"); !hosts.empty())
     troubles.push_back(hosts + " silent");
   return troubles;
+}
+
+bool votes(const Status::Disk& disk) { return disk.vote == "voting"; }
+
+std::string describe_vote(const Status::Disk& disk, size_t place) {
+  if (disk.vote == "standby") return fmt::format("Disk {} is being voted out or back in", place);
+  return disk.is_kept_out
+             ? fmt::format("Disk {0} is voted out, until you run: tenure disk add {0}", place)
+             : fmt::format("Disk {} is voted out, until it works for every host again", place);
 }
 
 bool has_id(const Status::Host& host) { return host.state == "live" || host.state == "unknown"; }

@@ -37,6 +37,10 @@ Health with_guests(Health health, const Expected<GuestsDown>& down);
 // that are silent.
 std::vector<std::string> troubles_of_peers(const Status& status);
 
+bool votes(const Status::Disk& disk);
+// For one that does not: a sentence with no full stop, which says how it comes to vote again.
+std::string describe_vote(const Status::Disk& disk, size_t place);
+
 // Whether it has an ID and no verdict, so that its leases stand.
 bool has_id(const Status::Host& host);
 

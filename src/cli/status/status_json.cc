@@ -26,6 +26,8 @@ Json disk_as_json(const Status::Disk& disk) {
   return {{"address", disk.address},
           {"state", disk.state},
           {"detail", disk.detail},
+          {"vote", disk.vote},
+          {"kept_out", disk.is_kept_out},
           {"latency", disk.state == "unreachable" ? Json() : seconds(disk.latency_s)},
           {"bad_sector_count", disk.bad_sector_count},
           {"bad_sectors", each(disk.bad_sectors, bad_sector)}};

@@ -138,6 +138,7 @@ std::string disk_table(const Status& status) {
                         timed ? fmt::format("{:.1f} ms", *disk.latency_s * 1000) : "-",
                         printable(disk.address),
                         disk.detail.empty() ? "" : "  " + printable(disk.detail));
+    if (!votes(disk)) footer += describe_vote(disk, number) + "\n";
     footer += advice(disk, number);
   }
   if (std::ranges::count(status.disks, "empty", &Status::Disk::state) == std::ssize(status.disks))

@@ -158,6 +158,7 @@ class Session {
   void handle(wire::AskEvents& request);
   void handle(wire::RecordRescue& request);
   void handle(wire::DeclareDiskGone& request);
+  void handle(wire::ChangeVote& request);
   void run_errand(wire::Id id, const Host::Errand& errand);
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);

@@ -145,6 +145,12 @@ void Session::handle(wire::DeclareDiskGone& request) {
   run_errand(request.id, errand(&Node::declare_disk_gone, request.disk));
 }
 
+void Session::handle(wire::ChangeVote& request) {
+  run_errand(request.id, request.votes
+                             ? errand(&Node::add_disk, request.disk)
+                             : errand(&Node::remove_disk, request.disk, request.keep_out));
+}
+
 void Session::run_errand(wire::Id id, const Host::Errand& errand) {
   if (refuse_if_expired(id)) return;
   const auto done = lifetime_.guard([this, id](const Chore<>& result) {

@@ -1,8 +1,6 @@
 #include "protocol/admin/retimer.h"
 
-#include <fmt/ranges.h>
-
-#include "base/in_quotes.h"
+#include "protocol/admin/host_names.h"
 
 namespace tenure {
 namespace {
@@ -14,7 +12,6 @@ constexpr Duration kStandInEvery = 10s;
 constexpr Duration kReviewEvery = 5min;
 // Beyond the time in which each host's span has shrunk, or the host has had its verdict.
 constexpr Duration kPatience = 15s;
-constexpr size_t kMostNamed = 20;
 // Two hosts must not give one number to different settings.
 constexpr uint64_t kLongestStep = uint64_t{1} << 24;
 // An operator's setting must outrank those that hosts propose for their own needs meanwhile.
@@ -33,7 +30,7 @@ Retimer::Retimer(Disks& disks, Roster& roster, Membership& member)
 
 DiskSet Retimer::missing_disks() const {
   if (!scheduler_.defends("proposals-reach-every-disk")) return {};
-  return disks_.all() & ~disks_.gone() & ~(disks_.taking_writes() & disks_.trusted());
+  return disks_.in_use() & ~disks_.gone() & ~(disks_.taking_writes() & disks_.trusted());
 }
 
 void Retimer::post(TimerSetting next, uint64_t lead) {
@@ -151,7 +148,7 @@ Task<> Retimer::keep_up() {
 Task<Chore<>> Retimer::set(Duration ride_out, events::Chronicle& chronicle) {
   const Result<Timers> timers = Timers::riding_out(ride_out, disks_.timers().renew);
   const Result<> valid =
-      timers.and_then([&](auto chosen) { return chosen.check_disks(disks_.size()); });
+      timers.and_then([&](auto chosen) { return chosen.check_disks(disks_.voting().count()); });
   if (!valid) co_return as(Setback::kRefused, valid);
   if (!co_await with_deadline(scheduler_, scheduler_.now() + kPatience,
                               roster_.read(disks_.layout().table(), From::kMajority)))
@@ -221,13 +218,10 @@ Chore<> Retimer::check_limit(Duration limit) const {
         "shortens that to the present timers'",
         to_seconds(disks_.claim_span().fence)));
   }
-  std::vector<HostId> older = roster_.live_ids();
-  std::erase_if(older, [this](HostId id) {
-    const Pulse& pulse = roster_.pulse(id);
-    return pulse.level >= kFeatureLevel || pulse.stamp.incarnation() != roster_.incarnation(id);
-  });
+  const std::vector<HostId> older = hosts_of_a_lower_level(roster_);
   if (!older.empty())
-    return refuse("these hosts would not keep to it, so upgrade them first: " + names_of(older));
+    return refuse("these hosts would not keep to it, so upgrade them first: " +
+                  names_of(roster_, older));
   if (missing_disks().none()) return {};
   return setback(Setback::kUnavailable,
                  fmt::format("nothing was changed: a lower limit needs every disk, and disk {} is "
@@ -265,15 +259,7 @@ Task<Chore<>> Retimer::lower_limit(Duration ride_out, events::Chronicle& chronic
   co_return setback(
       Setback::kUnavailable,
       fmt::format("hosts still wait for the old limit after a power loss. Run this again once {}",
-                  deaf.empty() ? "every disk is ok" : "these renew: " + names_of(deaf)));
-}
-
-std::string Retimer::names_of(const std::vector<HostId>& ids) const {
-  std::vector<std::string> names;
-  for (const HostId id : std::span(ids).first(std::min(ids.size(), kMostNamed)))
-    names.push_back(in_quotes(roster_.record(id).host_name));
-  if (ids.size() > kMostNamed) names.push_back(fmt::format("and {} more", ids.size() - kMostNamed));
-  return fmt::format("{}", fmt::join(names, ", "));
+                  deaf.empty() ? "every disk is ok" : "these renew: " + names_of(roster_, deaf)));
 }
 
 // Hosts that have not heard of a change hold up the rest, so only they are named, if there are any.
@@ -289,7 +275,7 @@ Setback Retimer::blame(const std::vector<HostId>& laggards) const {
                           : "";
   return {Setback::kUnavailable,
           fmt::format("the timers are set, but these hosts have yet to adopt them: {}{}",
-                      names_of(deaf.empty() ? laggards : deaf), cause)};
+                      names_of(roster_, deaf.empty() ? laggards : deaf), cause)};
 }
 
 }  // namespace tenure

@@ -38,7 +38,6 @@ class Retimer {
   Duration rest_before_a_census() const;
   Task<> keep_up();
   Task<bool> await_adoption(std::vector<HostId>& laggards);
-  std::string names_of(const std::vector<HostId>& ids) const;
   Setback blame(const std::vector<HostId>& laggards) const;
 
   Disks& disks_;

@@ -45,6 +45,7 @@ static DiskStatus health_of(const Disks& disks, size_t place) {
 DiskStatus status_of(const Disks& disks, size_t place) {
   DiskStatus status = health_of(disks, place);
   status.vote = disks.disputed()[place] ? Vote::kStandby : disks.step().vote(place);
+  status.is_kept_out = disks.step().kept_out[place];
   return status;
 }
 

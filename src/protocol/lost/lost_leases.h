@@ -91,6 +91,7 @@ class LostLeases {
   std::vector<LostLease> guests(bool only_defined = true) const;
   std::vector<OpenRescue> rescues() const;
 
+  Task<bool> carry() { return sweeper_.carry(); }
   DiskSet unended() const { return pen_.unended(); }
 
  private:

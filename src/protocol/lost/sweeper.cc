@@ -20,6 +20,17 @@ Sweeper::Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pe
   if (disks.size() > 1 && scheduler_.defends("wills-are-swept")) tasks_.spawn(keep_sweeping());
 }
 
+Task<bool> Sweeper::carry() {
+  const DiskSet voters = disks_.voting() & disks_.taking_writes();
+  co_await reader_.read_sweep_note();
+  // Only the disk that leaves may have what another has lost, until a sweep has made that good.
+  if (!disks_.is_majority(voters & reader_.swept())) co_return false;
+  std::optional<std::vector<HostId>> pending = roster_.ids();
+  while ((pending = co_await sweep_ids(*pending, voters)) && !pending->empty())
+    co_await scheduler_.sleep(period());
+  co_return pending.has_value();
+}
+
 Task<> Sweeper::keep_sweeping() {
   // Each disk's session and count of losses.
   using Causes = std::array<std::pair<uint64_t, uint32_t>, kMaxDisks>;
@@ -56,7 +67,7 @@ Task<> Sweeper::keep_sweeping() {
 
 // Whether copies from those disks have all that any of them has lost.
 bool Sweeper::are_enough(DiskSet disks) const {
-  return disks_.is_everything(disks) || disks_.is_majority(disks & reader_.swept());
+  return disks_.has_all_in_use(disks) || disks_.is_majority(disks & reader_.swept());
 }
 
 // Long enough for another host to write a note, and this one to read it.

@@ -10,6 +10,10 @@ class Sweeper {
  public:
   Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pen& pen);
 
+  // Before a disk goes out: gives a majority of the others every will, and waits for live hosts to
+  // write their own there. Returns false if it must be tried again.
+  Task<bool> carry();
+
  private:
   Task<> keep_sweeping();
   Task<> sweep_once_ended(std::vector<HostId> ids);

@@ -97,9 +97,9 @@ Task<SweepNote> WillReader::read_sweep_note(Lane lane) {
 // A loss breaks every connection, and each host that connects again sees to a sweep. That has had a
 // fence time by when the disk is settled. If the loss was caught, the sweep must also have ended.
 bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
-  if (disks_.is_everything(reading.answered())) return true;
+  if (disks_.has_all_in_use(reading.answered(), reading.started())) return true;
   // The only copy that is left may be on a disk that was passed over.
-  const DiskSet unseen = disks_.all() & ~reading.answered() & ~lately_swept_;
+  const DiskSet unseen = disks_.in_use(reading.started()) & ~reading.answered() & ~lately_swept_;
   if (unseen.any() && !has_had_a_sweeper() &&
       (unseen & (disks_.usable() | roster_.use_of_disks().by_some)).any())
     return false;
@@ -180,7 +180,7 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
     if (!pairs && from == From::kEvery && is_sure(reading, reading.answered()) &&
         disks_.scheduler().defends("a-damaged-slot-holds-up-no-lease"))
       co_return reading;
-    if (!disks_.is_everything(disks_.answering()) || from == From::kEvery) ask_peers();
+    if (!disks_.has_all_in_use(disks_.answering()) || from == From::kEvery) ask_peers();
     if (swept() != disks_.all() || !has_had_a_sweeper()) co_await read_sweep_note();
     if (from != From::kEvery) continue;
     if (!std::exchange(is_in_vain, true)) ++reads_in_vain_;
@@ -189,7 +189,8 @@ Task<Reading> WillReader::read_surely(Ranges ranges, Lane lane, bool pairs) {
 }
 
 bool WillReader::lacks_a_peers_disk() const {
-  return reads_in_vain_ > 0 && (roster_.use_of_disks().by_some & ~disks_.answering()).any();
+  return reads_in_vain_ > 0 &&
+         (roster_.use_of_disks().by_some & disks_.in_use() & ~disks_.answering()).any();
 }
 
 // A live host's version can be swept before it is durable. If the only disk that had its index then

@@ -400,6 +400,11 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
   return known;
 }
 
+Task<> Recovery::post_what_a_majority_lacks() {
+  Comparison found = co_await compare_disks(Lane::kBallot);
+  co_await await_soundness(disks_, roster_, std::move(found.on_a_minority), kLongAgo);
+}
+
 Task<> Recovery::drop_false_losses() {
   const Layout& layout = disks_.layout();
   const Reading reading = co_await roster_.read(survey_of(layout), From::kEvery);

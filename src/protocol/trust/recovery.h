@@ -38,6 +38,10 @@ class Recovery {
   // A write that was only under way looks like a loss, until a second look.
   Task<> drop_false_losses();
 
+  // Returns once a majority has each running host's record, and the notices that stand in for the
+  // doors and records of the dead.
+  Task<> post_what_a_majority_lacks();
+
   // See unread_disks.h.
   Pulse::Comparison last_comparison() const;
   Task<> await_leave_to_claim();

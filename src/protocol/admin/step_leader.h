@@ -1,0 +1,97 @@
+#pragma once
+
+#include "protocol/admin/chore.h"
+#include "protocol/core/membership.h"
+#include "protocol/requests/leases.h"
+
+namespace tenure {
+
+// Held for the length of a repair or a vote, so that no two overlap.
+inline constexpr std::string_view kDiskLease = "tenure: disk repair";
+
+// Votes a disk out and back in, while hosts run. model/steps.pml has the rules.
+//
+//     voting <--------> standby <--------> out
+//        catch up, on the     carry, on the
+//        way to the left      way to the right
+//
+// A *term* is one holding of kDiskLease. Its leader posts a Step, and waits in a *round* until
+// every host has acknowledged it or has a verdict. Only then does it post the next. A leader may
+// die at any point, so each member looks out for a disk that is left on standby, or is out and
+// answers again.
+class StepLeader {
+ public:
+  struct Parts {
+    Disks& disks;
+    Roster& roster;
+    Recovery& recovery;
+    Membership& member;
+    Leases& leases;
+    // Gives each voting disk the cordons.
+    std::function<Task<>()> copy_cordons;
+    std::function<void(std::string)> record;
+  };
+
+  // It votes out a disk that no host has used for `vote_out_after`, if that is set.
+  StepLeader(Parts parts, std::optional<Duration> vote_out_after);
+
+  // These return once every host has the outcome. They go on even if they are no longer wanted,
+  // once a step is posted. A disk that some host still uses is kept out even without `keep_out`.
+  Task<Chore<>> remove(size_t place, bool keep_out, Wanted wanted);
+  Task<Chore<>> add(size_t place, Wanted wanted);
+
+  // What this host's term is waiting for, if it is about that disk.
+  std::string progress(size_t place) const { return place == place_ ? progress_ : ""; }
+  bool leads() const { return term_ != 0; }
+  // For a host that leaves or has expired. Another finishes the term's work.
+  void stop();
+
+ private:
+  enum class Wish : uint8_t { kNone, kOut, kKeptOut, kIn };
+  struct Job {
+    size_t place;
+    Wish wish;
+    Wanted wanted;
+  };
+
+  Step newest() const { return roster_.board().marks().step; }
+  bool is_forked() const;
+  std::optional<size_t> disk_to_look_at() const;
+  Task<> keep_watch();
+  Task<> keep_timing_absences();
+  bool is_called_for(size_t place) const;
+  bool is_missed_by_all(size_t place) const;
+  bool may_return(size_t place) const;
+
+  Task<Chore<>> run(Job job);
+  Task<Chore<>> win_a_term(Job job);
+  void end_term();
+  Task<Chore<>> lead(Job job);
+  Chore<> check(const Job& job) const;
+  Step first_step() const;
+  Step with_goal(Step step, const Job& job) const;
+  Task<Chore<>> vote_out(Step step, Job job);
+  Task<Chore<>> vote_in();
+  Task<Chore<>> take_step(Step step);
+  Task<Chore<>> hold_round(Step step);
+  Task<Chore<>> carry();
+  Task<Chore<>> catch_up(Step step);
+  Task<Chore<>> in_time(Task<Chore<>> task);
+
+  Parts parts_;
+  Disks& disks_ = parts_.disks;
+  Roster& roster_ = parts_.roster;
+  Scheduler& scheduler_ = disks_.scheduler();
+  const std::optional<Duration> vote_out_after_;
+  DiskSet long_absent_;
+  Generation term_ = 0;
+  uint64_t posts_ = 0;
+  size_t place_ = 0;
+  std::string progress_;
+  // Whether the last round ended with a host that renews, and still counts on the disk.
+  bool met_a_dependant_ = false;
+  bool stopped_ = false;
+  Tasks tasks_;
+};
+
+}  // namespace tenure

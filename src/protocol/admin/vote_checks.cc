@@ -1,0 +1,101 @@
+#include "protocol/admin/vote_checks.h"
+
+#include "protocol/admin/host_names.h"
+#include "protocol/core/rings.h"
+#include "protocol/io/disk_status.h"
+
+namespace tenure {
+namespace {
+
+// Pulses take turns in these.
+constexpr size_t kUsualSlots = 2;
+
+template <typename... Arguments>
+tl::unexpected<Setback> refuse(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
+  return setback(Setback::kRefused, fmt::format(why, std::forward<Arguments>(arguments)...));
+}
+
+DiskSet used_by(const Pulse& pulse) { return pulse.reach->in_use & ~pulse.lacks; }
+
+// The last pulse of a silent host may be of the fault that silenced it. A round waits for that
+// host.
+template <typename Test>
+std::vector<HostId> running_hosts(const Disks& disks, const Roster& roster, Test test) {
+  std::vector<HostId> ids = roster.live_ids();
+  std::erase_if(ids, [&, now = disks.scheduler().now()](HostId id) {
+    const Pulse& pulse = roster.pulse(id);
+    return !pulse.reach || roster.silence(id, now) > roster.span(id).fence / 2 || !test(pulse);
+  });
+  return ids;
+}
+
+bool is_majority_of(DiskSet voters, DiskSet some) {
+  return (some & voters).count() >= majority_of(voters.count());
+}
+
+Chore<> check_majorities(const Disks& disks, const Roster& roster, DiskSet voters) {
+  const std::vector<HostId> stranded = running_hosts(disks, roster, [&](const Pulse& pulse) {
+    return !is_majority_of(voters, used_by(pulse) & ~pulse.slow);
+  });
+  if (stranded.empty() || !disks.scheduler().defends("a-step-strands-no-host")) return {};
+  return refuse("that would leave these hosts without a majority of working disks: {}",
+                names_of(roster, stranded));
+}
+
+std::string describe(const Disks& disks, size_t place) {
+  return fmt::format("disk {} is not ok here: {}", place, status_of(disks, place).detail);
+}
+
+}  // namespace
+
+Task<> hear_the_hosts(Disks& disks, Roster& roster, Lane lane) {
+  co_await roster.read(disks.layout().table(), {From::kMajority, lane});
+  Ranges rings(disks.layout().marks());
+  add_rings(rings, disks.layout(), roster.live_ids(), kUsualSlots);
+  co_await roster.read(rings, {From::kMajority, lane});
+}
+
+std::vector<HostId> hosts_that_use(const Disks& disks, const Roster& roster, size_t place) {
+  return running_hosts(disks, roster,
+                       [=](const Pulse& pulse) { return used_by(pulse).test(place); });
+}
+
+std::vector<HostId> hosts_that_lack(const Disks& disks, const Roster& roster, size_t place) {
+  return running_hosts(disks, roster, [=](const Pulse& pulse) {
+    return !used_by(pulse)[place] || pulse.slow[place];
+  });
+}
+
+Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place) {
+  if (disks.size() == 1) return refuse("the only disk cannot be voted out");
+  const DiskSet voters = disks.all().reset(place);
+  if (const DiskSet other = roster.board().marks().step.not_voting() & voters; other.any()) {
+    return refuse("only one disk can be out, and disk {0} is: first run `tenure disk add {0}`",
+                  places_in(other).front());
+  }
+  if (const std::vector<HostId> older = hosts_of_a_lower_level(roster); !older.empty())
+    return refuse("these hosts know of no votes, so upgrade them first: {}",
+                  names_of(roster, older));
+  if (!disks.timers().check_disks(voters.count()) && !hosts_that_use(disks, roster, place).empty())
+    return refuse("these timers need three voting disks: first run `tenure timers set fast`");
+  if (const DiskSet sound = disks.trusted() & disks.taking_writes(); !is_majority_of(voters, sound))
+    return refuse("{}", describe(disks, places_in(voters & ~sound).front()));
+  return check_majorities(disks, roster, voters);
+}
+
+Chore<> check_return(const Disks& disks, const Roster& roster, size_t place) {
+  if (!disks.taking_writes()[place]) return refuse("{}", describe(disks, place));
+  return check_majorities(disks, roster, disks.all());
+}
+
+Chore<> check_spare_vote(const Disks& disks, const Roster& roster, size_t place) {
+  const DiskSet off = roster.board().marks().step.not_voting() | (disks.all() & ~disks.voting());
+  const DiskSet voters = disks.all() & ~off;
+  if (off.none() || off[place] || is_majority_of(voters, DiskSet(voters).reset(place))) return {};
+  return refuse(
+      "every host needs disk {0} while disk {1} is out: first run `tenure disk add {1}`, or else "
+      "stop every host and run `tenure maintain`",
+      place, places_in(off).front());
+}
+
+}  // namespace tenure
