@@ -7,6 +7,7 @@ add_library(sim STATIC
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
   seed/handover_recovery.cc seed/lost_histories.cc seed/moves.cc seed/overhaul.cc seed/retiming.cc
+  seed/voting.cc
   seed/cache_races.cc seed/cache_strikes.cc world/instant_rival.cc
   seed/guests.cc world/lost_audit.cc
   world/client_checks.cc world/client_guests.cc
@@ -50,6 +51,9 @@ add_test(NAME Seeds.From12000 COMMAND tenure-sim seeds --from 12000 --count ${sl
 # And from here on, hosts hold hundreds of leases each.
 math(EXPR dense "${slice} / 5")
 add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dense} --jobs 2)
+# And from here on, disks are voted out and back in.
+math(EXPR voting "${slice} / 6")
+add_test(NAME Seeds.Voting COMMAND tenure-sim seeds --from 2000000 --count ${voting} --jobs 2)
 foreach(from 0 1500 12000)
   add_test(NAME Seeds.OnLunsFrom${from}
     COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 2)

@@ -226,6 +226,8 @@ class Replayer {
 
   void play_on_disk(const Event& event, DiskNumber disk) {
     Array& array = world_.array(disk);
+    if (event.action == Action::kRemoveDisk || event.action == Action::kAddDisk)
+      return run_command(event, disk);
     if (array.up() == (event.action == Action::kStartDisk)) return skip(event, {});
     switch (event.action) {
       case Action::kSnapshotDisk:
@@ -238,7 +240,7 @@ class Replayer {
       case Action::kCorrupt:
         return array.storage().corrupt(event.sector, context().random);
       default:
-        return repair_disk(event, disk);
+        return run_command(event, disk);
     }
   }
 
@@ -252,14 +254,16 @@ class Replayer {
     faults_.start_disk(disk);
   }
 
-  void repair_disk(const Event& event, DiskNumber disk) {
+  void run_command(const Event& event, DiskNumber disk) {
     const Hosts members = world_.members();
     if (members.empty()) return skip(event, {});
-    world_.boot(members.front())
-        ->clients()
-        .repair_disk_of_same_array(disk, [this, &event](Result<> repaired) {
-          if (!repaired) skip(event, {});
-        });
+    Clients& clients = world_.boot(members.front())->clients();
+    const auto done = [this, &event](Result<> outcome) {
+      if (!outcome) skip(event, {});
+    };
+    if (event.action == Action::kRemoveDisk) return clients.remove_disk(disk, false, done);
+    if (event.action == Action::kAddDisk) return clients.add_disk(disk, done);
+    clients.repair_disk_of_same_array(disk, done);
   }
 
   void skip(const Event& event, std::optional<HostNumber> host) {

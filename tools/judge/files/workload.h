@@ -65,7 +65,15 @@ enum class Action : uint8_t {
   kStartDisk,
   kRepairDisk,
   kCorrupt,
+  kRemoveDisk,
+  kAddDisk,
 };
+
+// The operator gives these on some host.
+inline bool is_a_command(Action action) {
+  return action == Action::kRepairDisk || action == Action::kRemoveDisk ||
+         action == Action::kAddDisk;
+}
 
 enum class HostState : uint8_t { kIntact, kEmpty, kClone };
 enum class DiskState : uint8_t { kIntact, kEmpty, kSnapshot };

@@ -146,6 +146,8 @@ class EventReader {
       case Action::kSnapshotDisk:
       case Action::kKillDisk:
       case Action::kRepairDisk:
+      case Action::kRemoveDisk:
+      case Action::kAddDisk:
         return read_disks();
       case Action::kStartDisk:
         read_disks();

@@ -33,6 +33,10 @@ std::string disk_event(const Event& event) {
       return "snapshot";
     case Action::kRepairDisk:
       return "repair";
+    case Action::kRemoveDisk:
+      return "vote out";
+    case Action::kAddDisk:
+      return "vote in";
     case Action::kCorrupt:
       return fmt::format("sector {} damaged", event.sector);
     default:

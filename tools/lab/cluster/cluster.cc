@@ -186,8 +186,10 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
     case Action::kCorrupt:
       return arrays_.change(event, done);
     case Action::kRepairDisk:
+    case Action::kRemoveDisk:
+    case Action::kAddDisk:
       return arrays_.in_turn([this, &event, done](Done next) {
-        for_all(event.disks, [&](auto disk, Done over) { repair(event, disk, over); }, done);
+        for_all(event.disks, [&](auto disk, Done over) { run_command(event, disk, over); }, done);
         next();
       });
     case Action::kHandover:
@@ -282,26 +284,30 @@ void Cluster::freeze_hosts(const Event& event, Duration due) {
 
 // As an operator would, it tries the next host if this one is cut off or dies meanwhile.
 // The array stays the same, which a daemon that has only just started must be told.
-void Cluster::repair(const Event& event, judge::DiskNumber disk, Done done, HostNumber first,
-                     bool vacated) {
+void Cluster::run_command(const Event& event, judge::DiskNumber disk, Done done, HostNumber first,
+                          bool vacated) {
   constexpr int kRefused = 2;
+  const bool repairs = event.action == Action::kRepairDisk;
+  const std::string verb = repairs ? "repair" : event.action == Action::kAddDisk ? "add" : "remove";
   for (HostNumber number = first; number < description_.hosts && !shut_down_; ++number) {
     Host* at = host(number);
     if (at == nullptr || !at->joined() || at->frozen()) continue;
-    std::vector<std::string> words{"disk", "repair", std::to_string(disk)};
+    std::vector<std::string> words{"disk", verb, std::to_string(disk)};
     if (vacated) words.emplace_back("--vacated");
     return at->run_tool(words, [=, this, &event](int code) {
       if (code == 0) {
-        bench_.say("line {} has repaired disk {}", event.line, disk);
+        const char* did = repairs ? "repaired" : verb == "add" ? "voted in" : "voted out";
+        bench_.say("line {} has {} disk {}", event.line, did, disk);
         return done();
       }
-      if (code == kRefused && !vacated) return repair(event, disk, done, number, true);
-      bench_.say("{}", exit_error("tenure disk repair", code, at->file("tenure.log")).what());
-      repair(event, disk, done, number + 1, vacated);
+      if (code == kRefused && repairs && !vacated)
+        return run_command(event, disk, done, number, true);
+      bench_.say("{}", exit_error("tenure disk " + verb, code, at->file("tenure.log")).what());
+      run_command(event, disk, done, number + 1, vacated);
     });
   }
   bench_.records.write(judge::SkippedRecord{now(), event.line});
-  bench_.say("line {} had no effect: no host could repair disk {}", event.line, disk);
+  bench_.say("line {} had no effect: no host could {} disk {}", event.line, verb, disk);
   done();
 }
 

@@ -53,8 +53,8 @@ class Cluster {
   void kill_hosts(const judge::Event& event, Done done);
   void kill_daemons(const judge::Event& event, Duration due);
   void freeze_hosts(const judge::Event& event, Duration due);
-  void repair(const judge::Event& event, judge::DiskNumber disk, Done done,
-              judge::HostNumber first = 0, bool vacated = false);
+  void run_command(const judge::Event& event, judge::DiskNumber disk, Done done,
+                   judge::HostNumber first = 0, bool vacated = false);
 
   Bench& bench_;
   const judge::Cluster& description_;

@@ -11,7 +11,7 @@ using judge::Event;
 
 // A disk does not know which hosts are up, so it cuts them all.
 bool keep_for_disk(Event& event, judge::DiskNumber disk, uint32_t hosts) {
-  if (event.action == Action::kRepairDisk || std::erase(event.disks, disk) == 0) return false;
+  if (is_a_command(event.action) || std::erase(event.disks, disk) == 0) return false;
   event.disks = {disk};
   if (std::exchange(event.all_hosts, false)) {
     event.hosts.resize(hosts);
@@ -21,7 +21,7 @@ bool keep_for_disk(Event& event, judge::DiskNumber disk, uint32_t hosts) {
 }
 
 bool keep_for_hosts(Event& event, const Share& share) {
-  if (event.action == Action::kRepairDisk) return share.has(0);
+  if (is_a_command(event.action)) return share.has(0);
   if (event.action == Action::kHandover) return share.has(event.to);
   if (!event.disks.empty()) return false;
   std::erase_if(event.hosts, [&](judge::HostNumber host) { return !share.has(host); });

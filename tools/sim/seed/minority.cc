@@ -14,6 +14,11 @@ Hosts MinorityWatch::running_members() {
 bool MinorityWatch::assumption_holds() {
   const Hosts hosts = running_members();
   const size_t missing = std::ranges::count_if(world_.all_disks(), [&](DiskNumber disk) {
+    const auto does_without = [&](HostNumber host) {
+      const tenure::Step step = world_.boot(host)->step();
+      return step.out[disk] && !step.blind;
+    };
+    if (!hosts.empty() && std::ranges::all_of(hosts, does_without)) return false;
     return follows(disk) || std::ranges::none_of(hosts, [&](HostNumber host) {
              return world_.array(disk).serves(host);
            });

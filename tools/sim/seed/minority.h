@@ -19,6 +19,7 @@ class MinorityWatch {
   bool follows(DiskNumber disk) const { return std::ranges::count(disks_, disk) > 0; }
 
   // Whether they and the disks that no running, joined host can reach are together a minority.
+  // One that is voted out does not count.
   bool assumption_holds();
   // Call it often, from the last disk's return.
   bool caught_up();

@@ -52,6 +52,16 @@ void add_a_cache(Random& random, Setup& setup) {
   if (random.chance(0.5)) setup.ids = host_ids_for(setup.hosts) + random.between(size, 2 * size);
 }
 
+void add_votes(Random& random, Plan& plan) {
+  plan.voting = true;
+  plan.only_voting = random.chance(0.4);
+  plan.drills = plan.sickly = false;
+  plan.dense = plan.dense && random.chance(0.05);
+  plan.setup.hostility.slot_bytes = Hostility().slot_bytes;
+  if (plan.setup.disks == 1) plan.setup.disks = 3;
+  if (random.chance(0.3)) plan.setup.vote_out_after = random.up_to(2 * plan.setup.timers.fence);
+}
+
 }  // namespace
 
 Plan make_plan(uint64_t seed, Tracing tracing) {
@@ -84,6 +94,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   plan.setup.head_start = plan.setup.seed % 4 != 3;
   if (plan.sickly && seed >= kFirstRareSeed && seed % 3 == 0)
     plan.setup.hostility.slot_bytes = 4096;
+  if (seed >= kFirstVotingSeed) add_votes(random, plan);
   return plan;
 }
 
@@ -97,14 +108,15 @@ std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
       "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
-      "s; {} queues{}{}{}{}{}{}{}{}{}",
+      "s; {} queues{}{}{}{}{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), name_of(setup.queue), plan.drills ? "; drills" : "",
       plan.forgetting ? "; forgetting" : "", plan.sharing > 0 ? "; sharing" : "",
       plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
       plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "",
-      plan.dense ? "; dense" : "", plan.has_cache() ? "; cache" : "");
+      plan.dense ? "; dense" : "", plan.voting ? "; voting" : "",
+      plan.has_cache() ? "; cache" : "");
 }
 
 bool is_election(std::string_view lease) { return lease.starts_with(kElection); }

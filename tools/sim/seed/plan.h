@@ -26,12 +26,17 @@ struct Plan {
   bool rare = false;
   // Whether hosts also hold enough other leases to fill their filters, and so keep pages.
   bool dense = false;
+  // Whether disks are voted out and back in, and whether only the faults aimed at that come with
+  // it.
+  bool voting = false;
+  bool only_voting = false;
 
   // If so, it also draws bad and late cells, torn restores, wide batches and full rows.
   bool has_cache() const { return setup.layout().has_cache(); }
 };
 
 inline constexpr uint64_t kFirstDenseSeed = 1'000'000;
+inline constexpr uint64_t kFirstVotingSeed = 2'000'000;
 
 Plan make_plan(uint64_t seed, Tracing tracing);
 // Makes the disks block devices: hosts look before they write, and cannot abort a write.

@@ -6,6 +6,7 @@
 
 #include "protocol/layout/pulse.h"
 #include "protocol/time_to_ripen.h"
+#include "sim/seed/voting.h"
 
 namespace tenure::sim {
 namespace {
@@ -76,6 +77,10 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   // With a long span, a host can come back from a cut and find a loss that the others had healed.
   if (plan_.setup.longer_fence > 0s && plan_.forgetting) world_.run_for(2 * round());
   const Duration to_join = kSlowestReset + kClaimRounds * round();
+  const auto unvoting = [&] {
+    return contents.progress_waived() ? "" : disk_without_a_vote(world_);
+  };
+  if (plan_.voting && !demand(unvoting, to_join + 5min, round())) return;
   if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door) {
     // The first claim behind a gate needs every disk. All later ones must do with a majority.
     if (caretaker.demands_the_last_gate() && !demand([&] { return unclaimed_gate(); }, to_join))

@@ -27,7 +27,7 @@ void lower_the_limit(World& world, Duration ride_out) {
 }  // namespace
 
 void plan_retiming(Plan& plan) {
-  plan.drills = plan.sickly = plan.maintenance = false;
+  plan.drills = plan.sickly = plan.maintenance = plan.only_voting = false;
   plan.setup.hosts = std::min(plan.setup.hosts, 5U);
   plan.setup.timers = plan.setup.disks > 1 ? *Timers::profile("quick") : *Timers::riding_out(5s);
   plan.setup.longer_fence = Timers::riding_out(kLongestRideOut)->span_for({6s}).fence;

@@ -11,6 +11,7 @@
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
 #include "sim/seed/retiming.h"
+#include "sim/seed/voting.h"
 #include "sim/world/instant_rival.h"
 #include "sim/world/lost_audit.h"
 
@@ -22,6 +23,7 @@ constexpr double kChanceOfLostHistories = 0.05;
 constexpr uint64_t kGuestsEvery = 7;
 constexpr uint64_t kCacheRacesEvery = 10;
 constexpr uint64_t kRetimedOneIn = 25;
+constexpr int kRenewalsForVotes = 100;
 
 void play(World& world, Story& story, const Plan& plan) {
   ContentFaults contents(world, story);
@@ -29,6 +31,9 @@ void play(World& world, Story& story, const Plan& plan) {
   std::optional<Nemesis> nemesis;
   if (!plan.drills) nemesis.emplace(world, strikes, plan);
   if (plan.restarting) nemesis->keep_restarting();
+  if (plan.only_voting) nemesis->stop();
+  std::optional<Voting> voting;
+  if (plan.voting) voting.emplace(world, story, contents);
   Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
     if (nemesis) nemesis->host_is_starting(host);
   });
@@ -43,6 +48,10 @@ void play(World& world, Story& story, const Plan& plan) {
       world.run_for(longer + 45s);  // An order to reset may wait its turn.
     }
     world.run_for(world.context().random.between(fence, 5 * fence));
+    if (voting) {
+      world.run_for(kRenewalsForVotes * plan.setup.timers.renew);
+      voting->stop();
+    }
     nemesis->stop();
     // The faults that are in force run their course, and what comes as they lift matters most.
     world.run_until(story.calm_at() + kDrain);
@@ -126,6 +135,9 @@ void run_guests(const Plan& plan, SeedResult& result) {
   Nemesis nemesis(world, strikes, plan);
   if (plan.restarting) nemesis.keep_restarting();
   Caretaker caretaker(world, true, [&](HostNumber host) { nemesis.host_is_starting(host); });
+  if (plan.only_voting) nemesis.stop();
+  std::optional<Voting> voting;
+  if (plan.voting) voting.emplace(world, story, contents);
   Guests guests(world);
   guests.start();
   const Duration fence = plan.setup.timers.fence;
@@ -135,6 +147,7 @@ void run_guests(const Plan& plan, SeedResult& result) {
     if (!world.halted()) story.kill_host(random.below(plan.setup.hosts));
   }
   nemesis.stop();
+  if (voting) voting->stop();
   world.run_until(std::max(world.now() + 2 * fence, story.calm_at() + kDrain));
   guests.stop();
   caretaker.heal();
@@ -144,6 +157,13 @@ void run_guests(const Plan& plan, SeedResult& result) {
     world.run_for(fence);
   if (!wrong.empty() && !is_excused()) world.context().fail("no progress: {}", wrong);
   add_up(world, story, result);
+}
+
+void run_more_votes(uint64_t seed, Plan plan, SeedResult& result) {
+  if (result.failures.empty() && seed % 3 == 0) run_guests(plan, result);
+  if (!result.failures.empty() || seed % kRetimedOneIn != 0) return;
+  plan_retiming(plan);
+  run_plan(seed, plan, result);
 }
 
 }  // namespace
@@ -158,6 +178,10 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
     return result;
   }
   run_plan(seed, plan, result);
+  if (plan.voting) {
+    run_more_votes(seed, plan, result);
+    return result;
+  }
   Random random(~seed);
   if (result.failures.empty() && random.chance(kChanceOfAHazard))
     run_a_hazard(random, plan.setup, result);

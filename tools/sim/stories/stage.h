@@ -122,8 +122,17 @@ class Stage : public TestCluster {
     return result->value_or(failure("the repair did not return"));
   }
   Result<> declare_gone(HostNumber host, DiskNumber disk) {
+    return command([&](auto done) { clients(host).declare_disk_gone(disk, done); });
+  }
+  Result<> remove_disk(HostNumber host, DiskNumber disk, bool keep_out = false) {
+    return command([&](auto done) { clients(host).remove_disk(disk, keep_out, done); });
+  }
+  Result<> add_disk(HostNumber host, DiskNumber disk) {
+    return command([&](auto done) { clients(host).add_disk(disk, done); });
+  }
+  Result<> command(const std::function<void(std::function<void(Result<>)>)>& give) {
     const auto result = std::make_shared<std::optional<Result<>>>();
-    clients(host).declare_disk_gone(disk, [result](Result<> done) { *result = std::move(done); });
+    give([result](Result<> done) { *result = std::move(done); });
     world.run_until([&] { return result->has_value(); }, 10min);
     return result->value_or(failure("the command did not return"));
   }

@@ -28,8 +28,14 @@ Daemon& Boot::add_daemon() {
                                           .host_id = options_.host_id,
                                           .demands_identities = options_.demands_identities,
                                           .follows_cordons = options_.follows_cordons,
-                                          .take_head_start = take_head_start},
+                                          .take_head_start = take_head_start,
+                                          .vote_out_after = options_.vote_out_after},
                                [this] { stop_holders(); });
+}
+
+tenure::Step Boot::step() {
+  if (daemon().process().alive() && daemon().started()) last_step_ = daemon().node().step();
+  return last_step_;
 }
 
 void Boot::freeze_clients(Duration length) { clients().process().freeze(length); }

@@ -19,6 +19,7 @@ struct BootOptions {
   judge::Line line = 0;             // Of the workload event that asked for it.
   bool demands_identities = false;  // As with a real watchdog.
   bool follows_cordons = false;
+  std::optional<Duration> vote_out_after;
 };
 
 // A host, from power-on until it goes down. It stays in memory afterwards, and does nothing.
@@ -37,6 +38,8 @@ class Boot {
   std::optional<Instant> reset_at() const { return reset_at_; }
   // Where each write began that it could not take back then.
   const std::vector<SectorNo>& stuck_at_reset() const { return stuck_; }
+  // The one in force in its daemon, or in the last that ran.
+  tenure::Step step();
   bool member() { return daemon().member(); }
 
   Fence& fence() { return fence_; }
@@ -70,6 +73,7 @@ class Boot {
   std::optional<Instant> reset_at_;
   std::vector<SectorNo> stuck_;
   bool down_recorded_ = false;
+  tenure::Step last_step_;
 };
 
 }  // namespace tenure::sim

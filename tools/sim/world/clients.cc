@@ -247,9 +247,7 @@ void Clients::repair_disk(DiskNumber disk, std::function<void(Result<>)> done, b
   context_.trace("host {} is told to repair disk {}", name_.host, disk);
   const auto repair = vacated ? &Node::repair_vacated_disk : &Node::repair_disk;
   ask([this, disk, repair, done = std::move(done)](Call call) {
-    (daemon_->node().*repair)(disk, wanted(call), [this, call, done](const Chore<>& repaired) {
-      answer(call, [=] { done(repaired.map_error(&Setback::reason)); });
-    });
+    (daemon_->node().*repair)(disk, wanted(call), reply_to(call, done));
   });
 }
 
@@ -264,13 +262,30 @@ Wanted Clients::wanted(Call call) const {
   return [this, call] { return call > interrupted_; };
 }
 
+std::function<void(Chore<>)> Clients::reply_to(Call call, std::function<void(Result<>)> done) {
+  return [this, call, done = std::move(done)](const Chore<>& outcome) {
+    answer(call, [=] { done(outcome.map_error(&Setback::reason)); });
+  };
+}
+
 void Clients::declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done) {
   context_.trace("host {} is told that disk {} is gone", name_.host, disk);
   ask([this, disk, done = std::move(done)](Call call) {
-    daemon_->node().declare_disk_gone(
-        disk, wanted(call), [this, call, done](const Chore<>& declared) {
-          answer(call, [=] { done(declared.map_error(&Setback::reason)); });
-        });
+    daemon_->node().declare_disk_gone(disk, wanted(call), reply_to(call, done));
+  });
+}
+
+void Clients::remove_disk(DiskNumber disk, bool keep_out, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to vote disk {} out", name_.host, disk);
+  ask([this, disk, keep_out, done = std::move(done)](Call call) {
+    daemon_->node().remove_disk(disk, keep_out, wanted(call), reply_to(call, done));
+  });
+}
+
+void Clients::add_disk(DiskNumber disk, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to vote disk {} in", name_.host, disk);
+  ask([this, disk, done = std::move(done)](Call call) {
+    daemon_->node().add_disk(disk, wanted(call), reply_to(call, done));
   });
 }
 
@@ -278,27 +293,21 @@ void Clients::fence(std::string host, std::function<void(Result<>)> done) {
   context_.trace("host {} is told to fence {}", name_.host, host);
   context_.ordered_to_reset.insert(host);
   ask([this, host = std::move(host), done = std::move(done)](Call call) {
-    daemon_->node().fence(host, wanted(call), [this, call, done](const Chore<>& fenced) {
-      answer(call, [=] { done(fenced.map_error(&Setback::reason)); });
-    });
+    daemon_->node().fence(host, wanted(call), reply_to(call, done));
   });
 }
 
 void Clients::set_timers(Duration ride_out, std::function<void(Result<>)> done) {
   context_.trace("host {} is told that all must ride out {} s", name_.host, to_seconds(ride_out));
   ask([this, ride_out, done = std::move(done)](Call call) {
-    daemon_->node().set_timers(ride_out, wanted(call), [this, call, done](const Chore<>& set) {
-      answer(call, [=] { done(set.map_error(&Setback::reason)); });
-    });
+    daemon_->node().set_timers(ride_out, wanted(call), reply_to(call, done));
   });
 }
 
 void Clients::limit_timers(Duration ride_out, std::function<void(Result<>)> done) {
   context_.trace("host {} is told to limit the timers to {} s", name_.host, to_seconds(ride_out));
   ask([this, ride_out, done = std::move(done)](Call call) {
-    daemon_->node().limit_timers(ride_out, wanted(call), [this, call, done](const Chore<>& set) {
-      answer(call, [=] { done(set.map_error(&Setback::reason)); });
-    });
+    daemon_->node().limit_timers(ride_out, wanted(call), reply_to(call, done));
   });
 }
 

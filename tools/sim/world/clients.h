@@ -128,6 +128,8 @@ class Clients {
   void fence(std::string host, std::function<void(Result<>)> done);
   void set_timers(Duration ride_out, std::function<void(Result<>)> done);
   void limit_timers(Duration ride_out, std::function<void(Result<>)> done);
+  void remove_disk(DiskNumber disk, bool keep_out, std::function<void(Result<>)> done);
+  void add_disk(DiskNumber disk, std::function<void(Result<>)> done);
   void declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done);
   // The operator presses Ctrl-C on those commands.
   void interrupt_commands() { interrupted_ = last_call_; }
@@ -163,6 +165,7 @@ class Clients {
   void ask(const std::function<void(Call)>& question);
   void answer(Call call, Step done);
   Wanted wanted(Call call) const;
+  std::function<void(Chore<>)> reply_to(Call call, std::function<void(Result<>)> done);
   std::vector<Kept> unknown_among(const std::vector<Kept>& kept) const;
   void take_up(const std::vector<Kept>& unknown);
   void await_releases_again();

@@ -222,6 +222,14 @@ void Faults::doubt_for_good(DiskNumber disk) {
   troubles_.push_back({Trouble::Kind::kOtherDiskFault, {}, {disk}, world_.now(), kForever});
 }
 
+void Faults::note_no_vote(DiskNumber disk, Duration length) {
+  if (!voteless_.contains(disk) || troubles_[voteless_[disk]].to < world_.now()) {
+    voteless_[disk] = troubles_.size();
+    doubt_for_good(disk);
+  }
+  troubles_[voteless_[disk]].to = world_.now() + length;
+}
+
 void Faults::end_doubt(DiskNumber disk) {
   if (const auto trouble = std::exchange(doubted_[disk], {})) troubles_[*trouble].to = world_.now();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -72,6 +73,8 @@ class Faults {
   void begin_doubt(DiskNumber disk);
   void end_doubt(DiskNumber disk);
   void doubt_for_good(DiskNumber disk);
+  // The same for a disk that some host counts no write on, from now and for that long.
+  void note_no_vote(DiskNumber disk, Duration length);
 
   void kill_host(HostNumber host);
   void freeze(HostNumber host, Part part, Duration length);
@@ -101,6 +104,7 @@ class Faults {
   std::vector<Trouble> troubles_;
   std::vector<std::optional<Open>> killed_;  // By disk.
   std::vector<std::optional<size_t>> doubted_;
+  std::map<DiskNumber, size_t> voteless_;
   Instant calm_at_{};
 };
 

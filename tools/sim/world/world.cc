@@ -88,6 +88,7 @@ Boot& World::start(HostNumber host, BootOptions options) {
   if (options.name.empty()) options.name = fmt::format("{}{}.{}", kOwnName, host, name.boot);
   context_.trace("host {} starts as {}{}", host, options.name,
                  options.host_id ? fmt::format(", asking for ID {}", *options.host_id) : "");
+  options.vote_out_after = setup_.vote_out_after;
   if (options.line != 0) {
     context_.history.add(judge::StartedRecord{now(), host, name.boot, options.line});
   }

@@ -33,6 +33,7 @@ struct Setup {
   bool allows_no_wwid = false;
   bool head_start = true;  // Whether the disks are formatted on the first host that starts.
   Duration fence_limit{};  // If it is to be more than the timers can need.
+  std::optional<Duration> vote_out_after;
 
   // As formatted, but for the wills.
   Layout layout() const { return layout_of_ids(hosts, ids, grouping); }
