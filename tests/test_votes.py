@@ -28,7 +28,7 @@ def test_a_dead_array_is_voted_out_and_returns_by_itself(cluster):
     alpha, beta = cluster.join("alpha", "beta")
     holder = alpha.hold("vm", "--wait", "30")
     cluster.stop_disk(0)
-    eventually(lambda: all(host["lacks"] == [0] for host in beta.status()["hosts"]))
+    eventually(lambda: all(host["lacks_disks"] == [0] for host in beta.status()["hosts"]))
 
     code, events = command(beta, "remove", "0")
     assert code == 0 and "until it works for every host" in events[-1]["message"], events

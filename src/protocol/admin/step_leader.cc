@@ -66,7 +66,7 @@ Task<> StepLeader::keep_watch() {
     co_await scheduler_.sleep(rest);
     for (int64_t looks = 0; looks <= rank() && disk_to_look_at(); ++looks)
       co_await scheduler_.sleep(kLookEvery);
-    if (!disk_to_look_at() || leads()) continue;
+    if (!disk_to_look_at() || leads() || !scheduler_.defends("hosts-finish-a-vote")) continue;
     co_await hear_the_hosts(disks_, roster_, Lane::kHint);
     const std::optional<size_t> place = disk_to_look_at();
     if (!place || !is_called_for(*place)) continue;

@@ -13,7 +13,9 @@ inline constexpr tenure::Step kAOut{.term = 1, .count = 2, .out = kOnlyA};
 
 class ForgedSteps : public Stage {
  public:
-  using Stage::Stage;
+  explicit ForgedSteps(sim::Setup setup = {}) : Stage(setup) {
+    world.context().defences_off.insert("hosts-finish-a-vote");
+  }
 
   void post(const tenure::Step& step, const Disks& disks = {kB, kC}) {
     const SectorNo sector = layout().marks();

@@ -260,13 +260,17 @@ TEST(Votes, ADeadHostsWillOutlastsALossOnTheOnlyOtherDiskThatHadIt) {
 TEST(Votes, ABlindLeaderLeavesTheDiskOwingADrainForEveryLease) {
   Votes cluster({.hosts = 4, .hostility = kHostile});
   cluster.wait(1min);
-  const Storage backup = cluster.contents(kB);
   cluster.lose_sight(kHolder, kC);
+  Storage backup = cluster.contents(kB);
+  const HostId id = *cluster.id_of(kHolder);
+  std::vector sectors{cluster.layout().record(id)};
+  for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot)
+    sectors.push_back(cluster.layout().pulse(id, slot));
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
   cluster.stall({kA}, 12min);
-  cluster.wait(600ms);
+  cluster.wait(100ms);
   for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
-  cluster.swap_disk(kB, backup);
+  for (const SectorNo sector : sectors) cluster.contents(kB).write(sector, *backup.read(sector, 1));
   for (const HostNumber host : {kRival, kLeader}) cluster.world.start(host);
   ASSERT_TRUE(cluster.joins(kRival) && cluster.joins(kLeader));
   ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
