@@ -20,7 +20,8 @@ def test_bad_usage_names_its_cause_even_without_a_daemon(no_daemon):
     for words, why in [
             ([], "name a command, one of format, run"),
             (["stauts"], '"stauts" is not a command'),
-            (["disk", "mend", "1"], '"mend" is not a command: use one of can-stop, remove, add, repair, gone'),
+            (["disk", "mend", "1"],
+             '"mend" is not a command: use one of can-stop, remove, add, repair, gone'),
             (["--json", "status"], "options after the command"),
             (["run", "vm"], "LEASE... -- COMMAND"),
             (["run", "vm", "--wait", "1m", "--", "true"], "takes seconds"),

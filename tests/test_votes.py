@@ -73,12 +73,14 @@ def test_a_guest_fails_over_past_a_dead_leader_and_a_restored_disk(bin_dir, tmp_
     [on_a], [on_c] = images_on(A, 1), images_on(C, 1)
     with LiveCluster(bin_dir, tmp_path, hosts=3, timers=TIMERS) as lab:
         def vote():
-            return json.loads(lab.run(RIVAL, "tenure", "status", "--json").stdout)["disks"][A]["vote"]
+            status = json.loads(lab.run(RIVAL, "tenure", "status", "--json").stdout)
+            return status["disks"][A]["vote"]
 
         for host in HOLDER, RIVAL, WITNESS:
             lab.wait_for_vote(host)
         lab.do("snapshot_disk", disks=[B])
-        first = {lease: lab.acquire(HOLDER, lease, wait=30, write_every=0.2) for lease in (on_a, on_c)}
+        first = {lease: lab.acquire(HOLDER, lease, wait=30, write_every=0.2)
+                 for lease in (on_a, on_c)}
         lab.do("kill_disk", disks=[A])
         lab.do("remove_disk", disks=[A])
         wait_until(lambda: vote() != "voting", "the first step", 2 * ROUND)
