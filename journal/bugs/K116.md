@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc`
+- **Test:** `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc`; `VotedOut.TwoBadSlotsDelayNoFailover` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a reader of the journal, who wrote none of the code
-- **Known issue:** While one array is down, a dead host's leases do not move if two of its six pulse sectors are bad on another. Bring that array back, or run `tenure maintain`.
+- **Known issue:** While one array is down, a dead host's leases do not move if two of its six pulse sectors are bad on another. Bring that array back, or run `tenure maintain`. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
@@ -17,6 +17,10 @@ A host can renew in two slots alone, so that ring cannot show that it is silent.
 ## Fix
 
 None yet. H39's attempts to count such a ring gave a running host's lease to a rival. Hosts would have to keep three slots recent, which leaves fewer to ride out write errors.
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), one whole ring of two proves a silence, and the failover takes 38 s. If the host dies before the vote, it gets no verdict, and so holds up the vote as well. Then only the array or a maintenance ends it.
 
 ## Cost
 

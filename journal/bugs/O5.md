@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`
+- **Test:** `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`; `VotedOut.LeasesMoveThoughASlowArrayRestartsEachMinute` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** the history does not say
-- **Known issue:** While one array is down and another is slow and restarts or fails about once a minute, a dead host's leases may not move until that ends. Rarer bouts of errors delay a failover by up to 15 s. Mend either array.
+- **Known issue:** While one array is down and another is slow and restarts or fails about once a minute, a dead host's leases may not move until that ends. Rarer bouts of errors delay a failover by up to 15 s. Mend either array. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
@@ -29,6 +29,10 @@ In the third, a bout fails a step of the takeover, which then needs a drain chec
 ## Attempts
 
 None for the first. [The queue's journal](../io-queue.md) has those for the others.
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), the failover of the first kind takes under 60 s. A vote needs the slow array to be trusted, so it may not end while the restarts go on. The delays from bouts of errors remain after it.
 
 ## Cost
 

@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`
+- **Test:** `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`; `VotedOut.ARestartDelaysNoNewName`, `VotedOut.ARestartDelaysNoFailover` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** the history does not say
-- **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops all grants for a fence time and can double a failover. Put off work on the other arrays until the lost one is back or replaced.
+- **Known issue:** While one of three arrays is down, a restart of another, or an I/O error from it, stops all grants for a fence time and can double a failover. Put off work on the other arrays until the lost one is back or replaced. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
@@ -34,6 +34,10 @@ None was built. Two are left to try:
 - A joiner that lacks a disk could grant nothing until its peers must have read its record. That moves the wait to joins, and does not hold beside daemons of 0.2.0.
 
 Safety forces this wait of one fence time. A request that can wait so long is held, and any other is told how long is left: see `tools/sim/stories/forced_waits_test.cc`.
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), a new name is granted as soon as the second array answers, and a failover takes 38 s whenever the restart comes. The wait is forced until then. If the restart comes before the vote, the vote waits out that fence time too.
 
 ## Cost
 

@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc`
+- **Test:** `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc`; `VotedOut.ALoneSurvivorLosesNoTimeByARestart` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a tester of fencing, who wrote none of the code
-- **Known issue:** While one array is down, a restart of the only surviving daemon, or a crash of all at once, can double a failover. Put off reloads until the dead host's leases have moved.
+- **Known issue:** While one array is down, a restart of the only surviving daemon, or a crash of all at once, can double a failover. Put off reloads until the dead host's leases have moved. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
@@ -17,6 +17,10 @@ No connection outlived the restart, so a disk may have been restored meanwhile, 
 ## Fix
 
 None. [K505](K505.md)'s needs a peer.
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), the failover takes 38 s. Until then it is the forced wait of [P5](P5.md).
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc`
+- **Test:** `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc`; `VotedOut.AWillThatAwaitsItsSweepHoldsUpNoNewName` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a second reading of [I50](I50.md)'s fix
 - **Known issue:** After one array is restored, a host that lacks another is granted no lease until some host that has all three has copied the lists of lost leases. Mend its path.
 
@@ -24,3 +24,7 @@ On the disks that this host reaches, a new name and the lost one look the same. 
 | --- | --- |
 | Grant, and hold up the release until the receipt can be written | Other hosts list the lease while it is held, and again if this host dies after its guest has stopped. That is I50. |
 | Grant, and leave the name and generation in this host's own will until a sweep makes a receipt of them | It is right, but it is a new kind of item, and every list must then read the live hosts' wills too. |
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), each host reads both disks that vote, so no grant waits for a sweep. What is left is a host that lacks a disk which votes. A vote that begins after the restore needs the sweep too.

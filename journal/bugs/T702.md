@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`
+- **Test:** `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`; `VotedOut.AColdStartTakesASecondLongerThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a tester of the fixes to probation and fencing, who wrote none of the code
-- **Known issue:** If every host loses power while an array is down, the first lease is granted after about 42 s, and not 38. Ask with a wait of a minute.
+- **Known issue:** If every host loses power while an array is down, the first lease is granted after about 42 s, and not 38. Ask with a wait of a minute. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
@@ -18,6 +18,10 @@ A host that lacks an array trusts the others only after a fence time and a drain
 
 A joiner that judged while it waited for trust had its verdicts after 37.2 s, but was still granted only after 41.4 s. That was undone. Its claim waits for a drain check that begins with blind trust, and it spends its first second waiting for the missing disk's label.
 Without that check it would still miss by the second. Safety forces the fence time itself.
+
+## Once the disk is voted out
+
+After [the vote](../following-steps.md), the first grant comes a second later than with every array, which is the wait for the last label. No host runs during a cold start, so the vote must have come before the power failed.
 
 ## Cost
 

@@ -6,6 +6,7 @@
 #include "inspect/parts.h"
 #include "inspect/stray_writes.h"
 #include "protocol/io/identify.h"
+#include "wire/translate.h"
 
 namespace tenure::inspect {
 namespace {
@@ -143,6 +144,12 @@ std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
     if (group != nullptr && place < kMaxDisks && gap.state == "unreachable" &&
         group->marks().gone(place))
       gap.detail = "it was declared gone";
+  }
+  const Step step = group != nullptr ? group->marks().step : Step();
+  for (const size_t place : places_in(step.not_voting())) {
+    if (place >= table.size()) continue;
+    table[place].vote = name_of(step.vote(place));
+    table[place].is_kept_out = step.kept_out[place];
   }
   return table;
 }

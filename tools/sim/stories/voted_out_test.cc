@@ -1,20 +1,20 @@
 // Array A is lost, and its disk has been voted out. A second mishap then costs little.
 
-#include "sim/stories/forged_steps.h"
+#include "sim/stories/lost_stage.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
 
-class WithoutA : public ForgedSteps {
+class WithoutA : public LostStage {
  public:
   enum class Loss { kDead, kHung };
 
-  explicit WithoutA(Setup setup = {}, Loss loss = Loss::kDead) : ForgedSteps(std::move(setup)) {
+  explicit WithoutA(Setup setup = {}, Loss loss = Loss::kDead) : LostStage(std::move(setup)) {
     wait(2min);
     loss == Loss::kDead ? kill_disk(kA) : stall({kA}, kForGood);
     wait(5s);
-    vote_a_out();
-    wait(5s);
+    EXPECT_TRUE(remove_disk(kRival, kA));
   }
 
   void restart_b() {
@@ -128,6 +128,20 @@ TEST(VotedOut, AHostCanBeTheFirstBehindAGate) {
   WithoutA cluster({.grouping = {.group_size = 4, .gate_span = 8}, .ids = 100});
   cluster.reboot(kHolder, {.host_id = 12});
   EXPECT_TRUE(cluster.joins(kHolder, 5s));
+}
+
+// T425. Both disks that vote are read, so no grant needs a sweep.
+TEST(VotedOut, AWillThatAwaitsItsSweepHoldsUpNoNewName) {
+  WithoutA cluster;
+  const Storage old = cluster.contents(kB);
+  cluster.run_guest(kHolder, image_on(kB), "x");
+  cluster.bury(kHolder);
+  cluster.fail_sectors({kRival, kWitness}, {kB}, cluster.full_layout(kWitness).wills(), 5min);
+  cluster.swap_disk(kB, old);
+  cluster.kill_daemon(kRival, 1s);
+  cluster.wait(2min);
+  EXPECT_LE(cluster.time_to_grant(cluster.guest, cluster.now()), 2);
+  EXPECT_THAT(cluster.names(kRival), testing::Contains(image_on(kB)));
 }
 
 // T700.
