@@ -4,7 +4,7 @@ import json
 import signal
 
 from lab import LiveCluster, wait_until
-from small_cluster import PATIENCE, eventually
+from small_cluster import PATIENCE, Host, eventually
 from test_can_stop import can_stop
 from test_disks_that_forget import A, B, C, FOR_GOOD, HOLDER, RIVAL, TIMERS, WITNESS, images_on
 
@@ -56,6 +56,20 @@ def test_a_disk_that_works_stays_out_until_it_is_added(hosts):
 
     assert command(beta, "add", "2")[0] == 0
     assert votes(alpha) == ["voting"] * 3
+
+
+def test_hosts_vote_a_disk_out_by_themselves_if_that_is_set(cluster):
+    cluster.format()
+    config = cluster.folder / "tenure.toml"
+    config.write_text("vote_out_after = 0\n")
+    alpha = Host(cluster, "alpha")
+    assert alpha.start_daemon("--config", config).wait(PATIENCE) != 0
+    assert "at least 10 seconds" in alpha.log()
+    config.write_text("vote_out_after = 10\n")
+    alpha.start_daemon("--config", config)
+    alpha.await_event()
+    cluster.stop_disk(1)
+    eventually(lambda: votes(alpha) == ["voting", "out", "voting"], ROUND)
 
 
 def test_the_host_that_holds_a_vote_up_is_named(cluster):

@@ -223,6 +223,13 @@ Result<> count_into_ha(const toml::node& node, Config& config) {
   return {};
 }
 
+Result<> read_vote_out_after(const toml::node& node, Config& config) {
+  constexpr uint32_t kLeast = 10;
+  if (Result<> read = read_value(node, config.vote_out_after); !read) return read;
+  if (config.vote_out_after < kLeast) return failure("must be at least {} seconds", kLeast);
+  return {};
+}
+
 struct Key {
   std::string_view name;
   Result<> (*read)(const toml::node&, Config&);
@@ -236,6 +243,7 @@ constexpr std::array kKeys = {
     Key{"socket_group", into<&Config::socket_group>},
     Key{"log_level", read_log_level},
     Key{"uncounted_queue", into<&Config::uncounted_queue>},
+    Key{"vote_out_after", read_vote_out_after},
     Key{"image_disks", read_image_map},
     Key{"image_names", read_image_names},
     Key{"protected_devices", read_protected_devices},

@@ -46,6 +46,10 @@ struct Config {
   std::string log_level = "info";
   // The most requests in flight to one array, on connections that Linux does not show.
   std::optional<uint32_t> uncounted_queue;
+  // Seconds. Gains what `tenure disk remove` does with no operator: no wait when a second array
+  // restarts. Off, because hosts are then reset if that one fails just as the first returns. Set it
+  // where arrays stay down for days and nobody is on call. See journal/steps.md.
+  std::optional<uint32_t> vote_out_after;
   ImageMap image_disks;
   std::vector<std::string> protected_devices;  // Patterns, as in ImageMap.
 

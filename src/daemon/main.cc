@@ -202,6 +202,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   node.host_id = options.host_id;
   node.follows_cordons = true;
   node.keeps_events = true;
+  if (options.vote_out_after) node.vote_out_after = std::chrono::seconds(*options.vote_out_after);
   node.take_head_start = take_head_start;
   if (options.state_dir) {
     node.newest_seen = [&loop, files = SeenClusters(*options.state_dir)](const Cluster& seen) {

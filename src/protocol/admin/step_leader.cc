@@ -14,9 +14,10 @@ constexpr Duration kRestInARound = 250ms;
 // The first host in rank looks this often while there may be work, the second half as often, and so
 // on. It is also time for the others' pulses to show a disk that has returned.
 constexpr Duration kLookEvery = 3s;
-constexpr Duration kLongestRestAfterAFailure = 1min;
+constexpr Duration kLongestRest = 1min;
 // Beyond the time in which a dead leader, or a host that holds up a round, has had its verdict.
 constexpr Duration kPatience = 15s;
+constexpr size_t kWitnessesOfALack = 4;
 // In a fleet of a thousand, the last host hears of a step after about 9 s.
 constexpr Duration kLeastTimeToAdopt = 20s;
 
@@ -67,16 +68,32 @@ Task<> StepLeader::keep_watch() {
     for (int64_t looks = 0; looks <= rank() && disk_to_look_at(); ++looks)
       co_await scheduler_.sleep(kLookEvery);
     if (!disk_to_look_at() || leads() || !scheduler_.defends("hosts-finish-a-vote")) continue;
-    co_await hear_the_hosts(disks_, roster_, Lane::kHint);
+    if (co_await is_still_lacked()) continue;
+    co_await hear_every_host(disks_, roster_, Lane::kHint);
     const std::optional<size_t> place = disk_to_look_at();
-    if (!place || !is_called_for(*place)) continue;
+    if (!place) continue;
+    if (!is_called_for(*place)) {
+      if (!newest().out[*place]) rest = kLongestRest;
+      continue;
+    }
     Job job{*place, Wish::kNone, [] { return true; }};
     const Chore<> done = co_await run(std::move(job));
     if (done || done.error().kind == Setback::kBusy) continue;
     scheduler_.log(LogLevel::kWarning, "the vote on disk {} will be tried again: {}", *place,
                    done.error().reason);
-    rest = std::min(2 * rest + kLookEvery, kLongestRestAfterAFailure);
+    rest = std::min(2 * rest + kLookEvery, kLongestRest);
   }
+}
+
+// One host can lack a disk that is out for days, and its word is enough.
+Task<bool> StepLeader::is_still_lacked() {
+  if (newest().out.none() || is_forked()) co_return false;
+  const size_t place = places_in(newest().out).front();
+  std::vector<HostId> ids = roster_.live_ids();
+  std::erase_if(ids, [&](HostId id) { return !roster_.pulse(id).lacks[place]; });
+  ids.resize(std::min(ids.size(), kWitnessesOfALack));
+  co_await hear_hosts(disks_, roster_, ids, Lane::kHint);
+  co_return std::ranges::find_first_of(ids, hosts_that_lack(disks_, roster_, place)) != ids.end();
 }
 
 Task<> StepLeader::keep_timing_absences() {
@@ -106,7 +123,7 @@ bool StepLeader::is_missed_by_all(size_t place) const {
 
 bool StepLeader::may_return(size_t place) const {
   return !(newest().kept_out[place] && scheduler_.defends("a-removed-disk-is-kept-out")) &&
-         check_return(disks_, roster_, place) && hosts_that_lack(disks_, roster_, place).empty();
+         check_return(disks_, place) && hosts_that_lack(disks_, roster_, place).empty();
 }
 
 Task<Chore<>> StepLeader::run(Job job) {
@@ -147,13 +164,14 @@ void StepLeader::end_term() {
 
 Chore<> StepLeader::check(const Job& job) const {
   if (job.wish == Wish::kNone) return {};
-  return (job.wish == Wish::kIn ? check_return : check_removal)(disks_, roster_, job.place);
+  return job.wish == Wish::kIn ? check_return(disks_, job.place)
+                               : check_removal(disks_, roster_, job.place);
 }
 
 Task<Chore<>> StepLeader::lead(Job job) {
   const size_t place = job.place;
   const auto hear = [this]() -> Task<Chore<>> {
-    co_await hear_the_hosts(disks_, roster_, Lane::kBallot);
+    co_await hear_every_host(disks_, roster_, Lane::kBallot);
     co_return {};
   };
   progress_ = "reading what each host says of the disks";
@@ -277,7 +295,7 @@ Task<Chore<>> StepLeader::hold_round(Step step) {
 // hidden, and its will is copied. All that counts only if no voting disk can have forgotten
 // meanwhile.
 Task<Chore<>> StepLeader::carry() {
-  co_await hear_the_hosts(disks_, roster_, Lane::kBallot);
+  co_await hear_every_host(disks_, roster_, Lane::kBallot);
   if (!scheduler_.defends("the-dead-are-carried")) co_return {};
   const auto trust = [this] {
     std::array<uint64_t, kMaxDisks> trusted{};
@@ -307,7 +325,7 @@ Task<Chore<>> StepLeader::catch_up(Step step) {
   progress_ = "waiting for it to catch up";
   const SectorNo marks = disks_.layout().marks();
   for (;; co_await scheduler_.sleep(kRestInARound)) {
-    if (Chore<> harmless = check_return(disks_, roster_, place_); !harmless) co_return harmless;
+    if (Chore<> harmless = check_return(disks_, place_); !harmless) co_return harmless;
     const Reading board = co_await roster_.read(disks_.layout().board(), From::kEvery);
     const DiskSet ready = board.intact(marks) & disks_.trusted() & disks_.where([&](size_t d) {
       return board.intact(marks)[d] && decode_marks(board.copy(d, marks)).step == step &&

@@ -58,6 +58,7 @@ class StepLeader {
   bool is_forked() const;
   std::optional<size_t> disk_to_look_at() const;
   Task<> keep_watch();
+  Task<bool> is_still_lacked();
   Task<> keep_timing_absences();
   bool is_called_for(size_t place) const;
   bool is_missed_by_all(size_t place) const;

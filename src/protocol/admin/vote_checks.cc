@@ -48,10 +48,14 @@ std::string describe(const Disks& disks, size_t place) {
 
 }  // namespace
 
-Task<> hear_the_hosts(Disks& disks, Roster& roster, Lane lane) {
+Task<> hear_every_host(Disks& disks, Roster& roster, Lane lane) {
   co_await roster.read(disks.layout().table(), {From::kMajority, lane});
+  co_await hear_hosts(disks, roster, roster.live_ids(), lane);
+}
+
+Task<> hear_hosts(Disks& disks, Roster& roster, std::vector<HostId> ids, Lane lane) {
   Ranges rings(disks.layout().marks());
-  add_rings(rings, disks.layout(), roster.live_ids(), kUsualSlots);
+  add_rings(rings, disks.layout(), ids, kUsualSlots);
   co_await roster.read(rings, {From::kMajority, lane});
 }
 
@@ -61,9 +65,8 @@ std::vector<HostId> hosts_that_use(const Disks& disks, const Roster& roster, siz
 }
 
 std::vector<HostId> hosts_that_lack(const Disks& disks, const Roster& roster, size_t place) {
-  return running_hosts(disks, roster, [=](const Pulse& pulse) {
-    return !used_by(pulse)[place] || pulse.slow[place];
-  });
+  return running_hosts(disks, roster,
+                       [=](const Pulse& pulse) { return !used_by(pulse).test(place); });
 }
 
 Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place) {
@@ -83,9 +86,9 @@ Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place) {
   return check_majorities(disks, roster, voters);
 }
 
-Chore<> check_return(const Disks& disks, const Roster& roster, size_t place) {
-  if (!disks.taking_writes()[place]) return refuse("{}", describe(disks, place));
-  return check_majorities(disks, roster, disks.all());
+Chore<> check_return(const Disks& disks, size_t place) {
+  if (disks.taking_writes()[place]) return {};
+  return refuse("{}", describe(disks, place));
 }
 
 Chore<> check_spare_vote(const Disks& disks, const Roster& roster, size_t place) {

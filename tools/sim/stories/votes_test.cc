@@ -1,6 +1,7 @@
 // `tenure disk remove` and `tenure disk add`, and what hosts do about votes with no operator.
 
 #include "sim/stories/lost_stage.h"
+#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
@@ -159,6 +160,23 @@ TEST(Votes, NoOtherDiskIsTakenAwayMeanwhile) {
   EXPECT_THAT(alone.remove_disk(kRival, kA), failed_with("the only disk"));
 }
 
+TEST(Votes, AMaintenanceBringsTheDiskBackIfAnotherIsLostMeanwhile) {
+  Votes cluster;
+  cluster.lose_a();
+  ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
+  const Generation last = cluster.run_guest(kHolder, image_on(kC), "x");
+  cluster.kill_disk(kB);
+  cluster.wait(1min);
+  cluster.start_disk(kA);
+  ASSERT_TRUE(cluster.world.hosts_up().empty());
+
+  ASSERT_TRUE(Maintainer(cluster.world, kWitness, {.keep_lost = true, .without = 1 << kB}).await());
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_TRUE(cluster.all_have(kA, Vote::kVoting));
+  EXPECT_THAT(cluster.names(kRival), ElementsAre(image_on(kC)));
+  EXPECT_GT(cluster.acquire(kRival, image_on(kC), 1min).generation, last);
+}
+
 TEST(Votes, TheTimersCanGrowWithoutADiskThatIsOut) {
   Votes cluster({.hosts = 4, .timers = *Timers::profile("fast"), .longer_fence = 60s});
   cluster.lose_a();
@@ -274,6 +292,7 @@ TEST(Votes, ABlindLeaderLeavesTheDiskOwingADrainForEveryLease) {
   for (const HostNumber host : {kRival, kLeader}) cluster.world.start(host);
   ASSERT_TRUE(cluster.joins(kRival) && cluster.joins(kLeader));
   ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
+  EXPECT_TRUE(cluster.step_of(kRival).blind);
   cluster.crash_disk(kB, 1ms, 10ms);
   cluster.reboot(kRival);
   ASSERT_TRUE(cluster.joins(kRival));
