@@ -131,7 +131,10 @@ Task<Chore<>> StepLeader::run(Job job) {
                             "this host is leaving or has expired. Another finishes what it began");
   const auto work = [&]() -> Task<> {
     Chore<> done = co_await win_a_term(job);
-    if (done) done = co_await lead(job), end_term();
+    if (done) {
+      done = co_await lead(job);
+      end_term();
+    }
     outcome = std::move(done);
   };
   if (!stopped_) co_await unless(disks_.changed(), [this] { return stopped_; }, work());
