@@ -63,7 +63,7 @@ In the simulator, with the default timers and one of three arrays dead. The firs
 | A new name after a second array's restart ([P5](bugs/P5.md)) | 37.7 | 0.0 |
 | The same, if it is unmapped ([S160](bugs/S160.md)) | Never | 0.0 |
 | A failover, with that restart at any time | Up to 73 | 37.7 to 38.1 |
-| A failover beside a restart of the only other daemon ([R204](bugs/R204.md)) | 68 | 38.0 |
+| A failover beside a restart of the only other daemon ([R204](bugs/R204.md)) | 68 | 38.0, and 68 again since a restart counts as a sign of a restore |
 | A new name beside a dead host's bad record ([R241](bugs/R241.md)) | 36 | 0.2 |
 | A failover with two bad slots ([K116](bugs/K116.md)) | Never | 37.7 |
 | `tenure fence` after every daemon restarts ([T700](bugs/T700.md)) | 35 | 6.6 |

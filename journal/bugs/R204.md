@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc`; `VotedOut.ALoneSurvivorLosesNoTimeByARestart` in `tools/sim/stories/voted_out_test.cc`
+- **Test:** `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc`; `VotedOut.ALoneSurvivorsRestartCostsNoMoreThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a tester of fencing, who wrote none of the code
 - **Known issue:** While one array is down, a restart of the only surviving daemon, or a crash of all at once, can double a failover. Put off reloads until the dead host's leases have moved. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
@@ -20,7 +20,7 @@ None. [K505](K505.md)'s needs a peer.
 
 ## Once the disk is voted out
 
-After [the vote](../following-steps.md), the failover takes 38 s. Until then it is the forced wait of [P5](P5.md).
+After [the vote](../following-steps.md), the missing array adds nothing. But the failover still takes 68 s, as it does with every array: a restart breaks every connection, so it counts as a sign of a restore. Before that rule it took 38 s.
 
 ## Cost
 

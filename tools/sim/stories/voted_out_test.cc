@@ -90,16 +90,23 @@ TEST(VotedOut, ARestartDelaysNoJoin) {
   EXPECT_TRUE(cluster.joins(kRival, 5s));
 }
 
-// R204.
-TEST(VotedOut, ALoneSurvivorLosesNoTimeByARestart) {
+// R204. A restart may hide a restore of every disk, so it costs a lone survivor time in any case.
+TEST(VotedOut, ALoneSurvivorsRestartCostsNoMoreThanWithEveryArray) {
+  const auto failover = [](Stage& cluster) {
+    EXPECT_THAT(cluster.acquire(kHolder, image_on(kC)), granted());
+    cluster.wait_for_renewal(kHolder);
+    const Instant died = cluster.now();
+    cluster.kill_host(kHolder);
+    cluster.wait(30s);
+    cluster.kill_daemon(kRival, 10ms);
+    cluster.wait(1s);
+    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), 2min), granted());
+    return to_seconds(cluster.now() - died);
+  };
+  Stage whole({.hosts = 2});
+  whole.wait(2min);
   WithoutA cluster({.hosts = 2});
-  ASSERT_THAT(cluster.acquire(kHolder, cluster.guest.lease), granted());
-  const Instant died = cluster.now();
-  cluster.kill_host(kHolder);
-  cluster.wait(30s);
-  cluster.kill_daemon(kRival, 10ms);
-  cluster.wait(1s);
-  EXPECT_LE(cluster.time_to_grant(cluster.guest, died), to_seconds(kFailover));
+  EXPECT_LE(failover(cluster), failover(whole) + 0.5);
 }
 
 // R241.
