@@ -71,7 +71,7 @@ Task<> Cordons::write(SectorNo sector, size_t place) {
 
 Task<> Cordons::copy_to(size_t place) {
   const auto copy = [&]() -> Task<bool> {
-    co_await disks_.changed().until([&] { return disks_.taking_writes()[place]; });
+    co_await disks_.changed().until([&] { return disks_.taking_writes().test(place); });
     co_await read(Layout::kCordons, From::kAll);
     for (SectorNo sector = Layout::kCordons.first; sector < Layout::kCordons.end(); ++sector) {
       if (list_.version(sector) != 0) co_await write(sector, place);

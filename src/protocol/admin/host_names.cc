@@ -6,14 +6,13 @@
 
 namespace tenure {
 
-std::string names_of(const Roster& roster, const std::vector<HostId>& ids) {
-  constexpr size_t kMostNamed = 20;
+std::string names_of(const Roster& roster, const std::vector<HostId>& ids, size_t most) {
   std::vector<std::string> names;
-  for (const HostId id : std::span(ids).first(std::min(ids.size(), kMostNamed))) {
+  for (const HostId id : std::span(ids).first(std::min(ids.size(), most))) {
     names.push_back(roster.in_use(id) ? in_quotes(roster.record(id).host_name)
                                       : fmt::format("a host that claims ID {}", id));
   }
-  if (ids.size() > kMostNamed) names.push_back(fmt::format("and {} more", ids.size() - kMostNamed));
+  if (ids.size() > most) names.push_back(fmt::format("and {} more", ids.size() - most));
   return fmt::format("{}", fmt::join(names, ", "));
 }
 

@@ -17,6 +17,7 @@ constexpr Duration kLookEvery = 3s;
 constexpr Duration kLongestRest = 1min;
 // Beyond the time in which a dead leader, or a host that holds up a round, has had its verdict.
 constexpr Duration kPatience = 15s;
+constexpr size_t kNamedInProgress = 3;
 constexpr size_t kWitnessesOfALack = 4;
 // In a fleet of a thousand, the last host hears of a step after about 9 s.
 constexpr Duration kLeastTimeToAdopt = 20s;
@@ -186,6 +187,7 @@ Task<Chore<>> StepLeader::lead(Job job) {
   if (job.wish == Wish::kIn && !step.standby[place]) co_return {};
   if (Chore<> harmless = check(job); !harmless) co_return harmless;
 
+  job.was_in_use = job.wish == Wish::kOut && !hosts_that_use(disks_, roster_, place).empty();
   const bool removes = job.wish == Wish::kOut || job.wish == Wish::kKeptOut;
   if (step.standby.none() && scheduler_.defends("a-term-repeats-the-last-step")) {
     if (Chore<> repeated = co_await take_step(step); !repeated) co_return repeated;
@@ -228,7 +230,7 @@ Step StepLeader::first_step() const {
 // An operator who removes a disk that works does not want it straight back.
 Step StepLeader::with_goal(Step step, const Job& job) const {
   if (job.wish == Wish::kKeptOut ||
-      (job.wish == Wish::kOut && !hosts_that_use(disks_, roster_, job.place).empty()))
+      (job.was_in_use && !hosts_that_use(disks_, roster_, job.place).empty()))
     step.kept_out.set(job.place);
   return step;
 }
@@ -273,7 +275,8 @@ Task<Chore<>> StepLeader::hold_round(Step step) {
     if (newest() != step)
       co_return setback(Setback::kUnavailable, "another host has taken over the vote");
     if (holdouts.empty() || !scheduler_.defends("a-round-awaits-every-host")) co_return {};
-    progress_ = fmt::format("waiting for these hosts to {}: {}", aim, names_of(roster_, holdouts));
+    progress_ = fmt::format("waiting for these hosts to {}: {}", aim,
+                            names_of(roster_, holdouts, kNamedInProgress));
     std::erase_if(holdouts, [&](HostId id) {
       return roster_.pulse(id).step == step || !roster_.in_use(id) ||
              roster_.renewals(id).newest() < overdue;

@@ -52,6 +52,7 @@ class StepLeader {
     size_t place;
     Wish wish;
     Wanted wanted;
+    bool was_in_use = false;  // By some host, as an operator asked for its removal.
   };
 
   Step newest() const { return roster_.board().marks().step; }

@@ -102,6 +102,16 @@ TEST(Votes, ADiskThatWorksStaysOutUntilItIsAdded) {
   EXPECT_TRUE(cluster.all_have(kA, Vote::kVoting));
 }
 
+TEST(Votes, ADiskThatReturnsDuringItsRemovalIsNotKeptOut) {
+  Votes cluster;
+  cluster.lose_a();
+  cluster.remove_a_until(Vote::kStandby);
+  cluster.start_disk(kA);
+  cluster.freeze(kHolder, Part::kDaemon, 5s);
+  ASSERT_THAT(cluster.await_outcome(), succeeded());
+  EXPECT_TRUE(cluster.comes_to(kA, Vote::kVoting, 1min));
+}
+
 TEST(Votes, ADeadDiskIsKeptOutOnRequest) {
   Votes cluster;
   cluster.lose_a();
@@ -274,6 +284,27 @@ TEST(Votes, ADeadHostsWillOutlastsALossOnTheOnlyOtherDiskThatHadIt) {
   EXPECT_EQ(cluster.body(kRival, image_on(kB)), "x");
 }
 
+// S440.
+TEST(Votes, TheCordonsAreCarriedAtOnce) {
+  Votes cluster;
+  cluster.reboot(kLeader, {.follows_cordons = true});
+  cluster.wait(2min);
+  cluster.fail_sectors({kLeader}, {kC}, Layout::kCordons, 5s);
+  Daemon& daemon = cluster.world.boot(kLeader)->daemon();
+  daemon.process().run([&] {
+    daemon.node().set_cordon(cluster.name_of(kRival), true, [] { return true; }, [](auto) {});
+  });
+  cluster.wait(10s);
+  const auto on = [&](DiskNumber disk) {
+    return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
+  };
+  cluster.lose_a();
+  const Instant began = cluster.now();
+  ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
+  EXPECT_LT(cluster.now() - began, 15s);
+  EXPECT_TRUE(on(kC) == on(kB));
+}
+
 // Only A shows that the holder ever had the lease, and may still have its last write.
 TEST(Votes, ABlindLeaderLeavesTheDiskOwingADrainForEveryLease) {
   Votes cluster({.hosts = 4, .hostility = kHostile});
@@ -312,6 +343,18 @@ TEST(Votes, AnArrayThatNoHostUsesIsVotedOutWithNoOperatorIfThatIsSet) {
   other.kill_disk(kA);
   EXPECT_FALSE(other.comes_to(kA, Vote::kStandby, 5min));
   EXPECT_TRUE(other.comes_to(kA, Vote::kOut, 20s));
+}
+
+// Why that is not set by default.
+TEST(Votes, ADiskThatIsOutSavesNoHostIfAnotherFailsAsItReturns) {
+  for (const bool is_set : {false, true}) {
+    Votes cluster({.hosts = 4, .vote_out_after = is_set ? std::optional(5min) : std::nullopt});
+    cluster.crash_disk(kA, 1ms, 10min);
+    cluster.wait(10min + 1s);
+    cluster.kill_disk(kB);
+    cluster.wait(2min);
+    EXPECT_EQ(cluster.resets(), is_set ? 4U : 0U);
+  }
 }
 
 }  // namespace
