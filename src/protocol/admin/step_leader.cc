@@ -314,7 +314,7 @@ Task<Chore<>> StepLeader::carry() {
     co_await disks_.changed().until([this] { return disks_.is_majority(disks_.trusted()); });
     const auto before = trust();
     progress_ = "copying what dead hosts have left to the other disks";
-    co_await parts_.recovery.post_what_a_majority_lacks();
+    if (!co_await parts_.recovery.post_what_a_majority_lacks()) continue;
     co_await parts_.copy_cordons();
     progress_ = "copying the list of lost leases to the other disks";
     wills::LostLeases* lost = parts_.leases.lost();

@@ -22,7 +22,7 @@ Sweeper::Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pe
 
 Task<bool> Sweeper::carry() {
   const DiskSet voters = disks_.voting() & disks_.taking_writes();
-  co_await reader_.read_sweep_note();
+  co_await reader_.read_sweep_note(Lane::kBallot);
   // Only the disk that leaves may have what another has lost, until a sweep has made that good.
   if (!disks_.is_majority(voters & reader_.swept())) co_return false;
   std::optional<std::vector<HostId>> pending = roster_.ids();
@@ -260,7 +260,9 @@ Task<bool> Sweeper::copy_slots(HostId id, std::vector<Item> items, DiskSet disks
 }
 
 Task<std::optional<Reading>> Sweeper::read_all(Ranges ranges, DiskSet disks) {
-  Reading reading = co_await read(disks_, std::move(ranges), ReadOptions::patiently(Lane::kHint));
+  ReadOptions options = ReadOptions::patiently(Lane::kHint);
+  options.passed_over = ~disks & ~disks_.voting();
+  Reading reading = co_await read(disks_, std::move(ranges), options);
   co_return (disks & ~reading.answered()).none() ? std::optional(std::move(reading)) : std::nullopt;
 }
 

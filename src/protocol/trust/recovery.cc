@@ -342,7 +342,7 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
   co_return reading.answered();
 }
 
-Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
+Task<Recovery::Comparison> Recovery::compare_disks(Lane lane, DiskSet passed_over) {
   const Ranges survey = survey_of(disks_.layout());
   ReadOptions options(From::kEvery, lane);
   // The first auditors wait until a slow disk could have sent a large table. Their posts should
@@ -360,6 +360,7 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane) {
       options.patience = std::min(*options.patience, left > 0us ? left : fence / 3);
     }
   }
+  options.passed_over = passed_over;
   Comparison found{co_await roster_.read(survey, options)};
   const std::set<HostId> saved = co_await find_saved_records(disks_, roster_, found.reading);
   found.on_a_minority = compare_ids(found.reading, 1, roster_.size(), saved);
@@ -400,9 +401,12 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
   return known;
 }
 
-Task<> Recovery::post_what_a_majority_lacks() {
-  Comparison found = co_await compare_disks(Lane::kBallot);
-  co_await await_soundness(disks_, roster_, std::move(found.on_a_minority), kLongAgo);
+// The disk may be leaving because it is slow. Whatever counted is on a trusted voter too.
+Task<bool> Recovery::post_what_a_majority_lacks() {
+  auto [reading, on_a_minority] = co_await compare_disks(Lane::kBallot, ~disks_.voting());
+  if (!disks_.is_majority(reading.answered() & disks_.trusted())) co_return false;
+  co_await await_soundness(disks_, roster_, std::move(on_a_minority), kLongAgo);
+  co_return true;
 }
 
 Task<> Recovery::drop_false_losses() {

@@ -39,8 +39,8 @@ class Recovery {
   Task<> drop_false_losses();
 
   // Returns once a majority has each running host's record, and the notices that stand in for the
-  // doors and records of the dead.
-  Task<> post_what_a_majority_lacks();
+  // doors and records of the dead. Returns false if too few trusted disks could be read.
+  Task<bool> post_what_a_majority_lacks();
 
   // See unread_disks.h.
   Pulse::Comparison last_comparison() const;
@@ -91,7 +91,7 @@ class Recovery {
   Task<> accept_a_voucher(size_t place);
 
   Task<DiskSet> compare_for_others(HostId first, HostId last);
-  Task<Comparison> compare_disks(Lane lane);
+  Task<Comparison> compare_disks(Lane lane, DiskSet passed_over = {});
   Traces compare_ids(const Reading& reading, HostId first, HostId last,
                      const std::set<HostId>& saved);
   std::optional<Trace> post_what_a_majority_lacks(const Reading& reading, HostId id,

@@ -284,6 +284,20 @@ TEST(Votes, ADeadHostsWillOutlastsALossOnTheOnlyOtherDiskThatHadIt) {
   EXPECT_EQ(cluster.body(kRival, image_on(kB)), "x");
 }
 
+// S601.
+TEST(Votes, ASlowDiskDoesNotHoldUpItsOwnRemoval) {
+  Votes cluster;
+  cluster.reboot(kLeader, {.follows_cordons = true});
+  cluster.wait(1min);
+  cluster.run_guest(kHolder, image_on(kB), "x");
+  cluster.bury(kHolder);
+  cluster.slow({kA}, {.latency = 2500ms}, kForGood);
+  cluster.wait(20s);
+  const Instant began = cluster.now();
+  ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
+  EXPECT_LT(cluster.now() - began, 15s);
+}
+
 // S440.
 TEST(Votes, TheCordonsAreCarriedAtOnce) {
   Votes cluster;
