@@ -21,7 +21,10 @@ Shares needed no rule of their own. A live reader's entry is in its record and a
 
 The first model followed the area and the will together, with each disk's copy of the step and of the acknowledgement. It had not ended at 25 million
 states. Following one or the other, with the step as "some" or "a majority", takes 0.9 million and 5 s. It does not cover the order of two leaders' numbers,
-five disks, or a second loss. The seeds do.
+five disks, or a second loss, which are left to the seeds.
+
+The seeds are weak on the carry. Without it, 250 of them still pass, though in 65 a disk forgets while another is out, and some aim that at a dead host. A verdict posts
+the dead host's generation too, and hosts mend the board. So only the model and `Votes.ADeadHostsWill...` show that it is needed.
 
 ## How to carry
 

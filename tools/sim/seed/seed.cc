@@ -146,6 +146,7 @@ void run_guests(const Plan& plan, SeedResult& result) {
     world.run_for(random.up_to(2 * fence));
     if (!world.halted()) story.kill_host(random.below(plan.setup.hosts));
   }
+  if (voting) world.run_for(kRenewalsForVotes * plan.setup.timers.renew);
   nemesis.stop();
   if (voting) voting->stop();
   world.run_until(std::max(world.now() + 2 * fence, story.calm_at() + kDrain));

@@ -19,7 +19,7 @@ void Voting::plan_later() {
   const Duration rest = random_.any_scale(1s, 2 * fence() + 20 * world_.setup().timers.renew);
   world_.context().timeline.after(rest, [this] {
     if (stopped_) return;
-    if (!world_.members().empty()) give_a_command();
+    if (!world_.members().empty() && world_.now() >= calm_until_) give_a_command();
     plan_later();
   });
 }
@@ -38,11 +38,40 @@ void Voting::give_a_command() {
   disk_ = random_.below(world_.setup().disks);
   for (const DiskNumber disk : contents_.idle() ? world_.all_disks() : Disks())
     backups_.insert_or_assign(disk, world_.array(disk).storage());
+  if (contents_.idle() && random_.chance(0.25)) return ambush_the_dead();
   if (contents_.idle() && random_.chance(0.6)) {
     const Duration away = random_.between(5 * renew, 4 * fence() + 40 * renew);
     random_.chance(0.7) ? story_.crash_disk(disk_, 1ms, away) : story_.stall({disk_}, away);
   }
   boot.clients().remove_disk(disk_, random_.chance(0.2), [](auto) {});
+}
+
+// A host writes without one disk, and dies. Another disk is voted out, and then a third forgets.
+void Voting::ambush_the_dead() {
+  const uint32_t disks = world_.setup().disks;
+  const DiskNumber leaving = disk_;
+  const HostNumber victim = random_.pick(world_.members());
+  const Duration renew = world_.setup().timers.renew;
+  const Duration life = random_.between(3s, 10s);
+  const Duration vote = life + fence() + kDrain + 2 * renew;
+  const Duration loss = vote + 15 * renew;
+  calm_until_ = world_.now() + loss + 2 * fence();
+  const auto later = [this](Duration delay, Step action) {
+    world_.context().timeline.after(delay, [this, action = std::move(action)] {
+      if (!stopped_) action();
+    });
+  };
+  story_.cut({victim}, {(leaving + 1) % disks}, Cut::kLoseRequests, life);
+  later(life - 1ms, [=, this] { story_.kill_host(victim); });
+  later(vote, [=, this] {
+    if (!contents_.idle() || world_.members().empty()) return;
+    story_.crash_disk(leaving, 1ms, calm_until_ - world_.now());
+    world_.boot(random_.pick(world_.members()))->clients().remove_disk(leaving, false, [](auto) {});
+  });
+  later(loss, [=, this] {
+    if (newest_.out[leaving]) world_.context().reach("sim: a disk forgets while another is out");
+    restore_a_voter((leaving + 2) % disks);
+  });
 }
 
 // The host that is first seen with a step has most likely posted it.
@@ -54,7 +83,7 @@ void Voting::keep_watching() {
     if (!step.follows(newest_)) continue;
     const DiskSet moved = step.not_voting() | newest_.not_voting();
     newest_ = step;
-    if (!stopped_ && random_.chance(interrupting_))
+    if (!stopped_ && world_.now() >= calm_until_ && random_.chance(interrupting_))
       interrupt(host, moved.any() ? places_in(moved).front() : disk_);
   }
   world_.context().timeline.after(kLookEvery, [this] { keep_watching(); });

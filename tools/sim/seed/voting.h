@@ -19,6 +19,7 @@ class Voting {
  private:
   void plan_later();
   void give_a_command();
+  void ambush_the_dead();
   void keep_watching();
   void interrupt(HostNumber leader, DiskNumber disk);
   void strike(HostNumber leader, DiskNumber disk);
@@ -35,7 +36,8 @@ class Voting {
   const double interrupting_ = random_.pick({0.05, 0.2, 0.5});
   std::map<DiskNumber, Storage> backups_;  // From before the last command.
   tenure::Step newest_;
-  DiskNumber disk_ = 0;  // The last that was to be voted out.
+  DiskNumber disk_ = 0;   // The last that was to be voted out.
+  Instant calm_until_{};  // Nothing else is aimed at the votes during an ambush.
   bool stopped_ = false;
 };
 
