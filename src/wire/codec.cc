@@ -169,7 +169,7 @@ constexpr size_t kOptionalFields<LeaseHolder> = 3;
 template <>
 constexpr size_t kOptionalFields<Status> = 1;
 template <>
-constexpr size_t kOptionalFields<Status::Disk> = 1;
+constexpr size_t kOptionalFields<Status::Disk> = 4;
 template <>
 constexpr size_t kOptionalFields<Status::Host> = 8;
 template <>
