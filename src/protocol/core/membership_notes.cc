@@ -18,6 +18,14 @@ Bytes bytes_of(std::string_view text, size_t sectors) {
   return bytes;
 }
 
+// The last daemon may have promised to count no write on some disk.
+Marks with_step(Marks marks, const Notebook& notebook, const Scheduler& scheduler) {
+  auto& [term, count, standby, out, kept_out, gone, blind] = marks.step;
+  if (scheduler.defends("a-step-outlasts-a-restart"))
+    notebook.inherited(Kind::kStep)[""].get(term, count, standby, out, kept_out, gone, blind);
+  return marks;
+}
+
 }  // namespace
 
 std::optional<Membership::Identity> Membership::identity_in(const Notebook& notebook) {
@@ -114,12 +122,8 @@ void Membership::resume(Notebook& notebook) {
   if (!on_probation) roster_.end_probation();
   ordered_ = obeys_ = obeys_ || hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
-  // It has promised to count no write on a disk that does not vote.
-  if (auto& [term, count, standby, out, kept_out, gone, blind] = marks.step;
-      scheduler_.defends("a-step-outlasts-a-restart"))
-    notebook.inherited(Kind::kStep)[""].get(term, count, standby, out, kept_out, gone, blind);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
-  roster_.board().learn(marks);
+  roster_.board().learn(with_step(marks, notebook, scheduler_));
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
   roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained_});

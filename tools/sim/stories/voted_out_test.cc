@@ -10,7 +10,7 @@ class WithoutA : public LostStage {
  public:
   enum class Loss { kDead, kHung };
 
-  explicit WithoutA(Setup setup = {}, Loss loss = Loss::kDead) : LostStage(std::move(setup)) {
+  explicit WithoutA(Setup setup = {}, Loss loss = Loss::kDead) : LostStage(setup) {
     wait(2min);
     loss == Loss::kDead ? kill_disk(kA) : stall({kA}, kForGood);
     wait(5s);
