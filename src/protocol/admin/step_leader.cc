@@ -187,7 +187,9 @@ Task<Chore<>> StepLeader::lead(Job job) {
   if (job.wish == Wish::kIn && !step.standby[place]) co_return {};
   if (Chore<> harmless = check(job); !harmless) co_return harmless;
 
-  job.was_in_use = job.wish == Wish::kOut && !hosts_that_use(disks_, roster_, place).empty();
+  // A daemon's first pulse names no disks.
+  job.was_in_use = job.wish == Wish::kOut && (disks_.taking_writes()[place] ||
+                                              !hosts_that_use(disks_, roster_, place).empty());
   const bool removes = job.wish == Wish::kOut || job.wish == Wish::kKeptOut;
   if (step.standby.none() && scheduler_.defends("a-term-repeats-the-last-step")) {
     if (Chore<> repeated = co_await take_step(step); !repeated) co_return repeated;

@@ -102,6 +102,12 @@ TEST(Votes, ADiskThatWorksStaysOutUntilItIsAdded) {
   EXPECT_TRUE(cluster.all_have(kA, Vote::kVoting));
 }
 
+TEST(Votes, ADiskThatWorksIsKeptOutThoughNoPulseHasNamedItYet) {
+  Stage cluster({.hosts = 1});
+  ASSERT_THAT(cluster.remove_disk(kHolder, kA), succeeded());
+  EXPECT_TRUE(cluster.view(kHolder).disks[kA].is_kept_out);
+}
+
 TEST(Votes, ADiskThatReturnsDuringItsRemovalIsNotKeptOut) {
   Votes cluster;
   cluster.lose_a();
