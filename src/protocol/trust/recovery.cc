@@ -180,7 +180,13 @@ Task<> Recovery::audit() {
     for (const size_t place : places_in(passed)) trust(place, complete, fully);
     // A holder that the step's leader could not see had been reset before the step was posted.
     if (!fully && passed.any()) roster_.hidden().note_blindness(disks_.stepped_at());
-    tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), fully));
+    // With a disk out, a restart has the whole fleet audit at once, and each host that wrote
+    // meanwhile is on a minority. If all watched those hosts catch up, their reads would hold up
+    // every grant.
+    const bool leaves_it =
+        !on_a_minority.empty() && disks_.step().out.any() && roster_.are_many() && !audits_first();
+    if (!leaves_it || !scheduler_.defends("few-hosts-vouch-while-a-disk-is-out"))
+      tasks_.spawn(vouch_once_sound(passed, std::move(on_a_minority), fully));
   }
 
   last_reads_.survey = began;

@@ -60,6 +60,25 @@ TEST(VotedOut, ARestartDelaysNoFailover) {
   }
 }
 
+TEST(VotedOut, ARestartCostsABusyFleetFewReads) {
+  constexpr HostNumber kHosts = 40;
+  WithoutA cluster({.hosts = kHosts});
+  cluster.crash_disk(kB, 1ms, 1s);
+  // Each of these hosts leaves its claim on C alone, and is slow to write it to B.
+  for (HostNumber host = kWitness; host < kHosts; host += 4) {
+    cluster.ask(host, fmt::format("new-{}", host), 1min);
+    cluster.hide(host, {kB}, 4s);
+  }
+  cluster.wait(1s);
+  size_t reads = 0;
+  cluster.world.array(kC).on_request = [&](const Request& request) {
+    reads += request.kind == Request::Kind::kRead;
+  };
+  cluster.wait(3s);
+  cluster.world.array(kC).on_request = nullptr;
+  EXPECT_LT(reads, 9 * kHosts);
+}
+
 // O5.
 TEST(VotedOut, LeasesMoveThoughASlowArrayRestartsEachMinute) {
   WithoutA cluster({.hosts = 20});
