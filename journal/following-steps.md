@@ -75,5 +75,20 @@ In the simulator, with the default timers and one of three arrays dead. The firs
 | 800 | 9.2 | 0.00 | 2.8 |
 | 1,100, with the cache | 7.7 | 0.01 | 5.6 |
 
+Those fleets were idle, and their arrays had no limit. See below for a busy one.
 Most of a round is the time until the last host reads the marks or a peer's pulse. Nothing was done to shorten it.
 A cluster that takes no step writes the same bytes as before: the traces of 40 seeds, with every request, were identical.
+
+## A restart under load
+
+On 800 real hosts with 120,000 leases and 200 acquires a second, a restart of a second array stopped all grants for 7 to 8 s after it answered. The aim is 2 s.
+No host trusts a majority then, so all audit at once. Each also finds hundreds of hosts that wrote to one disk alone, posts those on the board, and watches them until it can vouch.
+
+| Longest wait after the array answers, in the simulator | 400 hosts, 100 a second, 400 MiB/s | 800 hosts, 200 a second, 800 MiB/s |
+| --- | --: | --: |
+| Every host watches, to vouch | 4.0 s | 7.3 s |
+| Only the first three do. **Built.** | 1.4 s | 3.6 s |
+| Only they post, too | 1.2 s | Not run |
+
+Fewer vouchers cannot be unsafe. Fewer posts could be, and the model has none of that, so it was left. **The aim is missed at 800 hosts.**
+The audits alone take a second and a half there. To do without them, a ballot would have to count a read of both disks with no audit, as a crowd's joiner does.

@@ -37,7 +37,7 @@ Safety forces this wait of one fence time. A request that can wait so long is he
 
 ## Once the disk is voted out
 
-After [the vote](../following-steps.md), a new name is granted as soon as the second array answers, and a failover takes 38 s whenever the restart comes. The wait is forced until then. If the restart comes before the vote, the vote waits out that fence time too.
+After [the vote](../following-steps.md), a new name is granted as soon as the second array answers, and a failover takes 38 s whenever the restart comes. A busy fleet waits for its audits: 1.4 s at 400 simulated hosts, and 3.6 s at 800. The wait of a fence time is forced until the vote. If the restart comes before the vote, the vote waits out that fence time too.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A shorter time was tried for [R301](R301.md). It passed over a slow array that a
 
 ## Once the disk is voted out
 
-After [the vote](../following-steps.md), a host joins within 5 s of the restart. Until then the stalled array may be all that shows an ID as taken.
+After [the vote](../following-steps.md), a host joins within 5 s of the restart, or 10 with a cache. Until then the stalled array may be all that shows an ID as taken.
 
 ## Cost
 

@@ -99,14 +99,14 @@ TEST(VotedOut, LeasesMoveThoughASlowArrayRestartsEachMinute) {
   EXPECT_EQ(cluster.resets(), 0U);
 }
 
-// R202.
+// R202. With a cache, a newcomer first waits 3 s for the missing disk.
 TEST(VotedOut, ARestartDelaysNoJoin) {
   WithoutA cluster({}, WithoutA::Loss::kHung);
   cluster.kill_host(kRival);
   cluster.wait(2min);
   cluster.restart_b();
   cluster.world.start(kRival);
-  EXPECT_TRUE(cluster.joins(kRival, 5s));
+  EXPECT_TRUE(cluster.joins(kRival, 10s));
 }
 
 // R204. A restart may hide a restore of every disk, so it costs a lone survivor time in any case.
