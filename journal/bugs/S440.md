@@ -17,4 +17,4 @@ Simulated hosts follow no cordons unless a story asks for it.
 
 ## Fix
 
-It calls `test`, which returns a `bool`. No other function in the tree returns such a reference.
+It calls `test`, which returns a `bool`. The wait had hidden that the copy gave up on a sector which its own read had begun to mend, so it now tries again. No other function in the tree returns such a reference.

@@ -4,6 +4,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = Cordons::kTimeToHear - 1s;
+constexpr Duration kRetryAfter = 20ms;
 constexpr Duration kPatienceWithWrites = 10s;
 constexpr Duration kPatienceAtFirst = 2s;
 // About so many hosts mend a disk that has returned.
@@ -74,7 +75,12 @@ Task<> Cordons::copy_to(size_t place) {
     co_await disks_.changed().until([&] { return disks_.taking_writes().test(place); });
     co_await read(Layout::kCordons, From::kAll);
     for (SectorNo sector = Layout::kCordons.first; sector < Layout::kCordons.end(); ++sector) {
-      if (list_.version(sector) != 0) co_await write(sector, place);
+      // A write is refused while the one that the read has begun is under way.
+      while (list_.version(sector) != 0 && may_write_()) {
+        std::vector<Extent> extents{list_.encode(sector)};
+        if (co_await disks_[place].write(std::move(extents), Lane::kBallot)) break;
+        co_await disks_.scheduler().sleep(kRetryAfter);
+      }
     }
     co_return true;
   };
