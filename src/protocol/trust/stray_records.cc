@@ -209,6 +209,10 @@ void StrayRecords::name_if_ended(HostId id) {
   if (may_run(id) || !strays_.contains({id, host}) || !notice.has_verdict_on(host) ||
       !scheduler_.defends("an-unnamed-holder-is-named"))
     return;
+  // This host has only older copies, and would take the verdict's name from a later holder.
+  if (host.epoch < notice.retired && roster_.record(id).highest < notice.highest &&
+      scheduler_.defends("an-earlier-holder-takes-no-name"))
+    return;
   Notice verdict = notice.next_verdict(notice.retired);
   verdict.named = host.salt;
   roster_.board().post(id, verdict);
