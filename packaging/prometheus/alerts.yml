@@ -171,6 +171,14 @@ groups:
           summary: "{{ $value }} of the guests on {{ $labels.instance }} would stay down if it died."
           action: "`tenure guests --problems` says why. Mend that, or give the guest restart='no'."
 
+      - alert: TenureDiskVotedOut
+        expr: min by (job, disk) (tenure_disk_votes) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} has had no vote for an hour."
+          action: "`tenure status` says how it comes to vote again."
+
       - alert: TenureLeaseKept
         expr: tenure_lease_kept_seconds > 60
         labels: {severity: warning}

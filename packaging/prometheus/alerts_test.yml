@@ -323,7 +323,21 @@ tests:
               summary: "1 of the guests that were lost with their hosts have not come back."
               action: "`tenure guests --problems` says why. Start each by hand, make room, or forget it."
 
-  # Nor does a snapshot, or a guest that asks not to be restarted.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_disk_votes{instance="a",disk="0"}', values: '1x40 0x30'}
+      - {series: 'tenure_disk_votes{instance="a",disk="2"}', values: '0x70'}
+      - {series: 'tenure_disk_votes{instance="b",disk="2"}', values: '0x70'}
+    alert_rule_test:
+      - alertname: TenureDiskVotedOut
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, disk: "2"}
+            exp_annotations:
+              summary: "Disk 2 has had no vote for an hour."
+              action: "`tenure status` says how it comes to vote again."
+
+  # A snapshot raises nothing, and nor does a guest that asks not to be restarted.
   - interval: 1m
     input_series:
       - {series: 'tenure_guests{instance="a",restart="no"}', values: '2x70'}

@@ -123,6 +123,8 @@ void list_disks(const Status& status, Lines& lines) {
          {fmt::format("{:>10}  {}  {}",
                       timed ? fmt::format("{:.1f} ms", *disk.latency_s * 1000) : "-",
                       printable(disk.address), printable(disk.detail))}});
+    if (!votes(disk))
+      lines.push_back({{std::string(9, ' ') + describe_vote(disk, number - 1), Tone::kWarning}});
   }
 }
 

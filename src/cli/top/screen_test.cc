@@ -58,6 +58,12 @@ TEST(Top, ShowsADeadHostAtAnySize) {
   }
 }
 
+TEST(Top, SaysThatADiskIsVotedOut) {
+  TestFleet fleet(3);
+  fleet.status.disks[1].vote = "out";
+  EXPECT_THAT(screen_of(look_at(fleet), {80, 24}), Contains(HasSubstr("Disk 1 is voted out")));
+}
+
 TEST(Top, AHostThatIsBackUnderAnotherIdIsNotDead) {
   TestFleet fleet(3);
   fleet.kill(1, 60);
