@@ -9,6 +9,7 @@ from .plan import DISKS, Json, Script
 Span = tuple[float, float]
 
 FIRST_HEADER = 4352
+FENCES_TO_CATCH_UP = 2
 SLOW_DISK: Json = {"latency_ms": 50, "jitter_ms": 50, "iops": 2000, "mib_s": 50}
 A_TENTH: Json = {"latency_ms": 0.5, "jitter_ms": 0.2, "iops": 5000, "mib_s": 100}
 
@@ -30,7 +31,10 @@ def add_disk_faults(script: Script, index: int) -> list[Span]:
     if (index // 2 + script.plan.seed) % 2 == 0:
         script.add(script.random.uniform(*script.plan.storms[index - 1]), "snapshot_disk",
                    disks=[disk])
+        # If the vote begins only after its return, it is kept out until it is added.
+        script.add((killed + back) / 2, "remove_disk", disks=[disk])
         script.add(back, "start_disk", disks=[disk], state="snapshot")
+        script.add(back + FENCES_TO_CATCH_UP * fence, "add_disk", disks=[disk])
         return []
     # Some damage lasts until the disk is replaced. These sectors hold the headers and the tables.
     for _ in range(4):

@@ -107,12 +107,14 @@ class Troubles:
             faults.append(Fault(on["t"], end, kind, on["line"], disk))
 
     def _admitted(self, killed_by: int, disk: int) -> float:
-        """When writes to the disk count again, if it came back empty."""
+        """When writes to the disk count again, if it came back empty or was voted out."""
         later = [event for line, event in self.record.faults.items()
                  if line > killed_by and (event.get("disks") == "all"
                                           or disk in event.get("disks", []))]
         start: Json = next((event for event in later if event["do"] == "start_disk"), {})
-        if start.get("state") != "empty":
+        is_voted_out = bool(later) and later[0]["do"] == "remove_disk"
+        if start.get("state") != "empty" and not is_voted_out:
             return 0
-        repaired = next((event["at"] for event in later if event["do"] == "repair_disk"), math.inf)
-        return float(repaired) + FENCES_TO_ADMIT * self.record.timers.fence
+        remedy = "add_disk" if is_voted_out else "repair_disk"
+        mended = next((event["at"] for event in later if event["do"] == remedy), math.inf)
+        return float(mended) + FENCES_TO_ADMIT * self.record.timers.fence
