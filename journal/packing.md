@@ -76,7 +76,7 @@ A forecast's processor time is for 75 guests a host, of which some have needs an
 | Real services in simulated time: 2 to 64 hosts | 2,001 | 0 | 0 |
 | The same, with 70 to 200 hosts | 162 | 39 | 0 |
 
-Most of those fleets are tight enough to lose a guest.
+Most of those fleets are tight enough to lose a guest. The simulated runs were made before [S521](bugs/S521.md), with no stopped guests. The real ones are from after its fix, and have them.
 
 ## At 800 real hosts
 
