@@ -97,31 +97,21 @@ bool ContentionPolicy::may_be_outdated(const Bid& bid, const Manner& manner,
 Task<std::optional<Outcome>> ContentionPolicy::first_look(Bid& bid, const Manner& manner) {
   const bool crowd = co_await in_crowd();
   bid.queues = bid.waits && !crowd;
-  if (crowd && bid.waits && is_a_fleet()) {
-    const HostId likely = co_await scout_.known_holder_of_batch(bid);
-    if (auto holder = co_await confirm_in_turn(bid, likely, manner.wait_ends)) co_return holder;
-  }
+  Scout::Sample sample{.is_in_use = false};
+  if (crowd) sample = co_await scout_.sample(bid);
+  if (auto holder = co_await confirm_in_turn(bid, sample.holder, manner.wait_ends))
+    co_return holder;
   if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
-  if (crowd && co_await in_crowd()) {
-    if (auto holder = co_await find_holder_of_a_batch(bid, manner)) co_return holder;
+  // If only a few are left, their ballots cost less than the table.
+  if (sample.is_in_use && co_await in_crowd()) {
+    co_await scout_.glance(bid);
+    co_await ballots_.rivals().sift(bid);
+    if (auto holder = co_await scout_.confirmed_holder(bid)) co_return holder;
   }
   if (bid.waits) {
     if (auto undrained = co_await ballots_.foresee_drain(bid)) co_return undrained;
   }
   co_return co_await queues_.first_look(bid);
-}
-
-Task<std::optional<Outcome>> ContentionPolicy::find_holder_of_a_batch(Bid& bid,
-                                                                      const Manner& manner) {
-  const Scout::Sample sample = co_await scout_.sample(bid);
-  if (!sample.is_in_use) co_return std::nullopt;
-  if (auto holder = co_await confirm_in_turn(bid, sample.holder, manner.wait_ends))
-    co_return holder;
-  // If only a few are left, their ballots cost less than the table.
-  if (sample.holder != 0 && !co_await in_crowd()) co_return std::nullopt;
-  co_await scout_.glance(bid);
-  co_await ballots_.rivals().sift(bid);
-  co_return co_await scout_.confirmed_holder(bid);
 }
 
 // For the host that seems to have most of the bid's batch, by a fresh read of its filter, or for 0.

@@ -35,7 +35,6 @@ class ContentionPolicy {
 
  private:
   Task<std::optional<Outcome>> first_look(Bid& bid, const Manner& manner);
-  Task<std::optional<Outcome>> find_holder_of_a_batch(Bid& bid, const Manner& manner);
   Task<std::optional<Outcome>> confirm_in_turn(Bid& bid, HostId holder, Time wait_ends);
   Task<std::optional<Outcome>> look_again(Bid& bid, const Manner& manner);
 

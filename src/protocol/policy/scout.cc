@@ -60,14 +60,8 @@ Task<bool> Scout::look_at_line(Bid& bid) {
 }
 
 Task<Scout::Sample> Scout::sample(const Bid& bid) {
-  if (!areas_.finder().uses_cache()) co_return Sample();
   sample_.push_back(bid.key);
-  co_return co_await samples_.next();
-}
-
-Task<HostId> Scout::known_holder_of_batch(const Bid& bid) {
-  batch_.push_back(bid.key);
-  return known_holders_.next();
+  return samples_.next();
 }
 
 bool Scout::has_most(HostId id, std::span<const LeaseKey> keys) const {
@@ -77,9 +71,8 @@ bool Scout::has_most(HostId id, std::span<const LeaseKey> keys) const {
   return rivals_.is_other(id) && 2 * std::ranges::count_if(keys, holds) > std::ssize(keys);
 }
 
-Task<HostId> Scout::check_known_holder() {
-  const std::vector<LeaseKey> keys = std::exchange(batch_, {});
-  if (keys.empty()) co_return 0;
+// A host that has most of them by the records at hand, and still does on one disk. Or 0.
+Task<HostId> Scout::check_known_holder(std::span<const LeaseKey> keys) {
   for (const HostId id : roster_.filters().matches(Filter::positions(keys[0], EntryState::kHeld))) {
     if (roster_.record(id).filter.false_match_rate() >= kSeldom || !has_most(id, keys)) continue;
     co_await look_at(id, Range{disks_.layout().record(id)});
@@ -102,8 +95,9 @@ Task<Scout::Sample> Scout::glance_at_sample() {
   Scheduler& scheduler = disks_.scheduler();
   const std::vector<LeaseKey> keys = std::exchange(sample_, {});
   if (keys.empty()) co_return Sample();
+  HostId holder = roster_.are_many() ? co_await check_known_holder(keys) : 0;
+  if (holder != 0 || !areas_.finder().uses_cache()) co_return Sample{.holder = holder};
   size_t in_use = 0;
-  HostId holder = 0;
   const auto glance = [&](LeaseKey key) -> Task<> {
     const Sight sight = co_await areas_.finder().glance({key});
     std::vector<HostId> ids = areas_.pages().showing(key, kStatesInUse, sight);

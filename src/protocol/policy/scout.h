@@ -21,8 +21,6 @@ class Scout {
     HostId holder = 0;      // A host that seems to have most of them.
   };
   Task<Sample> sample(const Bid& bid);
-  // Such a host, or 0, if the records at hand show one and one disk still does.
-  Task<HostId> known_holder_of_batch(const Bid& bid);
   // Returns whether the records at hand may show who waits for the lease. With a cache that takes a
   // glance, which it makes only if the lease was in demand.
   Task<bool> look_at_line(Bid& bid);
@@ -42,7 +40,7 @@ class Scout {
   Task<bool> read_board();
   Task<Sample> glance_at_sample();
   bool has_most(HostId id, std::span<const LeaseKey> keys) const;
-  Task<HostId> check_known_holder();
+  Task<HostId> check_known_holder(std::span<const LeaseKey> keys);
   Task<> look_at(HostId holder, Ranges more);
   Task<> read_table_at_leisure(HostId holder);
   Task<Hosts> weigh_matches();
@@ -58,8 +56,6 @@ class Scout {
   Batcher<Hosts> likely_holders_;
   bool is_timing_ = false;
   std::vector<LeaseKey> sample_;
-  std::vector<LeaseKey> batch_;
-  Batcher<HostId> known_holders_{disks_.scheduler(), [this] { return check_known_holder(); }};
   Time knows_ranks_until_ = kLongAgo;
   Batcher<Sample> samples_{disks_.scheduler(), [this] { return glance_at_sample(); }};
   Tasks tasks_;
