@@ -16,6 +16,8 @@ constexpr Duration kTimeToWin = 3s;
 constexpr Duration kPatienceWithFront = 5s;
 constexpr Duration kPatienceWithDrain = 10s;
 constexpr Duration kLookAtDrainEvery = 1s;
+constexpr Duration kQueued = 10ms;
+constexpr Duration kPatienceWithQueues = 20s;
 // Each loser reads the table and the winners' areas, so the fleet takes turns of this length.
 constexpr Duration kTurnToLookLate = 8ms;
 // Of the few dozen hosts that each watches.
@@ -184,6 +186,18 @@ Task<> Front::await_leisure() {
   while (disks_.yielding().any() && scheduler_.now() < patience &&
          scheduler_.defends("losers-outwait-the-drain"))
     co_await scheduler_.sleep(kLookAtDrainEvery);
+  // Claims hold back from a queue, so reads that did not would starve them.
+  const Time last = scheduler_.now() + kPatienceWithQueues;
+  while (disks_.latency() > kQueued && scheduler_.now() < last &&
+         scheduler_.defends("losers-keep-out-of-a-queue"))
+    co_await scheduler_.sleep_until(next_look());
+}
+
+// A host's bids look together, so that their reads do not keep each other out.
+Time Front::next_look() {
+  const Time now = scheduler_.now();
+  if (looks_at_ <= now) looks_at_ = now + kLookAtDrainEvery + scheduler_.random_up_to(kRaceLasts);
+  return looks_at_;
 }
 
 }  // namespace tenure

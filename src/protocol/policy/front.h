@@ -53,6 +53,7 @@ class Front {
   Task<bool> is_a_lone_standby();
   Task<> let_the_storm_pass();
   Task<> await_leisure();
+  Time next_look();
 
   Disks& disks_;
   Roster& roster_;
@@ -71,6 +72,7 @@ class Front {
   Time storm_ends_ = kLongAgo;
   const Duration turn_at_leisure_ = scheduler_.random_up_to(5s);
   Time leisure_ = kLongAgo;
+  Time looks_at_ = kLongAgo;
 };
 
 }  // namespace tenure

@@ -210,6 +210,10 @@ Task<> Leases::send_refusal(RequestId id, Refusal refusal) {
   Outcome& outcome = refusal.outcome;
   if (refusal.may_be_old || outcome.unconfirmed) outcome = co_await refuse_afresh(asked, refusal);
   if (!is_pending(id)) co_return;
+  // The loser of a race may have yet to read who won it.
+  if (outcome.kind == Kind::kHeld && roster_->retired(outcome.host.id, outcome.host.epoch) &&
+      scheduler_.defends("no-dead-host-is-said-to-hold"))
+    outcome = {};
   // It leaves its queue first, or its bid would start to poll and judge the holder.
   advance(id, Request::State::kRefused);
   std::optional<Silence> silence;

@@ -70,5 +70,21 @@ TEST(Racers, DoNotReadEachWinnerWheneverItTakesAnotherLease) {
   EXPECT_LT(storm.area_reads, 10 * kHosts * kLeases / 5);
 }
 
+TEST(Racers, LeaveTheWinnersUnreadOnBusyDisksAndNameNoDeadHolder) {
+  Racers storm(kNoCache);
+  const std::optional<HostId> dead = storm.id_of(kHolder);
+  const Calls calls = storm.race(1, kHosts, 55s);
+  storm.wait(1s);
+  storm.fail_over(kHolder, calls, kLeases);
+  storm.slow({kA, kB, kC}, {.latency = 30ms}, kForGood);
+  storm.area_reads = 0;
+  storm.wait(20s);
+  EXPECT_LT(storm.area_reads, kHosts * kLeases / 3);
+  for (const Story::Call* call : calls) {
+    ASSERT_TRUE(call->result);
+    if (call->result->holder) ASSERT_NE(call->result->holder->id, dead);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
