@@ -31,6 +31,27 @@ Cells are the others' p99 in the worst second of the period, in ms.
 
 The changes for waiting, the takeover, losing and the pulses went in together. Each acts in its own period, so the rows tell them apart. The failover took 38.22 s before and after by the table, and 38.24 s by the cache.
 
+### On real processes
+
+`racers` and `fleet-racers`, on one machine of 32 cores. Cells are the others' p99 in ms, in each of three runs. The two builds of each size ran by turns. No host was reset, and every promise held.
+
+| Build | The first 5 s | Waiting | The takeover's 5 s | Losing | The 2 s of the refusals | Failover, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 800 hosts, 0.4.1 | 342, 231, 126 | 34, 24, 24 | 147, 159, 154 | 1,256, 975, 1,081 | 1,383, 1,259, 1,423 | 38.26, 38.25, 38.27 |
+| With the changes above | 49, 43, 41 | 23, 23, 23 | 97, 141, 124 | 49, 41, 35 | 136, 142, 132 | 38.36, 38.27, 38.25 |
+| 2,000 hosts, with them | 274, 233, 225 | 13, 47, 17 | 249, 1,129, 604 | 4,278, open, 212 | 1,529, open, 463 | 37.93, 38.47, 38.42 |
+| And losers keep out of a queue | 254, 235, 341 | 20, 14, 14 | 509, 481, 490 | 254, 76, 63 | 520, 457, 397 | 38.49, 38.52, 38.56 |
+
+0.4.1's lab cannot start 2,000 hosts, so [its protocol's figures](where-the-time-goes.md#the-table) are from another day: 2.7 to 10.6 s in the first 5 s, and 191 to 240 ms at the takeover.
+Three earlier runs of the third row had 197 to 363 ms at the takeover, and failovers of 38.23 to 38.33 s. So that period is no better than it was, and may be worse.
+
+**The requests that were open at the end** came back in three runs of nine. The losers' reads filled the processors, which a host cannot tell from a queue at the disks. Claims then held back for up to 10 s, and those reads did not.
+Now a loser puts them off while its disks take over 10 ms, for up to 20 s. If its wait ends first, it is told that the lease was changing hands. It used to be told that the dead host held it.
+
+**The target of 100 ms is missed** in three moments at 2,000 hosts, and in the last two at 800: as all ask, as all hear the verdict, and as all are refused. A daemon spends about 6 ms on 150 requests, with no function over 4% of that.
+On one machine, 2,000 of those are 13 s of processor in one moment, and the lab's clients are themselves up to 245 ms late. Hosts with their own processors would not share that.
+But the one simulated run of 2,000 hosts, which was cut short, also had full arrays for the first 3 s, mostly with reads of pages. That was not traced, and 1,000 hosts do not show it.
+
 **What it costs.**
 
 - In a fleet of 64 or more, a batch of waiters hears of a release within 0.25 s during its turn, where a young holder was polled every 30 ms. The turn is up to 5 s at 2,000 hosts, and at most a quarter of the wait.
@@ -44,6 +65,9 @@ The changes for waiting, the takeover, losing and the pulses went in together. E
 
 **The table needed nothing.** 200 hosts on arrays of that size took 1,000 a second for 50 s, which is 3.3 times what they serve with the usual waits. All were granted, with a p50 of 1.4 s, as one write and one read serve all of a host's claims.
 The failover took 39.1 s. Waits were as usual 2 s afterwards if the losers had gone, and otherwise within 10 s.
+
+`tripled` ran once on 800 real hosts, with 3,600 a second for a minute. 2,910 a second were granted, the failover took 44.6 s, and the p99 from 5 s afterwards was 20 ms.
+Its waits are 2 s, and the slowest answers took 14 s: by the table a request is not refused early. `fleet-tripled` has not been run to its end.
 
 **With the cache,** hosts already held their claims back while a sample of one row showed a crowd. That failed in three ways:
 

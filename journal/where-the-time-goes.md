@@ -59,7 +59,7 @@ The same kind of machine ran these once each, just before [S263](bugs/S263.md)'s
 | `storm` | A failover in 37.99 s |
 | `stall` | All 3,934 requests were granted. |
 | `power-loss` | The last of 60,000 grants came after 67.5 s, against 46.3 s before and a target of 55 s. That is [T800](bugs/T800.md)'s price. |
-| `fleet-main` | A failover in 37.65 s. The other requests' p99 was 5.9 s, and 352 of them were still open when the run ended, which no earlier run had. That was not traced. |
+| `fleet-main` | A failover in 37.65 s. The other requests' p99 was 5.9 s, and 352 of them were still open when the run ended, which no earlier run had. [The likely cause](racers-and-overload.md#on-real-processes) is mended. |
 
 `storm-churn` ran by turns with 0.4.1:
 
