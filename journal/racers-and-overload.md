@@ -67,7 +67,7 @@ But the one simulated run of 2,000 hosts, which was cut short, also had full arr
 The failover took 39.1 s. Waits were as usual 2 s afterwards if the losers had gone, and otherwise within 10 s.
 
 `tripled` ran once on 800 real hosts, with 3,600 a second for a minute. 2,910 a second were granted, the failover took 44.6 s, and the p99 from 5 s afterwards was 20 ms.
-Its waits are 2 s, and the slowest answers took 14 s: by the table a request is not refused early. `fleet-tripled` has not been run to its end.
+Its waits are 2 s, and the slowest answers took 14 s: by the table a request is not refused early.
 
 **With the cache,** hosts already held their claims back while a sample of one row showed a crowd. That failed in three ways:
 
@@ -75,7 +75,7 @@ Its waits are 2 s, and the slowest answers took 14 s: by the table a request is 
 - After 12 to 24 s a host went on regardless, with its whole backlog. On X11's arrays that alone is more than they can serve.
 - The backlog was 25 s of requests, so the overload outlasted its cause by that long.
 
-Now a host that has met other claims joins a queue of over 20 ms only by chance, in inverse proportion to the delay. The sample is its own measure of that delay, so the feedback has no lag. Its rests grow with the delay, to 3 s.
+Now a host that has met other claims joins a queue of over 60 ms only by chance: 20 ms divided by the delay. The sample is its own measure of that delay, so the feedback has no lag. Its rests grow with the delay, to 3 s.
 A request that is still held back as its wait ends is refused, and has cost the disks nothing.
 
 | Work | Before | After |
@@ -85,6 +85,7 @@ A request that is still held back as its wait ends is refused, and has cost the 
 | 1,000 hosts on 12,500 IOPS, which serve about 680 a second. 2,100 come for 20 s, with no wait: grants a second | 550 to 1,040 | 720 to 900 |
 | Their p99 | 25 s | 4 to 6 s |
 | The p99 from 4 to 8 s after it | 8.1 s | 196 ms, and then 2 ms |
+| `fleet-tripled`: 9,000 a second for a minute at 2,000 hosts | Not run | 3,552 granted a second, and a p99 of 3.3 ms from 5 s after. The failover took 46.7 s, which **misses** 45 s, and was not traced. Waits of 2 s were answered in 2.0 s at the p50, and 8.5 s at the p99. |
 | The story, with 100 hosts: of 30 requests 5 s after it, those granted at once | 6 without the refusals; 25 without the chance | 30 |
 
 ### Options
@@ -94,12 +95,13 @@ A request that is still held back as its wait ends is refused, and has cost the 
 | A rate for each host, which pulses' delays raise and lower | Not built. A pulse is a second old, and the queue fills in a hundredth of that. |
 | Only a few claims in each turn | Not built. A large batch is the cache's cheapest work. |
 | The chance squared, or a threshold of 10 ms | No difference on a model of 200 hosts: 358 grants against 342, and 280 against 278 |
+| The chance from a delay of 20 ms on | It was built first, and the figures above are its. But arrays that are three quarters full have such queues, and one draw of `Crowds.ClearSoonAfterAnOverload` waited 203 ms, 12 s after the overload. |
 | No limit to a host's patience | Damaged flags could then hold it back for good. It is a minute longer, and the chance still applies. |
 | Refusing every request with no wait after 2 s | A lone one would be refused in a fleet's cold start. It goes only once a request that is 2 s younger has come. |
 
 ### What it costs
 
-- No host can tell its fleet's queue from one that guests cause. If all arrays become slower by over 20 ms but have room, a fleet with the cache keeps only about 20 claims under way, where it kept 100.
+- No host can tell its fleet's queue from one that guests cause. If all arrays become slower by over 60 ms but have room, a fleet with the cache keeps only about 20 claims under way, where it kept 100.
   That ends as hosts get used to the new latency, which may double each minute: 7 minutes for 100 ms. Takeovers and handovers are not held back.
 - Work that does not give way starves the claims. On X11's arrays the losers' reads take 25 s, and 2 grants a second get through meanwhile.
 - A step of a call for an image, or for all or none, is not refused early, as it does not know that call's wait.
