@@ -56,9 +56,15 @@ def orphans(san: San) -> str:
     san.boot(ISCSI, watches_image=False)
     san.join_all()
     run_rounds(san, IMAGE, 0, WAYS)
+    return f"no write followed the next grant in {ROUNDS} rounds on a map"
+
+
+def orphans_on_a_volume(san: San) -> str:
+    san.boot(ISCSI, watches_image=False)
+    san.join_all()
     make_volumes(san)
     run_rounds(san, VOLUME, FIRST_EXTENT, [way for way in WAYS if way != "scsi"])
-    return f"no write followed the next grant in {ROUNDS} rounds on a map, and as many on a volume"
+    return f"no write followed the next grant in {ROUNDS} rounds on a volume"
 
 
-STORIES = [orphans]
+STORIES = [orphans, orphans_on_a_volume]
