@@ -301,6 +301,19 @@ def test_nor_does_a_grant_that_its_caller_has_given_up_on(alpha, add_host, pytho
         expect_kept_for(stray, beta)
 
 
+def test_no_grant_waits_for_a_write_back_process_that_was_stopped(alpha):
+    join_protected(alpha)
+    assert alpha.writes()
+    stopped = 0
+    for thread in Path(f"/proc/{alpha.daemon.pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if (thread / "comm").read_text() == "write-back\n":
+                for child in (thread / "children").read_text().split():
+                    os.kill(int(child), signal.SIGSTOP)
+                    stopped += 1
+    assert stopped and alpha.writes()
+
+
 def test_no_grant_meets_a_flag_however_udev_and_reloads_fall(alpha, cluster):
     join_protected(alpha)
     stop = alpha.folder / "stop"

@@ -112,7 +112,10 @@ int serve(void* argument) {
   alignas(16) char stack[256 << 10];
   int status = -1;
   const pid_t child = plain_clone(serve, stack + sizeof stack, CLONE_VM, &helper);
-  if (child > 0) syscall(SYS_wait4, child, &status, __WALL, nullptr);
+  // Every grant would wait for one that had been stopped.
+  while (child > 0 && syscall(SYS_wait4, child, &status, __WALL | WUNTRACED, nullptr) == child &&
+         WIFSTOPPED(status))
+    syscall(SYS_kill, child, SIGCONT);
   return status;
 }
 
