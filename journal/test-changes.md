@@ -910,3 +910,5 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 | [S163](bugs/S163.md): a restart is a sign of a restore. The limit counts from the restart, the two restarts are 4 s apart, two stories that time a drain check run without that rule, and the last allows two renewals for check-ins. | `RestoreSigns.OutlastARestart`, `RestartedLookouts.KeepTheirClocks…`, `Restart.AnIdleDaemonNeedsNoDrainCheck`, `Restart.APauseIsRefusedWhile…`, `OneArrayDown.ANewNameIsGrantedAfterEveryDaemonCrashes` |
 | The limit grows by the time to ripen, in rows with a stalled or dead disk. Not run since. | `failover_by_latency` in `tools/bench/rows/sick.py` |
 `scripts/guests capacity` and the simulated random fleets also stop some guests first, for [S521](bugs/S521.md), which is stricter.
+
+`test_a_guest_that_arrives_paused_keeps_its_lease` failed once under libvirt 11.3, as its wait took a holder for granted. A lease that is being taken has none. It now uses the other stories' wait for the same condition.

@@ -165,8 +165,7 @@ def test_a_guest_that_arrives_paused_keeps_its_lease(site, paused_before):
         if paused_before:
             alpha.virsh("suspend", "vm")
         alpha.virsh(*migration(beta, "--live", *([] if paused_before else ["--suspend"])))
-        wait_until(lambda: beta.lease("guests/vm")["holder"]["host_id"]
-                   == site.lab.host(1)["host_id"], "the destination to take the lease")
+        await_holder(site, beta)
         time.sleep(WRONG_RELEASE_SHOWS)
         assert beta.state("vm") == "paused"
 
