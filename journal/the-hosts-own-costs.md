@@ -38,7 +38,7 @@ A wait for a writer that stays now looks at that process first, where it had wal
 | --- | --- | --- |
 | 0.2 to 0.9 s to release a device or a file that has no count | Two passes over every descriptor and mapping, and two more after a device's flag. The kernel has 90% of that time. | Nothing else shows an opener that is older than the grant, which 0.4.1 missed. Logical volumes need no pass, and a multipath map two. |
 | 50 to 90 ms for `tenure run -- true`, as in 0.4.1 | 10 ms to load 31 libraries, and most of the rest to move it into a cgroup and to look for descendants and borrowers | The move waits for the kernel's RCU, unless the host mounts cgroups with `favordynmods`. |
-| More for that on a busy host: 666 ms for 427, at a load of 120 | [R103](bugs/R103.md)'s look at the stack of each task that runs | Safety needs it. |
+| More for that on a busy host: 875 ms for 729, at a load of 200 | [R103](bugs/R103.md)'s look at the stack of each task that runs | Safety needs it. It took 1,192 ms while each look had a thread of its own, and over 5 s once under ASan. One thread now visits each CPU once. |
 | About 100 system calls for a bare name's grant and release | Two listings of `/sys/fs`, and three walks of the holder's ledger | A cache of the mounts would miss a change from read-only that another namespace makes. |
 
 With 3,000 leases and 500 mounts, `tenure who` took 41 ms and `tenure status` 117, where 0.4.1 took 58 and 91. Both are within the noise.

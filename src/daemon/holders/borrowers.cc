@@ -1,5 +1,6 @@
 #include "daemon/holders/borrowers.h"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/on_exit.h"
 #include "base/printable.h"
 #include "base/time.h"
 #include "daemon/holders/procfs.h"
@@ -60,11 +62,20 @@ class Search {
 
   // Returns whether it had to wait.
   bool await_each_task() {
-    bool waited = false;
+    // On a busy host, each move to another task's CPU waits for a turn there.
+    std::multimap<int, fs::path> by_cpu;
     for (const auto& tasks :
          procfs::look_side_by_side(procfs::Folder("/proc").numbers(), busy_tasks_of)) {
-      for (const fs::path& task : tasks) waited |= await(task);
+      for (const fs::path& task : tasks) {
+        const bool runs = is_first_pass_ && procfs::text_of(task / "wchan") == "0";
+        by_cpu.emplace(runs ? procfs::cpu_of(task).value_or(-1) : -1, task);
+      }
     }
+    cpu_set_t allowed{};
+    sched_getaffinity(0, sizeof allowed, &allowed);
+    const OnExit unbind([&] { sched_setaffinity(0, sizeof allowed, &allowed); });
+    bool waited = false;
+    for (const auto& [cpu, task] : by_cpu) waited |= await(task);
     is_first_pass_ = false;
     return waited;
   }

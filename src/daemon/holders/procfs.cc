@@ -12,7 +12,6 @@
 #include <ctime>
 #include <filesystem>
 #include <fstream>
-#include <future>
 #include <iterator>
 #include <sstream>
 
@@ -31,14 +30,6 @@ std::istringstream stat_from(const std::filesystem::path& task, int first) {
   std::string skipped;
   for (int field = 3; field < first; ++field) fields >> skipped;
   return fields;
-}
-
-// Unset for a real-time thread, which would not let us have it.
-std::optional<int> cpu_of(const std::filesystem::path& task) {
-  int cpu = 0;
-  int priority = 0;
-  return stat_from(task, 39) >> cpu >> priority && priority == 0 ? std::optional(cpu)
-                                                                 : std::nullopt;
 }
 
 // The lines that count the times that it has left a CPU.
@@ -247,18 +238,22 @@ std::optional<Work> work_of(const std::filesystem::path& task) {
   return std::nullopt;
 }
 
+std::optional<int> cpu_of(const std::filesystem::path& task) {
+  int cpu = 0;
+  int priority = 0;
+  return stat_from(task, 39) >> cpu >> priority && priority == 0 ? std::optional(cpu)
+                                                                 : std::nullopt;
+}
+
 std::string stack_of_running(const std::filesystem::path& task) {
-  const auto look = [&]() -> std::string {
-    const std::optional<int> cpu = cpu_of(task);
-    cpu_set_t only{};
-    CPU_SET(cpu.value_or(CPU_SETSIZE), &only);
-    if (sched_setaffinity(0, sizeof only, &only) != 0) return "";
-    const std::string switches = switches_of(task);
-    const std::string stack = cpu_of(task) == cpu ? text_of(task / "stack") : "";
-    // If it has run meanwhile, it is on another CPU or has left one.
-    return cpu_of(task) == cpu && !switches.empty() && switches_of(task) == switches ? stack : "";
-  };
-  return std::async(std::launch::async, look).get();
+  const std::optional<int> cpu = cpu_of(task);
+  cpu_set_t only{};
+  CPU_SET(cpu.value_or(CPU_SETSIZE), &only);
+  if (sched_setaffinity(0, sizeof only, &only) != 0) return "";
+  const std::string switches = switches_of(task);
+  const std::string stack = cpu_of(task) == cpu ? text_of(task / "stack") : "";
+  // If it has run meanwhile, it is on another CPU or has left one.
+  return cpu_of(task) == cpu && !switches.empty() && switches_of(task) == switches ? stack : "";
 }
 
 // A line is "[<0>] exit_aio+0xe6/0x120".

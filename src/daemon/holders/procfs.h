@@ -106,8 +106,12 @@ struct Work {
 // What a thread has done so far. It can block as `started` does.
 std::optional<Work> work_of(const std::filesystem::path& task);
 
+// Where it last ran. Unset for a real-time thread, which would not let us have that CPU. It can
+// block likewise.
+std::optional<int> cpu_of(const std::filesystem::path& task);
+
 // The stack of a thread that does not sleep, or empty if this attempt failed. Linux shows it only
-// while the thread is off its CPU, so this takes that CPU for a moment. It can block likewise.
+// while the thread is off its CPU, so this binds the caller to that CPU. It can block likewise.
 std::string stack_of_running(const std::filesystem::path& task);
 
 // Whether a thread's `stack` file has a function whose name starts with one of those.
