@@ -2,8 +2,8 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc`; `RestoreSigns.MakeANewcomerDrainAnArrayThatHoldsWrites` in `tools/sim/stories/restore_signs_test.cc`
-- **Found by:** those stories, once [R524](R524.md)'s fix had redrawn them. The first failed on four of eight other seeds before that.
+- **Test:** `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc`
+- **Found by:** that story, once [R524](R524.md)'s fix had redrawn it. It failed on four of eight other seeds before that.
 
 ## How it showed
 
