@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 1,000 acquires a second, one array of three slows to 25 ms and 3,000 IOPS. On 800 real hosts the p99 is 3.5 s, even from 2 s later. This is a trace so far, and nothing was changed for it.
+At 1,000 acquires a second, one array of three slows to 25 ms and 3,000 IOPS. On 800 real hosts the p99 is 3.5 s, even from 2 s later.
 
 ## What the simulator shows
 
@@ -27,9 +27,14 @@ None of these runs stays slow past 3 s, as the real hosts do. Those also held 60
 The likeliest cause is step 3. `Laggards::lagging_now` wants a majority with no queue, and a survey is not made behind one. If the backlog gives the quick arrays a queue, leave lapses after 3 s, and step 1 begins again.
 At 800 hosts the table's ceiling is under 1,500 a second, so there is little room to catch up. To test that, count the seconds with leave in a real run.
 
+## What was changed
+
+Leave now takes 3 s to [ripen](ripening.md#ending-the-wait), so a lapse costs more than it did. Behind a queue, the host that made the last survey goes on with them, and the others only read the marks.
+A host that hears late of one survey does not begin the 3 s again. In a story with the quick arrays at 60 ms, a grant took 2.4 s beside a slow third and 3.2 s beside a dead one, and now takes under 0.8 s.
+Hosts also poll the marks while they wait for their turn at the first survey. None of this has been timed on real hosts.
+
 ## What to try
 
-- Renew a leave that exists even while the quick arrays have a queue. That does not touch what a leave proves.
 - Send a laggard fewer versions while it is passed over, which would shorten its queue for the moments without leave. A disk that lags further is a weaker defence against one that lies.
 
 ## On real processes

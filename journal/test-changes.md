@@ -906,6 +906,7 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 | The story runs under `NoRipening`. With renewals 10 s apart, its holder's path would be back before the claim was ripe. | Two of `Audit.IsNotCompleted…` |
 | The row keeps its limits, and is now expected to fail: [S401](bugs/S401.md). A new test holds 100 hosts to no reset, and a fence time more. | `test_a_row_meets_its_targets[flapping-fifo]` |
 | Four more runs are expected to show U20, since a quick restart of every daemon, or of two arrays in turn, is now a sign. Two are expected to show [S402](bugs/S402.md). Five that now pass are no longer excused, and S162's run has 20 seeds. | `test_crossed_faults.py` |
+| The limit grows from 13 to 14 s, as a claim ripens for 1 s longer than the drain check. It took 13.19 s. The array stays paused for that second too. | The black box's `failover`, in its two drills with a stalled array |
 | A handover in the seeds has 12 s, since pulses stay rare for 50 s on disks that were slow. Seed 1481 showed that. | `Recovery::hand_a_lease_over`, while a disk is lost |
 | [S163](bugs/S163.md): a restart is a sign of a restore. The limit counts from the restart, the two restarts are 4 s apart, two stories that time a drain check run without that rule, and the last allows two renewals for check-ins. | `RestoreSigns.OutlastARestart`, `RestartedLookouts.KeepTheirClocks…`, `Restart.AnIdleDaemonNeedsNoDrainCheck`, `Restart.APauseIsRefusedWhile…`, `OneArrayDown.ANewNameIsGrantedAfterEveryDaemonCrashes` |
 | The limit grows by the time to ripen, in rows with a stalled or dead disk. Not run since. | `failover_by_latency` in `tools/bench/rows/sick.py` |

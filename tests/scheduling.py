@@ -15,7 +15,8 @@ LONG = ["an_autostart_outlasts",
         "while_both_daemons_crash", "test_chaos_with", "in_the_lab[chaos", "pauses_for_90_s",
         "joins_no_revision_that_starts_below", "test_released_disks.py", "whose_disk_missed_it",
         "not_taken_for_lost[2]", "a_yes_that_follows", "told_to_leave_goes_down",
-        "test_crossed_faults_cost", "test_blackbox.py", "test_relays.py"]
+        "test_crossed_faults_cost", "test_blackbox.py", "though_every_claim_ripens",
+        "test_relays.py"]
 
 
 class OneAtATime(LoadScheduling):

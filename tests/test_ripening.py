@@ -57,9 +57,9 @@ def test_grants_go_on_while_a_disk_is_down_and_soon_stop_ripening(bin_dir, tmp_p
 
 def test_waiters_for_one_image_take_turns_though_every_claim_ripens(cluster, pool):
     """S320. An image has several leases, and each waiter may win another."""
-    cluster.format()
+    assert cluster.tenure("format", *cluster.disks, "--hosts", "8", "--ids", "12").returncode == 0
     (cluster.folder / "tenure.toml").write_text(f'[image_names]\n"{pool}" = "pool"\n')
-    late, *hosts = everybody = [Host(cluster, name) for name in ("late", "a", "b", "c")]
+    late, *hosts = everybody = [Host(cluster, name) for name in ("late", *"abcde")]
     for host in everybody:
         host.start_daemon("--config", cluster.folder / "tenure.toml")
     for host in everybody:
@@ -67,9 +67,9 @@ def test_waiters_for_one_image_take_turns_though_every_claim_ripens(cluster, poo
     cluster.stop_disk(2)
     waiters = []
     for turn, host in enumerate(hosts):
-        for number in range(12):
+        for number in range(16):
             (image := pool / f"image-{number}").touch()
-            delay = random.Random(3 * number + turn).uniform(0, 8) if turn else 0
+            delay = random.Random(5 * number + turn).uniform(0, 8) if turn else 0
             waiters.append(cluster.start(
                 "sh", "-c", f'sleep {delay}; exec "$@"', "sh", cluster.bin_dir / "tenure", "run",
                 "--image", image, "--image-disk", "0", "--wait", "120", "--", "true",

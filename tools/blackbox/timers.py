@@ -21,8 +21,10 @@ class Timers:
     slow: float  # A latency of every array that is ridden out.
     pace: float  # How many times the default timers' least capacity a host needs.
 
-    def failover(self, unanswered: bool) -> float:
-        return self.fence + DRAIN + 1 + (self.renew if unanswered else 0)
+    def failover(self, unanswered: bool, lacks_a_disk: bool = False) -> float:
+        """A claim on a bare majority ripens during the drain check, which is a little shorter."""
+        after_the_verdict = max(DRAIN, self.renew + 2) if lacks_a_disk else DRAIN
+        return self.fence + after_the_verdict + 1 + (self.renew if unanswered else 0)
 
     @property
     def slow_failover(self) -> float:

@@ -201,8 +201,17 @@ DiskSet Laggards::lagging_now() const {
       return false;
     const DiskSet ahead =
         disks_.where([&](size_t d) { return lags_behind(link.delay(), disks_[d].delay()); });
-    return link.keeps_up() && disks_.is_majority(quick & ahead);
+    // The others' queue may be only the backlog that this disk has caused.
+    const bool is_passed_over = shown_.passed_over[place] && goes_on_behind_a_queue();
+    return link.keeps_up() &&
+           disks_.is_majority((is_passed_over ? disks_.usable() : quick) & ahead);
   });
+}
+
+// A lapse would cost the time to ripen, and add to the queue.
+bool Laggards::goes_on_behind_a_queue() const {
+  return shown_.since != kNever && shown_.date > scheduler_.now() - kShownFor &&
+         scheduler_.defends("leave-outlasts-a-queue");
 }
 
 // It may only be busy with a large read, which would take the others as long.
@@ -261,9 +270,14 @@ DiskSet Laggards::skipped_since(Time time) const {
 }
 
 Task<> Laggards::keep_getting_leave() {
-  const auto needs_a_survey = [this] {
-    return disks_.is_majority(quick_to_survey(disks_)) &&
+  const auto is_quick = [this] { return disks_.is_majority(quick_to_survey(disks_)); };
+  const auto needs_a_survey = [&] {
+    return (is_quick() || goes_on_behind_a_queue()) &&
            (wanted() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
+  };
+  // Behind a queue, all hosts would begin one before the first had ended.
+  const auto made_the_last = [this] {
+    return std::ranges::max(roster_.board().marks().skipped) == last_survey_;
   };
   const auto read_marks = [this] {
     return roster_.read({disks_.layout().marks()}, From::kMajority);
@@ -279,9 +293,11 @@ Task<> Laggards::keep_getting_leave() {
         co_await read_marks();
         if (needs_a_survey()) co_await scheduler_.sleep(kReadAgainAfter / 2);
       }
-      if (needs_a_survey()) co_await scheduler_.sleep_until(turn);
-      if (needs_a_survey()) co_await read_marks();
-      if (needs_a_survey()) co_await survey();
+      if (needs_a_survey() && (is_quick() || !made_the_last())) {
+        co_await scheduler_.sleep_until(turn);
+        if (needs_a_survey()) co_await read_marks();
+      }
+      if (needs_a_survey() && (is_quick() || made_the_last())) co_await survey();
     } else if (shown_.passed_over.any() && shown_.since == kNever &&
                roster_.board().marks_read() + kReadAgainAfter < scheduler_.now()) {
       co_await read_marks();
@@ -296,7 +312,7 @@ Task<> Laggards::survey() {
   const Layout& layout = disks_.layout();
   const Reading reading = co_await roster_.read(
       Range::between(layout.pulse(1, 0), layout.pulse(1, 2)), {From::kMajority, Lane::kUrgent});
-  const Generation date = roster_.clock().at(reading.started());
+  const Generation date = last_survey_ = roster_.clock().at(reading.started());
   DiskSet skipped = disks_lost(disks_) | wanted();
   std::vector<HostId> late;
   for (HostId id = 1; id <= roster_.size(); ++id) {
@@ -342,6 +358,11 @@ void Laggards::take_leave() {
 void Laggards::follow_the_marks(DiskSet passed_over) {
   const Time now = scheduler_.now();
   const Board& board = roster_.board();
+  // This host may only be late to hear of the next survey. No verdict can come in so short a time.
+  const bool has_lapsed = passed_over.none();
+  if (has_lapsed && skipped_since(now - disks_.timers().fence / 2).any() &&
+      goes_on_behind_a_queue())
+    passed_over = shown_.passed_over;
   Time date = passed_over.any() ? now : kLongAgo;
   for (const size_t needed : places_in(disks_.in_use() & ~passed_over)) {
     for (const size_t place : places_in(passed_over))
@@ -350,7 +371,9 @@ void Laggards::follow_the_marks(DiskSet passed_over) {
   const bool goes_on = shown_.since != kNever && passed_over == shown_.passed_over &&
                        board.marks().no_leave == shown_.no_leave &&
                        std::min(date, shown_.date) > now - kShownFor;
-  const Time since = goes_on ? shown_.since : date > now - kLeaveLasts ? now : kNever;
+  const Time since = goes_on                                   ? shown_.since
+                     : !has_lapsed && date > now - kLeaveLasts ? now
+                                                               : kNever;
   shown_ = {passed_over, since, date, board.marks().no_leave};
 }
 

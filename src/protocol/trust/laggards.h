@@ -20,6 +20,7 @@ class Laggards {
  private:
   Task<> time_the_disks();
   DiskSet lagging_now() const;
+  bool goes_on_behind_a_queue() const;
   bool is_silent(size_t place) const;
   Task<> keep_finding();
   DiskSet wanted();
@@ -40,6 +41,7 @@ class Laggards {
     Generation no_leave = 0;
   } shown_;
   std::array<Time, kMaxDisks> last_lost_;
+  Generation last_survey_ = 0;  // Of this host's.
   Signal found_{scheduler_};
   Tasks tasks_;
 };

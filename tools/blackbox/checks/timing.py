@@ -58,12 +58,14 @@ def _last_renewal(drill: dict[str, object]) -> str:
 def _fails_over(history: History, verdict: Verdict, *renewals: str, kind: str = "failover") -> None:
     limit, worst = history.timers.failover("unanswered" in renewals), 0.0
     for drill in history[kind]:
+        lacks_a_disk = drill.get("lacks_a_disk", False)
+        ripening = history.timers.failover("unanswered" in renewals, lacks_a_disk) - limit
         for lease in drill["leases"] if _last_renewal(drill) in renewals else []:
             holds = history.holds.get(lease)
             if holds and holds[0].life.number == drill["boot"]:
                 took = holds[1].granted - drill["t"] if holds[1:] else math.inf
-                verdict.expect(took <= limit, lease, f"moved after {took:.2f} s")
-                worst = max(worst, took)
+                verdict.expect(took <= limit + ripening, lease, f"moved after {took:.2f} s")
+                worst = max(worst, took - ripening)
     verdict.remark = f"worst {worst:.2f} s of {limit:g} s"
 
 

@@ -88,12 +88,12 @@ async def pause_an_array_under_a_dying_holder(cluster: Cluster, how: str = "paus
         await asyncio.sleep(0.3)
         await victim.next_renewal()
         cluster.record.note("failover", how=how, boot=victim.number, unanswered=False,
-                            leases=[elsewhere.name])
+                            lacks_a_disk=True, leases=[elsewhere.name])
         victim.kill("power")
         takeovers = asyncio.gather(*(Job([lease], wait=long, patience=long).run(cluster, heir)
                                      for lease in (queued, elsewhere)))
         await asyncio.gather(_watch_a_drain(cluster, queued, heir),
-                             asyncio.sleep(cluster.timers.failover(unanswered=False)))
+                             asyncio.sleep(cluster.timers.failover(False, lacks_a_disk=True)))
     await takeovers
 
 

@@ -39,6 +39,24 @@ TEST(Laggards, AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy) {
   }
 }
 
+TEST(Laggards, StayPassedOverWhileTheOtherArraysAreBusy) {
+  for (const bool is_down : {false, true}) {
+    Stage stage({.hosts = 40, .ids = 1200});
+    stage.wait(30s);
+    if (is_down) stage.kill_disk(kC);
+    stage.slow({kC}, {.latency = 800ms}, kForGood);
+    stage.wait(15s);
+    stage.slow({kA, kB}, {.latency = 60ms}, kForGood);
+    stage.wait(5s);
+    stage.world.array(kA).take_io();
+    stage.wait(6s);
+    const uint64_t survey = 2 * stage.layout().host_ids * kSectorBytes;
+    EXPECT_LT(stage.world.array(kA).take_io().read_bytes, 12 * survey) << is_down;
+    for (const HostNumber host : stage.world.all_hosts())
+      EXPECT_LT(seconds_to_acquire(stage, host, std::to_string(host)), 0.8) << is_down;
+  }
+}
+
 TEST(Laggards, AFirstLeaveHidesNoGrantOfAHostOnYoungSnapshots) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Stage stage({.seed = seed, .hosts = 4});
