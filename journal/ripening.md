@@ -68,11 +68,15 @@ Leave alone is not enough after a gap in the host's own pulses: a survey ignores
 
 In the simulator, with 100 hosts on disks of 0.5 ms. They ask for 200 new names a second, unevenly, and one that holds 150 leases dies. Every request was granted in each run.
 
-| | Every disk, before | After | One array down, before | After |
-| --- | --: | --: | --: | --: |
-| A new name, p50 | 1.3 ms | 1.3 ms | 1.3 ms | 3.009 s |
-| The same, p99 | 1.4 ms | 1.4 ms | 1.4 ms | 3.010 s |
-| From the death to the last grant | 37.6 s | 37.6 s | 37.6 s | 40.2 s |
+| The longest wait for a new name | Before | Ripening alone | With leave |
+| --- | --: | --: | --: |
+| Every disk answers | 1.4 ms | 1.4 ms | 1 ms |
+| In the first 5 s after one array falls silent | Not measured | Not measured | 4.1 s, falling to 0.3 s |
+| From then on | 1.4 ms | 3.01 s | 1 to 3 ms |
+| From 2 to 42 s after a host also dies | 1.4 ms | 3.01 s | 3.01 s, and once 5.4 s |
+| From that death to the last of its leases | 37.6 s | 40.2 s | 40.4 s |
+
+The first two columns are p99s, from an earlier run with the array down throughout.
 
 Each claim that ripens costs a second search and two more writes. A failover on disks of 1 s, by a host that lacks one, takes up to a fence time more: 99 s in the worst of 24 seeds.
 A large batch that leaves a far disk behind takes 3 s and a second round more.

@@ -892,21 +892,21 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 
 | Change | Tests |
 | --- | --- |
-| The limit grows by the time to ripen. | `Ballots.AHostThatCanWriteOnlyToAMinorityDoesNotClaim`, `BlindGrants.ComeAFenceTime…`, `Defences.ABadRecordOfAnUnusedId…`, `EveryDisk.ABallotDoesNotWaitUntil…`, `EveryDisk.ADiskThatFallsSilent…` (whose stall lasts that much longer for each grant), `HungDisk.IsUsedAtFullPace…`, `HungLookouts.AndAPausedArray…`, `LateFailovers.AreLateByNoMore…`, four of `OneArrayDown`, `OneSlowDisk.HardlyDelaysAFailover`, `OneSlowDisk.LeavesAFailover…` (from 1.2 s on), `Defences.AnAcquireGoesRound…`, `ForcedWaits.DoNotBeginAgain…`, `LoneWitnessesOfAFleet.GoByNoOldWord…`, `MissingArrays.MakeNoHostBlind…` (which also rests that much less between grants), two of `SecondPaths`, two of `RareWitnesses`, `StalledDisks.AreNotAwaited…`, `TroubledWitness.IsBelievedToTheEnd…`. `test_a_failover_is_on_time_when_each_host_lacks_one_array`. In the seeds: a handover, a starved request, and a failover past a lost array. |
+| The limit grows by the time to ripen. | `Ballots.AHostThatCanWriteOnlyToAMinorityDoesNotClaim`, `BlindGrants.ComeAFenceTime…`, `Defences.ABadRecordOfAnUnusedId…`, `EveryDisk.ADiskThatFallsSilent…` (twice, over all 400 grants), `HungDisk.IsUsedAtFullPace…`, `HungLookouts.AndAPausedArray…`, `LateFailovers.AreLateByNoMore…`, four of `OneArrayDown`, `OneSlowDisk.HardlyDelaysAFailover`, `OneSlowDisk.LeavesAFailover…` (from 1.2 s on), `Defences.AnAcquireGoesRound…`, `ForcedWaits.DoNotBeginAgain…`, `LoneWitnessesOfAFleet.GoByNoOldWord…`, `MissingArrays.MakeNoHostBlind…` (which also rests that much less between grants), two of `SecondPaths`, two of `RareWitnesses`, `StalledDisks.AreNotAwaited…`, `TroubledWitness.IsBelievedToTheEnd…`. `test_a_failover_is_on_time_when_each_host_lacks_one_array`. In the seeds: a handover, a starved request, and a failover past a lost array. |
 | The limit grows by that, and by the 4.6 s that a second round may take beside a far disk. | `NeededFarDisk.IsWaitedFor…`, `NeededFarDisk.LeavesAFailover…` |
 | The limit grows by a fence time, which is the most that ripening takes on disks of 1 s. The worst of 24 seeds takes 99 s, where 66 s were allowed. | `SlowWitness.HoldsUpNoFailoverForLong` |
 | A grant that sets the scene is made under `NoRipening`, as release 0.4.1 makes it. The story needs a loss that nobody catches, or a moment that 3 s would miss. No limit changes. | `Ballots.AHostThatCanWriteOnly…`, `BadRecordsOfTheDead.HideNoLastGrant`, two of `LostRecord`, `lose_the_holder`, `outlast_an_unseen_holder`, `BlindClaimants.HoldUpNoGrant…`, `Defences.AGenerationThatOnlyALostDiskHad…`, `Drains.ACheckOutlastsTheBacklogOfAHostWhoseRecordIsLost`, `MissingArrays.AreDrainedForADeadHost…`, `LoneWitnessesOfAFleet.GoByNoOldWord…`, `take_an_offer`, `DamagedRecord`, `ShareHandover.AShareThatEndsOnOneDisk…`, `UnseenRollback.ThatOnlyADeadPeersPulse…` (which also reads no copy back), and four in five of the seeds' ambushes |
-| The whole story runs under `NoRipening`, as it times another wait that 3 s would hide. No limit changes. | `BlindFleet.DrainsOnHearingAVoucher…`, `EveryDisk.TheWaitsOfALeasesRivals…` and its twin, `Laggards.APausedArray…`, `LameBallots.WaitForTheRollCall…`, `SilentLosses.ABallotDoesNotWait…`, `SlowDrain.CostsAWinner…`, `ImageDisks.AreInTheClaimOfAHolder…`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `HotLease.EveryWaiterHasItsTurnWhen…` (a new story has the same turns with ripening) |
+| The whole story runs under `NoRipening`, as it times another wait that 3 s would hide. No limit changes. | `BlindFleet.DrainsOnHearingAVoucher…`, `EveryDisk.TheWaitsOfALeasesRivals…` and its twin, `EveryDisk.ABallotDoesNotWaitUntil…`, `Laggards.APausedArray…`, `LameBallots.WaitForTheRollCall…`, `SilentLosses.ABallotDoesNotWait…`, `SlowDrain.CostsAWinner…`, `ImageDisks.AreInTheClaimOfAHolder…`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `HotLease.EveryWaiterHasItsTurnWhen…` (a new story has the same turns with ripening) |
 | Disk A takes 2.5 ms. The story passed only if a read chanced on another disk, and failed 2 of 8 shifted seeds before this change too. | `ReadersPastASlowWriter.WaitForAReaderThatEnded…` |
 | The holder asks for another ID than the rival's. On one redrawn seed it took the rival's, so the rival never claimed. | `FrozenClaimants.HideNoLeaseOfTheWinner` |
 | The row `hot-split` asks once in 5 s and not twice a second, as each turn takes 3 s. Its limits, and those of `steady-*`, grow by that for each turn. | `test_a_hot_lease_is_slow_in_a_split…`, and [O11](bugs/O11.md)'s expected failure, which two requests that collide now also cause |
 | Deleted | `HonestTwins.OfARollbackGrantAFreeLeaseAtOnce` demanded the grant within 100 ms that the fix gives up. |
-| A grant is due later by the time to ripen once a disk has been out. A host that lacks a disk also gets a fence time after a gap in its pulses, if another host fell silent near it. The 9 s after a loss count as such a gap if another disk was slow or out just before, and leases on the lost disk are then excused. | `due()` and `fears_a_hidden_holder()` in `tests/crossed_faults/run.py` |
+| A grant is due later by the time to ripen if a disk has been out within two fence times. A host that lacks a disk also gets a fence time after a gap in its pulses, if another host fell silent near it. The 9 s after a loss count as such a gap if another disk was slow or out just before, and leases on the lost disk are then excused. | `due()` and `fears_a_hidden_holder()` in `tests/crossed_faults/run.py` |
 | The limit grows by the 9 s for which a host that loses a disk outwaits leave over another, or to the failover of a witness that died in them. | `HungDisk.IsUsedAtFullPace…`, `SecondPaths.DelayNoFailoverWhenever…`. `LateFailovers.AreLateByNoMore…` has 3 s more beside a slow second path. |
 | The story runs under `NoRipening`. With renewals 10 s apart, its holder's path would be back before the claim was ripe. | Two of `Audit.IsNotCompleted…` |
 | The row keeps its limits, and is now expected to fail: [S401](bugs/S401.md). A new test holds 100 hosts to no reset, and a fence time more. | `test_a_row_meets_its_targets[flapping-fifo]` |
 | Four more runs are expected to show U20, since a quick restart of every daemon, or of two arrays in turn, is now a sign. Two are expected to show [S402](bugs/S402.md). Five that now pass are no longer excused, and S162's run has 20 seeds. | `test_crossed_faults.py` |
-| The limit grows from 13 to 14 s, as a claim ripens for 1 s longer than the drain check. It took 13.19 s. The array stays paused for that second too. | The black box's `failover`, in its two drills with a stalled array |
+| The limit grows from 13 to 16 s, by the time to ripen. It takes about 14 s, as the claim begins only in the waiter's turn. The array stays paused for as long. | The black box's `failover`, in its two drills with a stalled array |
 | A handover in the seeds has 12 s, since pulses stay rare for 50 s on disks that were slow. Seed 1481 showed that. | `Recovery::hand_a_lease_over`, while a disk is lost |
 | [S163](bugs/S163.md): a restart is a sign of a restore. The limit counts from the restart, the two restarts are 4 s apart, two stories that time a drain check run without that rule, and the last allows two renewals for check-ins. | `RestoreSigns.OutlastARestart`, `RestartedLookouts.KeepTheirClocks…`, `Restart.AnIdleDaemonNeedsNoDrainCheck`, `Restart.APauseIsRefusedWhile…`, `OneArrayDown.ANewNameIsGrantedAfterEveryDaemonCrashes` |
 | The limit grows by the time to ripen, in rows with a stalled or dead disk. Not run since. | `failover_by_latency` in `tools/bench/rows/sick.py` |

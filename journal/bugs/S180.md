@@ -32,6 +32,8 @@ To be safe R would wait until 67 s, in every failover with a disk down. It could
 Somebody who did not write this agreed that R reads the same in both runs, and kept it open. Only a time stands against the fix: a wait of two fence times is safe against one rollback, and [Q1](Q1.md)'s fix has paid as much.
 So it is a choice between two holders and a late failover, and not forced.
 
+H could pay instead: after a silence on a bare majority, its renewal would count only once it had stood for 3 s. H would then ride out 27 s, and the same outage that is ridden out today would reset it. R would still have to wait longer after its own gaps.
+
 ## Cost
 
 None.

@@ -207,7 +207,8 @@ class Run:
     def due(self, host, asked, before, waits_for_deaths):
         """When the documents have a request granted, given all that happened until `before`."""
         # A claim ripens while its host lacks a disk.
-        ripening = (self.R + 2) * any(o[2] < before for o in self.outages)
+        ripening = (self.R + 2) * any(o[2] < before and asked < o[3] + 2 * self.F
+                                      for o in self.outages)
         F, step = self.F, 6 + 30 * self.latency + ripening
         times = [asked + step]
         clocks = [

@@ -22,9 +22,8 @@ class Timers:
     pace: float  # How many times the default timers' least capacity a host needs.
 
     def failover(self, unanswered: bool, lacks_a_disk: bool = False) -> float:
-        """A claim on a bare majority ripens during the drain check, which is a little shorter."""
-        after_the_verdict = max(DRAIN, self.renew + 2) if lacks_a_disk else DRAIN
-        return self.fence + after_the_verdict + 1 + (self.renew if unanswered else 0)
+        ripening = self.renew + 2 if lacks_a_disk else 0
+        return self.fence + DRAIN + 1 + ripening + (self.renew if unanswered else 0)
 
     @property
     def slow_failover(self) -> float:
