@@ -126,7 +126,7 @@ Task<> Ripening::await_due(Bid& bid) {
   const Time old = bid.ripeness.claimed + time_to_ripen();
   while (!is_due(bid)) {
     const Time now = scheduler_.now();
-    co_await scheduler_.sleep_until(now < old ? std::min(old, now + kLookEvery) : now + kLookEvery);
+    co_await checked_.wait(now < old ? std::min(old, now + kLookEvery) : now + kLookEvery);
   }
 }
 
@@ -226,6 +226,7 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   }
   checked_until_ = covered;
   is_checking_ = false;
+  checked_.notify();
 }
 
 // Starts the checks that the bid needs for hosts that never checked in, and returns those disks.

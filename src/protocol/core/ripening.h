@@ -88,6 +88,7 @@ class Ripening {
     bool is_under_way = false;  // The next.
   } marks_read_;
   std::array<std::optional<Time>, kMaxDisks> gone_since_;
+  Signal checked_{scheduler_};
   Tasks tasks_;
   Tasks reads_;
 };

@@ -97,10 +97,15 @@ DiskSet Disks::keeping_up() const {
 }
 
 std::optional<Disks::Leave> Disks::leave() const {
-  if (scheduler_.now() >= leave_.until) return std::nullopt;
+  if (scheduler_.now() < leave_.from || scheduler_.now() >= leave_.until) return std::nullopt;
   const DiskSet sound =
       where([this](size_t d) { return links_[d].keeps_up(); }) & trusted() & taking_writes();
   return (leave_.needed & ~sound).none() ? std::optional(leave_) : std::nullopt;
+}
+
+DiskSet Disks::soon_passed_over() const {
+  const bool is_soon = scheduler_.now() < std::min(leave_.from, leave_.until);
+  return is_soon ? in_use() & ~leave_.needed : DiskSet();
 }
 
 Task<> Disks::await_the_rest(std::function<bool()> done, Time since) {

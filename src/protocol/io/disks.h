@@ -161,10 +161,13 @@ class Disks {
     DiskSet needed;  // Every host uses these.
     Time until = kLongAgo;
     Time shown = kNever;  // The marks on each of them have told of it ever since.
+    Time from = kLongAgo;
   };
   // None unless it holds now, and this host can use each disk that it needs.
   std::optional<Leave> leave() const;
   void set_leave(Leave leave);
+  // The disks that leave will pass over as soon as it is ripe.
+  DiskSet soon_passed_over() const;
 
   // Those that answer, whatever is on them: the images beside a blank LUN may be in use.
   DiskSet reached() const;

@@ -32,7 +32,14 @@ Task<> BallotPacer::await_disks(const Bid& bid) {
   const auto can_write = [this] {
     return disks_.is_majority(writable()) || !scheduler_.defends("claim-needs-a-writable-majority");
   };
-  while (!can_write() || !voting_.can_vote() ||
+  // A claim would take as long to ripen, or to reach a slow disk, and its ballots would load the
+  // rest.
+  const auto awaits_leave = [&] {
+    const DiskSet sick = disks_.slow() | ~(disks_.keeping_up() & disks_.taking_writes());
+    return !bid.urgent && (disks_.soon_passed_over() & sick).any() &&
+           scheduler_.defends("a-claim-awaits-ripe-leave");
+  };
+  while (!can_write() || !voting_.can_vote() || awaits_leave() ||
          must_outlast_leave(disks_, roster_, began_, member_.resumed()) ||
          roster_.is_on_probation() || (!bid.urgent && way_.must_withdraw()))
     co_await disks_.changed().wait(scheduler_.now() + kLookAtQueuesEvery);

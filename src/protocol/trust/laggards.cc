@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLeaveLasts = 3s;
 // What a host has last read of the marks may be two surveys old, and still show no lapse.
 constexpr Duration kShownFor = 2 * kLeaveLasts;
+constexpr Duration kRemembered = 15s;
 constexpr Duration kReadAgainAfter = 300ms;
 constexpr Duration kSurveyEvery = 1500ms;
 // A silent disk is noticed within 1.2 s, and must be passed over within 2 s.
@@ -202,16 +203,20 @@ DiskSet Laggards::lagging_now() const {
     const DiskSet ahead =
         disks_.where([&](size_t d) { return lags_behind(link.delay(), disks_[d].delay()); });
     // The others' queue may be only the backlog that this disk has caused.
-    const bool is_passed_over = shown_.passed_over[place] && goes_on_behind_a_queue();
+    const bool is_passed_over = lately_passed_over()[place];
     return link.keeps_up() &&
            disks_.is_majority((is_passed_over ? disks_.usable() : quick) & ahead);
   });
 }
 
-// A lapse would cost the time to ripen, and add to the queue.
-bool Laggards::goes_on_behind_a_queue() const {
-  return shown_.since != kNever && shown_.date > scheduler_.now() - kShownFor &&
-         scheduler_.defends("leave-outlasts-a-queue");
+// The disks that there has lately been leave to pass over. To give that up for a queue on the
+// others would cost the time to ripen, and add to the queue.
+DiskSet Laggards::lately_passed_over() const {
+  const Time now = scheduler_.now();
+  return disks_.where([&](size_t d) {
+    return time_of(roster_.board().marks().skipped[d], roster_, now) > now - kRemembered &&
+           scheduler_.defends("leave-outlasts-a-queue");
+  });
 }
 
 // It may only be busy with a large read, which would take the others as long.
@@ -272,12 +277,13 @@ DiskSet Laggards::skipped_since(Time time) const {
 Task<> Laggards::keep_getting_leave() {
   const auto is_quick = [this] { return disks_.is_majority(quick_to_survey(disks_)); };
   const auto needs_a_survey = [&] {
-    return (is_quick() || goes_on_behind_a_queue()) &&
+    return (is_quick() || (wanted() & lately_passed_over()).any()) &&
            (wanted() & ~skipped_since(scheduler_.now() - kSurveyEvery)).any();
   };
   // Behind a queue, all hosts would begin one before the first had ended.
   const auto made_the_last = [this] {
-    return std::ranges::max(roster_.board().marks().skipped) == last_survey_;
+    const Marks& marks = roster_.board().marks();
+    return std::max(std::ranges::max(marks.skipped), marks.no_leave) == last_survey_;
   };
   const auto read_marks = [this] {
     return roster_.read({disks_.layout().marks()}, From::kMajority);
@@ -350,8 +356,9 @@ void Laggards::take_leave() {
   // Until the leave is ripe, it costs less to wait for the disk than to let claims ripen.
   const bool is_worth_it =
       is_leave_ripe(disks_, shown_.since) || leaves_two_in_common(disks_, skipped);
-  if (skipped.none() || !is_worth_it) return disks_.set_leave({});
-  disks_.set_leave({disks_.in_use() & ~skipped, surveyed + kLeaveLasts, shown_.since});
+  if (skipped.none() || (!is_worth_it && shown_.since == kNever)) return disks_.set_leave({});
+  const Time from = is_worth_it ? kLongAgo : shown_.since + time_to_ripen(disks_.timers()) + 1us;
+  disks_.set_leave({disks_.in_use() & ~skipped, surveyed + kLeaveLasts, shown_.since, from});
 }
 
 // A post may fail or be hidden, so this goes by what it has read on each disk that the leave needs.
@@ -360,8 +367,7 @@ void Laggards::follow_the_marks(DiskSet passed_over) {
   const Board& board = roster_.board();
   // This host may only be late to hear of the next survey. No verdict can come in so short a time.
   const bool has_lapsed = passed_over.none();
-  if (has_lapsed && skipped_since(now - disks_.timers().fence / 2).any() &&
-      goes_on_behind_a_queue())
+  if (has_lapsed && skipped_since(now - disks_.timers().fence / 2).any() && shown_.since != kNever)
     passed_over = shown_.passed_over;
   Time date = passed_over.any() ? now : kLongAgo;
   for (const size_t needed : places_in(disks_.in_use() & ~passed_over)) {

@@ -20,7 +20,7 @@ class Laggards {
  private:
   Task<> time_the_disks();
   DiskSet lagging_now() const;
-  bool goes_on_behind_a_queue() const;
+  DiskSet lately_passed_over() const;
   bool is_silent(size_t place) const;
   Task<> keep_finding();
   DiskSet wanted();

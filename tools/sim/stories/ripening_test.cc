@@ -277,6 +277,26 @@ TEST(Ripening, EndsWithinSecondsOfAnArraysSilenceAndStaysOverAsItReturns) {
   }
 }
 
+TEST(Ripening, IsNotBegunWhileLeaveWillBeRipeSooner) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.kill_disk(kC);
+  cluster.wait(2500ms);
+  EXPECT_LT(longest_wait(cluster, 2s), to_seconds(kRipe));
+  EXPECT_FALSE(cluster.world.context().reached.contains("ripening: a claim waited"));
+}
+
+// The gap is checked only once a claim needs that.
+TEST(Ripening, TakesAMomentUnderLeaveAfterAnOldGap) {
+  Stage cluster;
+  cluster.wait(1min);
+  cluster.freeze(kHolder, Part::kDaemon, 5s);
+  cluster.wait(1min);
+  cluster.kill_disk(kC);
+  cluster.wait(10s);
+  EXPECT_LT(longest_wait(cluster, 1s), 0.02);
+}
+
 // A late host may have lost another disk, so there is no leave until its verdict.
 TEST(Ripening, IsAllThatADeathCostsBesideADeadArray) {
   for (const Duration later : {0s, 2s, 5s, 20s}) {
