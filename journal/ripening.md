@@ -62,6 +62,7 @@ Leave alone is not enough after a gap in the host's own pulses: a survey ignores
 | Every lease can ripen. | A repair then came too late for two hosts that needed the new disk. Its lease is exempt. |
 | Overloaded arrays can ripen, or use all three disks. | Neither moved a lease in 55 s. See S181. |
 | A gap can be checked when a claim first needs that. | A host that died long after the gap, or before it, was then waited for until its verdict. A pulse that is dated after the gap now counts as a check-in, and a host that was silent before it needs none. |
+| A host whose record shows has checked in. | With the cache, a search then missed its lease, as its flag was lost and its mark was late: two holders. Its pulse now names a disk that it has caught. |
 | A winner may withdraw for a slow drain, as before. | It then ripened twice, and a failover on disks of 1 s took 91 s. It keeps its claim. |
 
 ## The price

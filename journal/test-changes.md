@@ -907,6 +907,8 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 | The row keeps its limits, and is now expected to fail: [S401](bugs/S401.md). A new test holds 100 hosts to no reset, and a fence time more. | `test_a_row_meets_its_targets[flapping-fifo]` |
 | Four more runs are expected to show U20, since a quick restart of every daemon, or of two arrays in turn, is now a sign. Two are expected to show [S402](bugs/S402.md). Five that now pass are no longer excused, and S162's run has 20 seeds. | `test_crossed_faults.py` |
 | The limit grows from 13 to 16 s, by the time to ripen. It takes about 14 s, as the claim begins only in the waiter's turn. The array stays paused for as long. | The black box's `failover`, in its two drills with a stalled array |
+| They failed in CI. The first three run under `NoRipening`, with their old limits, and the next two without S163's rule. The last has the time to ripen more. | `Ballots.AHostThatCanWriteOnly…`, `Defences.ABadRecordOfAnUnusedId…`, the first grant in `MissingArrays.AreDrainedForAForgottenHolder…`; `HostThatCannotCompare`, `LateRecords`; `ShortOfADisk.AReadThatHasWaitedLong…` |
+| They no longer run with the cache. The first counts a ballot's reads. The second failed there on one of six other seeds before, as its forecast is only an upper bound. | `RipeClaims.WaitUntilAVerdictIsAsOld`, `ForcedWaits.AreForecastWhenASecondArrayRestarts` |
 | A handover in the seeds has 12 s, since pulses stay rare for 50 s on disks that were slow. Seed 1481 showed that. | `Recovery::hand_a_lease_over`, while a disk is lost |
 | [S163](bugs/S163.md): a restart is a sign of a restore. The limit counts from the restart, the two restarts are 4 s apart, two stories that time a drain check run without that rule, and the last allows two renewals for check-ins. | `RestoreSigns.OutlastARestart`, `RestartedLookouts.KeepTheirClocks…`, `Restart.AnIdleDaemonNeedsNoDrainCheck`, `Restart.APauseIsRefusedWhile…`, `OneArrayDown.ANewNameIsGrantedAfterEveryDaemonCrashes` |
 | The limit grows by the time to ripen, in rows with a stalled or dead disk. Not run since. | `failover_by_latency` in `tools/bench/rows/sick.py` |

@@ -259,6 +259,13 @@ bool Ripening::has_renewed_since(HostId id, Time time) const {
          roster_.clock().leapt_to() < roster_.clock().at(time);
 }
 
+// A host that has caught a loss writes its record again, but only its mark mends the cache's flags.
+// Until this host has seen that mark, a search of the cache would miss that host's leases.
+bool Ripening::hints_at_a_loss(HostId id) const {
+  const DiskSet marked = disks_.where([this](size_t d) { return disks_[d].stale(); });
+  return disks_.layout().has_cache() && !disks_.is_majority(~roster_.pulse(id).skips | marked);
+}
+
 Time Ripening::last_pulse_of(HostId id) const {
   const Time now = scheduler_.now();
   const bool is_known = roster_.pulse(id).stamp.incarnation() == roster_.incarnation(id);
@@ -279,7 +286,7 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
   std::map<HostId, Generation> named;
   std::set<HostId> long_silent;
   const auto has_checked_in = [&](HostId id) {
-    return named.contains(id) && roster_.record(id).highest >= named.at(id);
+    return named.contains(id) && roster_.record(id).highest >= named.at(id) && !hints_at_a_loss(id);
   };
   co_await roster_.read(layout.table(), From::kMajority);
   for (Time next = scheduler_.now();; next = scheduler_.now() + kReadPulsesEvery) {
@@ -328,7 +335,8 @@ Task<Ripening::Silent> Ripening::find_silent_hosts(LossWatch::Gaps gaps) {
     Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
     if (!roster_.in_use(id)) last_pulse = std::min(last_pulse, last_pulse_of(id));
     const bool had_checked_in = !roster_.in_use(id) && has_renewed_since(id, gaps.ended) &&
-                                roster_.record(id).highest >= roster_.pulse(id).saved;
+                                roster_.record(id).highest >= roster_.pulse(id).saved &&
+                                !hints_at_a_loss(id);
     if (had_checked_in || last_pulse + time_to_ripen() < gaps.began) continue;
     const Duration fence = disks_.longest_span().fence_with_drift();
     const Duration hidden = time_to_ripen() + std::min(gaps.longest, fence);

@@ -69,6 +69,7 @@ class Ripening {
   LossWatch::Gaps unchecked_gaps(const Bid::Ripeness& ripeness) const;
   Task<> check(Bid::Ripeness ripeness);
   bool has_renewed_since(HostId id, Time time) const;
+  bool hints_at_a_loss(HostId id) const;
   Time last_pulse_of(HostId id) const;
   Task<> await_check_ins(LossWatch::Gaps gaps);
   Task<Silent> find_silent_hosts(LossWatch::Gaps gaps);

@@ -127,7 +127,9 @@ Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time l
 DiskSet disks_skipped(const Disks& disks) {
   if (!disks.is_majority(disks.usable()) || !disks.scheduler().defends("pulses-name-skipped-disks"))
     return {};
-  return disks.laggards() | disks_lost(disks);
+  // A peer that has yet to see the mark of a loss learns of it from this: see Ripening.
+  return disks.laggards() | disks_lost(disks) |
+         disks.where([&](size_t d) { return disks[d].stale(); });
 }
 
 bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, bool resumed) {

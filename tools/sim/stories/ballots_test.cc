@@ -163,10 +163,8 @@ TEST(Ballots, AHostThatCanWriteOnlyToAMinorityDoesNotClaim) {
   Stage cluster;
   cluster.wait(2min);
   cluster.cut({kWitness}, {kB}, Cut::kErrors, 100ms);
-  {
-    const NoRipening no_ripening(cluster.world);
-    ASSERT_THAT(cluster.acquire(kWitness, "other"), granted());
-  }
+  const NoRipening no_ripening(cluster.world);
+  ASSERT_THAT(cluster.acquire(kWitness, "other"), granted());
   cluster.wait(200ms);
   cluster.crash_disk(kA, 1ms, 1min);
   cluster.wait(100ms);
@@ -176,7 +174,7 @@ TEST(Ballots, AHostThatCanWriteOnlyToAMinorityDoesNotClaim) {
   const Instant asked = cluster.now();
   const Story::Call& call = cluster.ask(kRival, "vm", 1min);
   ASSERT_THAT(cluster.await(call), granted());
-  EXPECT_LT(call.returned - asked, kRipe + 100ms);
+  EXPECT_LT(call.returned - asked, 100ms);
   EXPECT_FALSE(stuck.result);
 }
 

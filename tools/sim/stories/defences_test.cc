@@ -248,8 +248,9 @@ TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
   cluster.corrupt(kB, cluster.layout().record(cluster.unused_id()));
   cluster.kill_disk(kA);
 
+  const NoRipening no_ripening(cluster.world);
   const Story::Call& call = cluster.ask(kHolder, image_on(kC));
-  cluster.wait(kRipe + 1s);
+  cluster.wait(1s);
   EXPECT_TRUE(call.granted());
 }
 

@@ -76,6 +76,8 @@ TEST_F(HostThatCannotVote, LeavesItsPlaceInLine) {
 // Every disk answers, but the new daemon cannot read a sector that it must compare.
 TEST(HostThatCannotCompare, AnswersItsRequests) {
   Stage stage;
+  stage.world.context().defences_off.insert(
+      "a-restart-is-a-break");  // Its reason would come first.
   stage.wait(1min);
   const Range record{stage.layout().record(*stage.id_of(kHolder))};
   stage.kill_host(kHolder);

@@ -8,6 +8,8 @@ namespace {
 class LateRecords : public testing::TestWithParam<uint64_t> {
  protected:
   LateRecords() {
+    // Two of these rare renewals would hide the wait that a restarted daemon must not have.
+    cluster.world.context().defences_off.insert("a-restart-is-a-break");
     cluster.kill_disk(kC);
     for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.kill_host(host);
     EXPECT_TRUE(cluster.start_all());

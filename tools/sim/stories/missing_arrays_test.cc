@@ -76,7 +76,10 @@ void expect_a_forgotten_holders_write_to_be_awaited(bool names_disk) {
   cluster.wait(200ms);
   const Storage old_b = cluster.contents(kB);
   cluster.hide(kHolder, {kC});
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  {
+    const NoRipening no_ripening(cluster.world);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  }
   cluster.stall({kA}, 10min);
   const Instant back = cluster.now() + 10min;
   cluster.wait(1s);

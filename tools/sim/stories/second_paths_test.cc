@@ -46,7 +46,7 @@ TEST(SecondPaths, DelayNoFailoverWheneverAWitnessDies) {
 
       ASSERT_THAT(stage.await(heir), granted());
       // A witness that dies just after the array may have used the leave to do without B.
-      const Duration ripening = kRipe + (later < 4 * kRipe ? later : 0s);
+      const Duration ripening = kRipe + (later < 6 * kRipe ? later : 0s);
       EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover + ripening))
           << to_seconds(later);
     }

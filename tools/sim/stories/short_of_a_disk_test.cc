@@ -33,7 +33,7 @@ TEST(ShortOfADisk, AReadThatHasWaitedLongSoonPassesOverAHungDisk) {
       for (const DiskNumber disk : {kB, kC}) cluster.crash_disk(disk, 0ms, 1s);
     });
     EXPECT_THAT(cluster.await(call), granted());
-    EXPECT_LT(call.returned - restarted, kFailover + 5s);
+    EXPECT_LT(call.returned - restarted, kFailover + kRipe + 5s);
   }
 }
 
