@@ -116,7 +116,11 @@ Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time l
   const Timers& timers = disks.timers();
   const Duration tells_for = kShownFor + 2 * time_to_ripen(timers) + kLeaveLasts;
   const DiskSet dated = disks.where([&](size_t d) {
-    const Generation date = roster.board().marks().skipped[d];
+    const auto& dates = roster.board().marks().skipped;
+    const Generation date = dates[d];
+    // That is how release 0.4.1 says that there is no leave.
+    if (disks.is_majority(disks.where([&](size_t other) { return dates[other] == date; })))
+      return false;
     const Time now = disks.scheduler().now();
     return date != 0 && date + (tells_for + (now - lost)).count() >= roster.clock().at(now);
   });

@@ -47,7 +47,7 @@ def ride_out(timers: str, length: float, hang: float, *more: Json) -> Row:
 
 
 def one_array(fault: Json) -> Edit:
-    """Disk 1 has the fault from 7 s before the action, by when ballots have leave to pass it over."""
+    """Disk 1 has the fault from 7 s before the action, by when ballots may pass it over."""
     return lambda lines: lines.append({"at": START - 7, "disks": [1], "for": 1000} | fault)
 
 

@@ -1,5 +1,6 @@
 // R524. The only disk that two hosts share loses a grant, and breaks no connection.
 
+#include "protocol/layout/notices.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -308,6 +309,26 @@ TEST(Ripening, IsAllThatADeathCostsBesideADeadArray) {
     EXPECT_LT(longest_wait(cluster, 45s), later < 3s ? 6 : to_seconds(kRipe) + 0.1);
     EXPECT_LT(longest_wait(cluster, 5s), 0.05);
   }
+}
+
+// S650. When a host is late, release 0.4.1 dates every disk.
+TEST(Ripening, TakesNoSurveyOfTheLastReleaseForLeave) {
+  Stage cluster;
+  cluster.wait(1min);
+  const Generation date = cluster.acquire(kHolder, "vm").generation;
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    Marks marks =
+        decode_marks(sector_at(*cluster.contents(disk).read(cluster.layout().marks(), 1), 0));
+    std::fill_n(marks.skipped.begin(), 3, date);
+    const Buffer headers =
+        cluster.contents(disk).read(Layout::kHeaders.first, Layout::kHeaders.count);
+    ExtentBuilder out(decode_headers(*headers).cluster.id, cluster.layout().marks());
+    encode_marks(marks, out);
+    cluster.contents(disk).write(cluster.layout().marks(), *out.finish().data);
+  }
+  cluster.kill_disk(kC);
+  cluster.kill_host(kWitness);
+  EXPECT_LT(longest_wait(cluster, 5s), 6);
 }
 
 // There is no leave, as while some host is late.
