@@ -4,13 +4,14 @@
 - **Rank:** 4
 - **Test:** `test_a_row_meets_its_targets` in `tests/test_overload.py`
 - **Found by:** the row `flapping`, once claims ripened
-- **Known issue:** While one array is down and another keeps failing requests for a second at a time, a failover can take about 80 s. Mend either array.
+- **Known issue:** While one array is down and another keeps failing requests for a second at a time, or the others are overloaded, a failover can take 65 to 80 s. Mend either array.
 
 **This is a regression,** and part of the price of [R524](R524.md)'s fix.
 
 ## How it showed
 
 In the simulator, on 800 hosts, the last lease moves after 82 s, where the row allows 60 s. The p99 just after the trouble is 2 s.
+With one array stalled and two at the least capacity, a failover of 100 hosts takes 65 s, where it took 55.5 s.
 
 ## Cause
 

@@ -16,6 +16,7 @@ constexpr Duration kKeepsClaimFor = 2800ms;
 constexpr Duration kKeepsClaimAtMost = 6s;
 constexpr Duration kReviewClaimEvery = 200ms;
 constexpr Duration kLookAtQueuesEvery = 50ms;
+constexpr Duration kSlowerThanLeave = 250ms;
 constexpr Duration kRoundIsRecentFor = 2s;
 constexpr Duration kPresenterLingersFor = 20ms;
 
@@ -35,8 +36,10 @@ Task<> BallotPacer::await_disks(const Bid& bid) {
   // A claim would take as long to ripen, or to reach a slow disk, and its ballots would load the
   // rest.
   const auto awaits_leave = [&] {
-    const DiskSet sick = disks_.slow() | ~(disks_.keeping_up() & disks_.taking_writes());
-    return !bid.urgent && (disks_.soon_passed_over() & sick).any() &&
+    const DiskSet slow =
+        disks_.where([&](size_t d) { return disks_[d].delay() > kSlowerThanLeave; });
+    const DiskSet sick = slow | ~(disks_.keeping_up() & disks_.taking_writes());
+    return !bid.urgent && bid.lease != kRepairLease && (disks_.soon_passed_over() & sick).any() &&
            scheduler_.defends("a-claim-awaits-ripe-leave");
   };
   while (!can_write() || !voting_.can_vote() || awaits_leave() ||

@@ -41,8 +41,10 @@ def failover_by_latency(run: Run) -> Figure:
     slow = next(line for line in run.workload[1:] if line["do"] == "slow" and 1 in line["disks"])
     latency = (slow.get("latency_ms", 0) + slow.get("jitter_ms", 0) / 2) / 1000
     lacks_a_disk = any(line["do"] in ("stall", "kill_disk") for line in run.workload[1:])
+    # The second ballot is as slow as the first.
+    ripening = (TIME_TO_RIPEN + 25 * latency + 1) * lacks_a_disk
     return at_most("failover", failover_time(run),
-                   run.report["cluster"]["fence"] + 5 + 25 * latency + TIME_TO_RIPEN * lacks_a_disk)
+                   run.report["cluster"]["fence"] + 5 + 25 * latency + ripening)
 
 
 def failover_in_a_minute(run: Run) -> Figure:

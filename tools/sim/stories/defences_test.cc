@@ -256,6 +256,7 @@ TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
 
 TEST(Defences, AStatusGoesRoundADiskThatStallsUnderItsRead) {
   Stage cluster;
+  const NoRipening no_ripening(cluster.world);
   cluster.wait(1min);
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
   const Instant asked = cluster.now();
@@ -268,7 +269,7 @@ TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
   cluster.wait(1min);
   const Story::Call& call = cluster.ask(kHolder, "vm");
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
-  cluster.wait(Link::kLongestLag + kRipe + 100ms);
+  cluster.wait(Link::kLongestLag + 100ms);
   EXPECT_TRUE(call.granted());
 }
 
