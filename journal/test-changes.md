@@ -909,7 +909,7 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 | The limit grows from 13 to 16 s, by the time to ripen. It takes about 14 s, as the claim begins only in the waiter's turn. The array stays paused for as long. | The black box's `failover`, in its two drills with a stalled array |
 | They failed in CI. The first three run under `NoRipening`, with their old limits, and the next two without S163's rule. The last has the time to ripen more. | `Ballots.AHostThatCanWriteOnly…`, `Defences.ABadRecordOfAnUnusedId…`, the first grant in `MissingArrays.AreDrainedForAForgottenHolder…`; `HostThatCannotCompare`, `LateRecords`; `ShortOfADisk.AReadThatHasWaitedLong…` |
 | They no longer run with the cache. The first counts a ballot's reads. The second failed there on one of six other seeds before, as its forecast is only an upper bound. | `RipeClaims.WaitUntilAVerdictIsAsOld`, `ForcedWaits.AreForecastWhenASecondArrayRestarts` |
-| It runs under `NoRipening`, with its old limit. | `Defences.AnAcquireGoesRound…` |
+| It has 100 ms more, as a claim that has been withdrawn looks for its turn only every 50 ms. It missed by 7 ms. | `Defences.AnAcquireGoesRound…` |
 | It took 65 s. The minute is now expected to fail (S401), and a second case allows a fence time more. | `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` |
 | With a disk down, the limit also covers a second ballot: 25 times the latency, and 1 s. `one-away` took 47.8 s, against 45.9 s. | `failover_by_latency` |
 | A handover in the seeds has 12 s, since pulses stay rare for 50 s on disks that were slow. Seed 1481 showed that. | `Recovery::hand_a_lease_over`, while a disk is lost |

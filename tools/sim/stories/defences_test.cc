@@ -269,7 +269,7 @@ TEST(Defences, AnAcquireGoesRoundADiskThatStallsUnderItsRead) {
   cluster.wait(1min);
   const Story::Call& call = cluster.ask(kHolder, "vm");
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
-  cluster.wait(Link::kLongestLag + 100ms);
+  cluster.wait(Link::kLongestLag + kRipe + 200ms);
   EXPECT_TRUE(call.granted());
 }
 
