@@ -21,13 +21,13 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import crowds, fleet, outages, sick, usual
+from . import crowds, faults, fleet, outages, sick, usual
 from .daemons import measure_daemons
 from .profile import profile
 from .row import SETTLE, Json, Row, Run
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[3] / "build")) / "bin"
-ROWS = usual.ROWS | outages.ROWS | sick.ROWS | fleet.ROWS | crowds.ROWS
+ROWS = usual.ROWS | outages.ROWS | sick.ROWS | fleet.ROWS | crowds.ROWS | faults.ROWS
 QUEUES = ["fifo", "fair", "random", "two-lane"]
 USUAL_HOSTS = 800
 
