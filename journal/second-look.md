@@ -47,3 +47,12 @@ What is left is the return itself: 2,000 hosts each write their area and will to
 ## A wrong guess
 
 The simulator seemed the way to trace this. At 800 hosts and this load it ran ten times slower than real processes do, so the counts were made on those.
+
+## On the bench
+
+Before claims ripened, one run each, with the p99 in ms:
+
+| Row | A calm | The first 10 s | From then on |
+| --- | --: | --: | --: |
+| `fleet-array-restarts` | 8 | 666 | 11 |
+| `array-restarts` | 124 | 104 | 35 |
