@@ -34,8 +34,10 @@ constexpr const char* kNoWills =
 constexpr const char* kOverloaded =
     "the disks are overloaded: the cluster's hosts ask for more leases than they can serve";
 
+// A disk that has fallen silent can count as slow too, but more time would not help then.
 Duration patience_with_ripening(const Disks& disks) {
-  const Duration usual = kAnswerWithin - 1s + (disks.slow().any() ? kPatienceWithAudits : 0s);
+  const bool is_slow = (disks.slow() & disks.answering()).any();
+  const Duration usual = kAnswerWithin - 1s + (is_slow ? kPatienceWithAudits : 0s);
   return std::max(usual, time_to_ripen(disks.timers()) + 2s);
 }
 
