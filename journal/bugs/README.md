@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-976 fixed, 83 open, 29 no fix possible.
+991 fixed, 80 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -77,6 +77,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S307](S307.md) | 1 | fixed | A guest's image is granted elsewhere while another process on its host writes it | `test_a_files_lease_outlasts_it`, `test_so_does_that_of_a_device_with_no_count` in `tests/test_libvirt_other_writers.py` |
 | [S310](S310.md) | 1 | fixed | Two hosts hold one file if one has named a mount of a folder inside the other's | `test_so_is_one_that_mounts_only_a_folder_inside` in `tests/test_carried_names.py` |
 | [S311](S311.md) | 1 | fixed | A shared group's LUN is granted if this host has not found the partition that is in the group | `test_even_one_that_this_host_has_not_found` in `tests/test_lvm_labels.py` |
+| [S600](S600.md) | 1 | fixed | A grant that is never used lets a stray writer into a protected device | `test_a_crash_as_the_flag_goes_frees_no_lease_under_a_stray`, `test_nor_does_a_grant_that_its_caller_has_given_up_on` in `tests/test_protected_devices.py` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -234,7 +235,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [K251](K251.md) | 2 | fixed | A silent outage before a restore causes no check-ins | `RestoreSigns.IncludeAnOutageThatBreaksNoConnectionUntilItEnds`, `RestoreSigns.IncludeAnOutageThatTheDaemonMissed` in `tools/sim/stories/restore_signs_test.cc` |
 | [K252](K252.md) | 2 | fixed | Restored disks that return one after another are trusted with no check-ins | `RestoreSigns.IncludeDisksThatReturnOneByOne`, `RestoreSigns.IncludeADiskThatHasYetToReturn` in `tools/sim/stories/restore_signs_test.cc` |
 | [K253](K253.md) | 2 | fixed | A host that boots after a restore ends a running rival's check-ins | `RestoreSigns.AreNotUndoneByANewcomer`, `RestoreSigns.AreNotUndoneByAPeerThatHasSeenNone` in `tools/sim/stories/restore_signs_test.cc` |
-| [K254](K254.md) | 2 | fixed | A restart of a rival's daemon ends its check-ins | `RestoreSigns.OutlastARestartWhichCostsNoTime` in `tools/sim/stories/restore_signs_test.cc` |
+| [K254](K254.md) | 2 | fixed | A restart of a rival's daemon ends its check-ins | `RestoreSigns.OutlastARestart` in `tools/sim/stories/restore_signs_test.cc` |
 | [K255](K255.md) | 2 | fixed | After a restore, a host that boots or reloads does not drain the dead holder's array | `RestoreSigns.MakeANewcomerDrainAnArrayThatHoldsWrites`, `RestoreSigns.MakeTheNextDaemonDrainIt`, `RestoreSigns.MakeAHostThatTakesAVotersWordDrainIt` in `tools/sim/stories/restore_signs_test.cc` |
 | [K256](K256.md) | 2 | fixed | A daemon that crashes just after finding its writes lost forgets it | `RestoreSigns.IncludeALossThatTheLastDaemonFound` in `tools/sim/stories/restore_signs_test.cc` |
 | [K257](K257.md) | 2 | fixed | Probation waits for no saved record | `RestoreSigns.KeepANewcomerWaitingForTheRecordThatAPulseNames` in `tools/sim/stories/restore_signs_test.cc` |
@@ -262,8 +263,8 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
-| [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
-| [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py` |
+| [R102](R102.md) | 2 | no fix possible | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
+| [R103](R103.md) | 2 | no fix possible | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py` |
 | [R104](R104.md) | 2 | no fix possible | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
 | [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
@@ -278,7 +279,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R520](R520.md) | 2 | fixed | Machines that have not run since a backup of minutes ago take its guests for lost | `test_even_if_no_machine_has_run_since_the_backup` in `tests/test_restored_backups.py`; `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
 | [R521](R521.md) | 2 | fixed | With no WWIDs, a maintenance takes retired LUNs that were replaced behind the same address | `RestoredBackups.AreToldFromRetiredLunsThatSawEachOthersRepairs`, `RestoredBackups.NeedTheOperatorsWordIfDisksWithNoWwidsHaveMoved` in `tools/sim/stories/restored_backups_test.cc` |
 | [R522](R522.md) | 2 | fixed | A new LUN loses its guard if its adder stops before the other hosts can see it | `test_and_though_its_adder_stops_the_group_before_they_do`, `test_or_dies_before_the_others_have_a_path_to_it` in `tests/test_lvm_changes.py` |
-| [R524](R524.md) | 2 | open | One silent rollback of the only disk that two hosts share hides a grant | `LyingDisks.AGrantOutlivesARollbackOfTheOnlySharedDisk` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [R524](R524.md) | 2 | fixed | One silent rollback of the only disk that two hosts share hides a grant | `RipeClaims.OutliveARollbackOfTheOnlySharedDisk`, `RipeClaims.OutliveARollbackWhileTheRivalIsFrozen` in `tools/sim/stories/ripening_test.cc`; `test_a_grant_outlives_a_rollback_of_the_only_shared_disk` in `tests/test_ripening.py` |
 | [R540](R540.md) | 2 | fixed | A new LUN loses its guard if no host with an active volume learns of it | `test_and_even_if_the_others_run_no_lvmlockd` in `tests/test_lvm_changes.py` |
 | [R560](R560.md) | 2 | fixed | A young backup that looks like a stop still gives its guests for lost | `RestoredBackups.KeepNoGuestUnaskedThoughItsHostLackedTheLastDiskOnlyAtTheEnd`, `RestoredBackups.KeepTheirGuestsOnlyOnTheOperatorsWord` in `tools/sim/stories/restored_backups_test.cc` |
 | [R561](R561.md) | 2 | fixed | With no WWIDs, a maintenance takes retired LUNs that have gone back to a backup | `RestoredBackups.AreNotTakenForRetiredLunsThatHaveGoneBackToThem` in `tools/sim/stories/restored_backups_test.cc` |
@@ -288,8 +289,10 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R956](R956.md) | 2 | fixed | A guest with no mark outlasts its lease if the keeper is killed | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [S140](S140.md) | 2 | no fix possible | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
-| [S163](S163.md) | 2 | open | Most disks are restored while a rival's daemon restarts, and it does not wait for the holder | `UnseenRestores.DuringAQuickRestartGiveNoSecondHolder` in `tools/sim/open_bugs/unseen_restores_test.cc` |
-| [S260](S260.md) | 2 | open | A named mount of an inner folder is not always caught | `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own` in `tests/test_carried_names.py` |
+| [S163](S163.md) | 2 | fixed | Most disks are restored while a rival's daemon restarts, and it does not wait for the holder | `UnseenRestores.DuringAQuickRestartGiveNoSecondHolder`, `UnseenRestores.OfTwoDisksInTurnHideNoRenewal` in `tools/sim/stories/unseen_restores_test.cc` |
+| [S180](S180.md) | 2 | open | A silent rollback that erases a silent host's return makes its verdict early | `LyingDisks.AHolderOutlivesARollbackOfItsReturn` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [S181](S181.md) | 2 | open | Claims do not fully ripen on slow or overloaded arrays | `LyingDisks.AGrantOutlivesARollbackWhileEveryArrayIsSlow` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [S260](S260.md) | 2 | no fix possible | A named mount of an inner folder is not always caught | `test_or_it_is_moved_into_that_folder_under_its_holder`, `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own`, `test_an_images_folder_that_cannot_carry_the_name_is_refused` in `tests/test_carried_names.py` |
 | [S305](S305.md) | 2 | fixed | A reload makes a protected device read-only under a holder whose name is a link outside /dev | `test_a_reload_spares_a_holder_whose_name_is_a_link_outside_dev` in `tests/test_protected_devices.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
@@ -437,7 +440,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
 | [D31](D31.md) | 3 | no fix possible | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
-| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py` |
+| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
@@ -597,7 +600,11 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S104](S104.md) | 3 | fixed | An opener that is no process holds up a release's answer, and a shutdown | `test_a_shutdown_ends_what_has_an_ended_holders_image_open` in `tests/test_image_waiters.py`; `open_volume` in `tools/san/open_images.py` |
 | [S143](S143.md) | 3 | fixed | A file on NFS 4.0 is refused with a remedy that does not help | `hidden_writers_on_nfs` in `tools/san/hidden_writers.py` |
 | [S300](S300.md) | 3 | fixed | A loop device on another file of the same name keeps an image | `test_a_loop_device_goes_by_its_files_inode_and_not_its_name`, `test_so_does_a_ring_once_its_server_has_answered` in `tests/test_image_writers.py` |
-| [S309](S309.md) | 3 | open | Status says `healthy` while a lost guest's start hangs | `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py` |
+| [S309](S309.md) | 3 | fixed | Status says `healthy` while a lost guest's start hangs | `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py`; `GuestLists.AGuestIsDownUntilItsRescueIsSettled`, `GuestLists.TheEstatesCountAnOpenRescue` in `tools/sim/stories/guest_lists_test.cc` |
+| [S500](S500.md) | 3 | fixed | A libvirt guest with no definition is not counted as down among over 2,000 lost leases | `test_it_counts_among_thousands_of_lost_locks` in `tests/test_guests_down.py` |
+| [S501](S501.md) | 3 | fixed | `tenure guests` leaves out the guests of a host that has outlived a verdict on its epoch | `LostAndOutranked.ItsGuestsAreListedAsRunning` in `tools/sim/stories/lost_leases_test.cc` |
+| [S521](S521.md) | 3 | fixed | A guest stays down though `tenure capacity` said that it would come back | `Forecast.ForeseesWhatADeathDoesInRandomFleets`, `Forecast.CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs` in `src/ha/placement_test.cc` |
+| [S602](S602.md) | 3 | fixed | Lost guests leave the list for a fence time, once hosts that read only old records join | `ForkedList.KeepsEveryGuestAsTheHostsMeet` in `tools/sim/stories/forked_lists_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -806,8 +813,8 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc`; `OldCopies.LetNoNewcomerBeginASecondRepair` in `tools/sim/stories/first_hosts_test.cc` |
 | [K107](K107.md) | 4 | open | In the soak a repair is late to catch up, and busy daemons grow | `test_a_soak_recovers_by_each_calm`, `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
 | [K108](K108.md) | 4 | open | Guests restart late after the whole fleet loses power | `test_a_fleet_that_loses_power_runs_its_guests_in_time_three_times` in `tests/slow/test_mass_restarts.py` |
-| [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc` |
-| [K121](K121.md) | 4 | open | A full cluster cannot grow while an array is down, and the seeds were eased for that | `MissingArray.KeepsNoHostFromTheFirstIdBehindAGate` in `tools/sim/open_bugs/missing_arrays_test.cc` |
+| [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc`; `VotedOut.TwoBadSlotsDelayNoFailover` in `tools/sim/stories/voted_out_test.cc` |
+| [K121](K121.md) | 4 | open | A full cluster cannot grow while an array is down, and the seeds were eased for that | `MissingArray.KeepsNoHostFromTheFirstIdBehindAGate` in `tools/sim/open_bugs/missing_arrays_test.cc`; `VotedOut.AHostCanBeTheFirstBehindAGate` in `tools/sim/stories/voted_out_test.cc` |
 | [K131](K131.md) | 4 | open | Some promises were weakened to fit the code | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
 | [K501](K501.md) | 4 | fixed | With a long `--drain`, the loss of one array resets a host whose disks were all `ok` | `KeptMargins.AnHeirCallsNoDiskOkThatItCannotRenewOn` in `tools/sim/stories/kept_margins_test.cc` |
 | [K502](K502.md) | 4 | fixed | A host with a coarse watchdog is reset if it starts while the arrays hold writes | `KeptMargins.AJoinerWithACoarseChipOutlastsHeldWrites` in `tools/sim/stories/kept_margins_test.cc` |
@@ -848,7 +855,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [O2](O2.md) | 4 | fixed | A pulse waits behind its host's own work | `test_a_pulse_does_not_wait_behind_its_hosts_own_work` in `tests/slow/test_crowded_arrays.py` |
 | [O3](O3.md) | 4 | fixed | One read of the table can reset its host on a fair array | `FairArrays.ResetNobodyAsLoadBeginsOnALargeTable` in `tools/sim/stories/fair_arrays_test.cc` |
 | [O4](O4.md) | 4 | fixed | A dead host's leases do not move when every peer races on full arrays | `test_leases_move_in_a_minute_when_every_peer_races_on_full_arrays` in `tests/slow/test_crowded_arrays.py` |
-| [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py` |
+| [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`; `VotedOut.LeasesMoveThoughASlowArrayRestartsEachMinute` in `tools/sim/stories/voted_out_test.cc` |
 | [O6](O6.md) | 4 | fixed | A large read starts again after each error, so hosts are slow to join | `test_a_second_of_errors_each_minute_does_not_double_a_join` in `tests/test_late_joins.py`; `test_hosts_join_though_errors_break_into_their_long_reads` in `tests/slow/test_crowded_arrays.py` |
 | [O7](O7.md) | 4 | open | After arrays or daemons restart, the fleet fills the arrays with its checks | `test_the_fleet_leaves_room_on_arrays_that_have_just_restarted` in `tests/slow/test_crowded_arrays.py`; `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [O8](O8.md) | 4 | fixed | A takeover gives way to itself | `test_a_takeover_does_not_give_way_to_itself` in `tests/slow/test_crowded_arrays.py` |
@@ -860,7 +867,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [O14](O14.md) | 4 | fixed | Hundreds of daemons on one kernel stall their first grants | `test_a_second_cold_start_meets_its_target` in `tests/slow/test_leftover_cgroups.py` |
 | [P3](P3.md) | 4 | no fix possible | One dead array stops the failover of every lease and election that names no image disks | `UnmappedLeases.MoveWhileAnotherArrayIsDown` in `tools/sim/open_bugs/unmapped_leases_test.cc`; `test_one_map_lets_a_lease_move_while_another_array_is_lost` in `tests/test_lease_states.py` |
 | [P4](P4.md) | 4 | fixed | Under overload, real hosts take over 100 s to move a dead host's leases | `test_leases_move_when_every_peer_races_and_churn_fills_the_arrays` in `tests/slow/test_real_overload.py` |
-| [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py` |
+| [P5](P5.md) | 4 | open | With one array down, a restart of a second stops all grants for a fence time | `test_grants_go_on_when_a_second_array_restarts`, `test_a_failover_is_on_time_when_a_second_array_restarts` in `tests/test_late_failovers.py`; `VotedOut.ARestartDelaysNoNewName`, `VotedOut.ARestartDelaysNoFailover` in `tools/sim/stories/voted_out_test.cc` |
 | [P6](P6.md) | 4 | fixed | A restart of every daemon starts a failover's clock again | `RestartedLookouts.KeepTheirClocksOnADeadHost` in `tools/sim/stories/restarted_lookouts_test.cc` |
 | [P8](P8.md) | 4 | fixed | Waiters on a hot lease starve when hosts reach different majorities | `HotLease.EveryWaiterHasItsTurnWhenHostsReachDifferentMajorities` in `tools/sim/stories/hot_lease_test.cc` |
 | [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc` |
@@ -877,18 +884,18 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R171](R171.md) | 4 | open | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
 | [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
-| [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc` |
+| [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc`; `VotedOut.ARestartDelaysNoJoin` in `tools/sim/stories/voted_out_test.cc` |
 | [R203](R203.md) | 4 | fixed | A verdict that needs a very slow disk comes only by luck | `SlowJoins.MissNoEpochOrGenerationThatOnlyTheSlowDiskShows` in `tools/sim/stories/slow_joins_test.cc` |
-| [R204](R204.md) | 4 | open | With an array down, a restart of every survivor's daemon at once starts a failover's wait again | `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc` |
+| [R204](R204.md) | 4 | open | With an array down, a restart of every survivor's daemon at once starts a failover's wait again | `LoneSurvivor.LosesNoTimeByARestartWhileAnArrayIsDown` in `tools/sim/open_bugs/lone_restarts_test.cc`; `VotedOut.ALoneSurvivorsRestartCostsNoMoreThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc` |
 | [R220](R220.md) | 4 | open | Some stories miss their limits on other seeds | `OtherDraws.LeaveAFailoverBesideASlowDiskWithinItsPromise` in `tools/sim/open_bugs/other_draws_test.cc` |
 | [R221](R221.md) | 4 | open | When 500 hosts boot on slow arrays, the last few take over two minutes to join | `test_a_fleet_boots_on_slow_arrays_within_two_minutes` in `tests/slow/test_slow_boots.py` |
 | [R222](R222.md) | 4 | fixed | With a cache, hundreds of hosts that reboot are slow to find the few that did not | `LoneSurvivors.AreSoonHeardByALargeFleetWithACache`, `LoneSurvivors.LetAFewHostsWithACacheJoinInFiveSeconds` in `tools/sim/stories/first_hosts_test.cc` |
 | [R223](R223.md) | 4 | fixed | A disk that is lost in a host's first two seconds cannot be repaired by it in time | `EarlyRepairs.WaitForNoProbation`, `EarlyRepairs.NeedAWordOnMostDisks` in `tools/sim/stories/early_repairs_test.cc` |
-| [R241](R241.md) | 4 | open | While a disk is down, a bad record of a dead host holds up acquires until its verdict | `BadRecords.HoldUpNoAcquireBeforeTheVerdict` in `tools/sim/open_bugs/bad_records_test.cc` |
+| [R241](R241.md) | 4 | open | While a disk is down, a bad record of a dead host holds up acquires until its verdict | `BadRecords.HoldUpNoAcquireBeforeTheVerdict` in `tools/sim/open_bugs/bad_records_test.cc`; `VotedOut.ADeadHostsBadRecordHoldsUpNoAcquire` in `tools/sim/stories/voted_out_test.cc` |
 | [R242](R242.md) | 4 | open | A host that has just started cannot repair a disk in time unless peers vouch for the others | `EarlyRepairs.WaitForNoProbationThoughEveryPeerLacksTheSameDisk` in `tools/sim/open_bugs/first_hosts_test.cc` |
 | [R273](R273.md) | 4 | open | A host that keeps being frozen beside a stalled array holds up peers for 20 s | `StutteringHost.KeepsNoHealthyPeerFromAFreeLease` in `tools/sim/open_bugs/stuttering_hosts_test.cc` |
 | [R300](R300.md) | 4 | open | Daemons that keep being killed in mid-pulse, each within 2 s of its start, get the host reset | `AimedKills.ResetNoHost` in `tools/sim/open_bugs/aimed_kills_test.cc` |
-| [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc` |
+| [R301](R301.md) | 4 | open | While one array hangs, a restart of a second stops new leases for up to 70 s | `AHungArray.DelaysANewNameNoMoreThanADeadOne` in `tools/sim/open_bugs/late_verdicts_test.cc`; `VotedOut.ARestartDelaysNoNewName` in `tools/sim/stories/voted_out_test.cc` |
 | [R302](R302.md) | 4 | open | In a large fleet, a witness that dies delays the failover of a host that had lost a path | `DeadWitnesses.DelayNoFailoverInALargeFleet` in `tools/sim/open_bugs/late_verdicts_test.cc` |
 | [R303](R303.md) | 4 | fixed | With `--fence` and a long `--drain`, a stall soon after two errors resets a host early | `FixedFences.LeaveAHostItsMarginAfterTwoErrors` in `tools/sim/stories/fixed_fences_test.cc` |
 | [R320](R320.md) | 4 | fixed | Long after two restores, a new daemon can take both disks for snapshots, and its host is reset | `OldRestores.MakeNoDiskLookUnsharedToANewDaemon` in `tools/sim/stories/old_restores_test.cc` |
@@ -923,7 +930,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R720](R720.md) | 4 | fixed | A request that waited for its host to join is answered late if the disks then stall | `LateRefusals.ARequestIsAnsweredThoughTheDisksStallAsItsHostJoins` in `tools/sim/stories/late_refusals_test.cc` |
 | [R721](R721.md) | 4 | fixed | After a slow array restarts, a round of probes can go before the overdue pulse | `LinkTest.LetsAPulseGoBeforeAWideRoundOnASlowDisksNewSession` in `src/protocol/io/link_test.cc` |
 | [R800](R800.md) | 4 | open | A brief break of most connections stops grants for up to two renewals | `BriefCheckIns.LeaveALoneHostItsDisksWithinTwoSeconds`, `BriefCheckIns.HoldUpNoBallotOnceTheDisksAreBack` in `tools/sim/open_bugs/check_ins_test.cc` |
-| [R801](R801.md) | 4 | open | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
+| [R801](R801.md) | 4 | no fix possible | A guest that kills every host of a small cluster gets one start too many | `Fleet.AGuestThatKillsEveryHostInTurnIsNoPowerCut` in `tools/sim/open_bugs/last_hosts_test.cc` |
 | [R802](R802.md) | 4 | open | Idle hosts use more of newly narrow arrays for three minutes | `NewlyNarrowArrays.GetFewerPulsesWithinHalfAMinute` in `tools/sim/open_bugs/newly_narrow_arrays_test.cc` |
 | [R803](R803.md) | 4 | open | On slow arrays, a fenced host's leases move only after a fence time | `SlowOrders.LetAFencedHostsLeaseMoveWithinTenSeconds`, `ManyOrders.LetEachHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/slow_orders_test.cc` |
 | [R822](R822.md) | 4 | fixed | A LUN that leaves its group while `lvmlockd` is down stays shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down`, `test_or_whose_group_has_no_metadata_under_its_lock_volume` in `tests/test_lvm_luns.py` |
@@ -936,14 +943,22 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
 | [R954](R954.md) | 4 | fixed | On overloaded arrays, a takeover's losers keep its drain check from ending | `FairArrays.LetNoOverloadDelayAFailover` in `tools/sim/stories/storms_test.cc` |
 | [R955](R955.md) | 4 | open | With the cache, a storm on narrow arrays often takes over 42 s | `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
-| [S120](S120.md) | 4 | open | A protected multipath map can stay read-only under its lease | `protected_lun_under_its_holder` in `tools/san/protected_devices.py` |
-| [S160](S160.md) | 4 | open | With one array down, a restart of a second stops every unmapped lease until the first is back | `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc` |
+| [S120](S120.md) | 4 | open | A protected multipath map can stay read-only under its lease | `read_only_map_with_an_offline_path`, `protected_lun_under_its_holder` in `tools/san/protected_devices.py` |
+| [S160](S160.md) | 4 | open | With one array down, a restart of a second stops every unmapped lease until the first is back | `MissingArray.HoldsUpNoUnmappedLeaseAfterASecondRestarts` in `tools/sim/open_bugs/missing_arrays_test.cc`; `OneArrayDown.AnUnmappedLeaseThenWaitsUntilThatArrayIsBack` in `tools/sim/stories/one_array_down_test.cc`; `VotedOut.ARestartDelaysNoNewName` in `tools/sim/stories/voted_out_test.cc` |
 | [S161](S161.md) | 4 | open | No dead host's lease moves while most arrays keep breaking their connections together | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/open_bugs/brief_breaks_test.cc`; `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc` |
-| [S162](S162.md) | 4 | open | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |
+| [S162](S162.md) | 4 | fixed | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |
 | [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
 | [S220](S220.md) | 4 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
 | [S261](S261.md) | 4 | fixed | A request that waits for its host's join can be answered late | `Seeds.From` in `tools/sim/CMakeLists.txt` |
 | [S263](S263.md) | 4 | fixed | While an array refuses writes, a host that has just joined lists no lost guest | `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
+| [S320](S320.md) | 4 | fixed | Hosts that wait for one image swap its parts until their waits end | `test_waiters_for_one_image_take_turns_though_every_claim_ripens` in `tests/test_ripening.py` |
+| [S400](S400.md) | 4 | fixed | After a power loss, an array that holds writes keeps grants and the list of lost guests waiting for a fence time | `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
+| [S401](S401.md) | 4 | open | With one array down and another failing half the time, a failover takes over a minute | `test_a_row_meets_its_targets` in `tests/test_overload.py` |
+| [S402](S402.md) | 4 | open | A host that lacks a disk, and is in doubt as another host dies, grants late or not at all | `test_a_gap_in_a_hosts_pulses_holds_up_no_other_lease` in `tests/test_crossed_faults.py` |
+| [S440](S440.md) | 4 | fixed | The copy of the cordons to a repaired disk waits 10 s, and then copies nothing | `Votes.TheCordonsAreCarriedAtOnce` in `tools/sim/stories/votes_test.cc` |
+| [S540](S540.md) | 4 | open | With the cache, a busy fleet does not adapt to a slow or stalled array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
+| [S601](S601.md) | 4 | fixed | The removal of a very slow disk waits for that disk, and gives up | `Votes.ASlowDiskDoesNotHoldUpItsOwnRemoval` in `tools/sim/stories/votes_test.cc` |
+| [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
@@ -978,7 +993,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [T360](T360.md) | 4 | fixed | The cgroups that a dead daemon leaves are never removed | `test_a_new_daemon_removes_the_cgroup_that_a_dead_one_left` in `tests/test_escapes.py` |
 | [T423](T423.md) | 4 | fixed | Old data in a spare ID's will holds up the list of lost leases while a disk is down | `SpareWill.WithOldDataOnOneDiskIsListedWhileAnotherIsDown` in `tools/sim/stories/spare_wills_test.cc` |
 | [T424](T424.md) | 4 | open | A host that starts just after every other has died grants nothing for a fence time | `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
-| [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc` |
+| [T425](T425.md) | 4 | open | A will that awaits its sweep holds up every grant of a host that lacks a disk | `UnsweptWill.HoldsUpNoNewName` in `tools/sim/open_bugs/unswept_wills_test.cc`; `VotedOut.AWillThatAwaitsItsSweepHoldsUpNoNewName` in `tools/sim/stories/voted_out_test.cc` |
 | [T426](T426.md) | 4 | open | With the cache, idle hosts that have just joined nearly fill the narrowest arrays | `NarrowCaches.LeaveRoomForWorkAfterABoot` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [T450](T450.md) | 4 | fixed | A LUN that stalls while a spare ID is filled resets the host that is joining | `SpareIds.ALunThatStallsWhileOneIsFilledResetsNobody` in `tools/sim/stories/growth_test.cc` |
 | [T501](T501.md) | 4 | fixed | On the slowest arrays, a status now and then gives no answer | `SlowReports.AreAlwaysGivenOnTheSlowestArrays` in `tools/sim/stories/slow_reports_test.cc`; `test_every_host_can_say_who_holds_a_lease_on_the_slowest_arrays` in `tests/slow/test_slowest_status.py` |
@@ -992,9 +1007,9 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [T666](T666.md) | 4 | fixed | A dead host's image stays listed as lost after it has been granted by another spelling | `test_an_image_is_lost_no_more_once_it_is_granted_by_another_spelling` in `tests/test_aliases.py`; `test_its_files_alias_stays_unlisted_through_that` in `tests/test_libvirt_pauses.py` |
 | [T682](T682.md) | 4 | fixed | A released share keeps its image while the client has another share of that name | `test_a_client_shares_one_image_under_one_name` in `tests/test_aliases.py` |
 | [T685](T685.md) | 4 | fixed | In a small cluster, the third try at a guest comes after 40 s | `Fleet.InASmallClusterTheFirstThreeTriesFollowAtOnce` in `src/ha/fleet_test.cc` |
-| [T700](T700.md) | 4 | open | With an array down, a fence takes a whole fence time just after the daemons reload | `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc` |
+| [T700](T700.md) | 4 | open | With an array down, a fence takes a whole fence time just after the daemons reload | `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc`; `VotedOut.AFenceTakesTenSecondsJustAfterEveryDaemonRestarts` in `tools/sim/stories/voted_out_test.cc` |
 | [T701](T701.md) | 4 | fixed | Hosts that reboot beside a voting peer are granted nothing for up to a fence time | `ForcedWaits.EndSoonBesideTheOnlyHostThatDidNotReboot` in `tools/sim/stories/forced_waits_test.cc` |
-| [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes 41 to 42 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
+| [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes 41 to 42 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`; `VotedOut.AColdStartTakesASecondLongerThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc` |
 | [T722](T722.md) | 4 | fixed | Readers starve an image's writer if they spell the image in two ways | `test_a_writer_gets_into_the_line_that_every_reader_sees` in `tests/test_aliases.py` |
 | [T726](T726.md) | 4 | open | A giver cannot take its image back if a presenter was cut short and its host then died | `test_the_giver_can_take_it_back_if_the_presenters_host_then_dies` in `tests/test_relays.py` |
 | [T727](T727.md) | 4 | fixed | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
@@ -1095,6 +1110,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R723](R723.md) | 5 | fixed | A seed did not restart daemons that gave way to a late maintenance | `test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended` in `tests/test_past_seeds.py` |
 | [R950](R950.md) | 5 | fixed | The test of growth fails if two claims of one host ID both lose | `test_a_cluster_grows_past_its_format_while_a_lease_is_held` in `tests/test_growth.py` |
 | [R953](R953.md) | 5 | fixed | The seeds do not restart daemons that a refused maintenance has turned away | `Overhaul::start_hosts` in `tools/sim/seed/overhaul.cc` |
+| [S520](S520.md) | 5 | fixed | A host that has failed to start a guest waits for its next turn twice | `Fleet.InASmallClusterTheFirstThreeTriesFollowAtOnce` in `src/ha/fleet_test.cc` |
 | [T67](T67.md) | 5 | fixed | The black-box check can never add `--vacated` to a repair | `test_a_refused_repair_is_tried_again_as_the_refusal_says` in `tests/test_blackbox_repair.py` |
 | [T302](T302.md) | 5 | fixed | A wait for the wills keeps a host's other requests unanswered | `test_crossed_faults_cost_no_more_than_the_manual_says` in `tests/test_crossed_faults.py` |
 | [T303](T303.md) | 5 | fixed | After a restart, the release of an unfinished offer returns while the lease is held | `test_the_release_of_an_offer_that_is_not_yet_made_waits_through_a_restart` in `tests/test_given_up_calls.py` |
