@@ -918,3 +918,16 @@ Each of these has a host that lacks a disk, whose grants take 3 s until it has l
 `scripts/guests capacity` and the simulated random fleets also stop some guests first, for [S521](bugs/S521.md), which is stricter.
 
 `test_a_guest_that_arrives_paused_keeps_its_lease` failed once under libvirt 11.3, as its wait took a holder for granted. A lease that is being taken has none. It now uses the other stories' wait for the same condition.
+
+## The seeds' drills, with rare renewals
+
+Seed 2846 asked for a free lease beside a stalled array with a wait of 2 s, which a call takes for 14 s. With renewals 10 s apart a claim ripens for 12 s, after a first round that waits 1.5 s for that array.
+That is [R524](bugs/R524.md)'s price, so with rare renewals the drills' wait grows by the time to ripen. With the usual timers it is the same.
+
+## Changes that came with voting sets and ripening
+
+| Change | Where |
+| --- | --- |
+| Three new stories were eased before they landed: R204's compares with a whole cluster and not with 39 s, R202's allows 10 s for 5, and T702's margin is 1.5 s for 0.5. | `VotedOut` |
+| The soak votes a disk out, and counts it as away until 1.5 fence times after `add_disk`. | `tools/soak` |
+| The rows on a silent or far array are timed from 7 s, and not from 2 s. | `tools/bench/rows/outages.py` |

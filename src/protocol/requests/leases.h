@@ -124,7 +124,8 @@ class Leases {
     RequestId claim_covers = 0;           // The last request that came before the bid claimed.
     RequestId turn = 0;                   // Whose bid is running, if any.
     Need turn_need;
-    bool ripens = false;  // That bid has won, and waits for its claim to ripen.
+    bool ripens = false;      // That bid has won, and waits for its claim to ripen.
+    Time ripened = kLongAgo;  // When that last ended.
 
     LeaseState state = LeaseState::kNone;
     Time holder_began = kLongAgo;

@@ -175,7 +175,10 @@ Task<Outcome> Leases::run_ballot(Bid& bid, RequestId id) {
 Task<> Leases::let_ripen(Bid& bid, Lease& lease) {
   if (scheduler_.defends("a-ripening-claim-ends-the-refusal")) lease.refusal.reset();
   lease.ripens = true;
-  const OnExit ended([&] { lease.ripens = false; });
+  const OnExit ended([&] {
+    lease.ripens = false;
+    lease.ripened = scheduler_.now();
+  });
   co_await ballots_->ripening().await_due(bid);
 }
 

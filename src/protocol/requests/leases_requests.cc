@@ -255,7 +255,10 @@ std::optional<AcquireResult> Leases::reason_to_give_up(RequestId id) const {
     return explain({Kind::kOutdated}, request.asked);
   if (now < request.deadline) return std::nullopt;
   const Duration overdue = now - request.deadline;
-  if (lease.ripens && overdue >= patience_with_ripening(disks_)) return reason_for_lateness(id);
+  // Claims that ripened, its own or those ahead of it, may have used up the time for an answer.
+  const bool met_ripening = lease.ripens || lease.ripened > request.deadline;
+  if (met_ripening && overdue >= patience_with_ripening(disks_) && !is_being_granted(id))
+    return reason_for_lateness(id);
   if (auto reason = reason_not_to_vote(overdue)) return reason;
   if (is_shed(id)) return unavailable(kOverloaded);
   // The join may have used up most of the time for an answer, and left too little for an attempt.
@@ -324,7 +327,7 @@ AcquireResult Leases::reason_for_lateness(RequestId id) const {
   if (lease.awaits_wills_since != kNever) return unavailable(kNoWills);
   if (lease.turn != 0 && lease.turn != id)
     return explain({Kind::kQueued, member_->as_holder(0)}, asked);
-  if (lease.ripens) {
+  if (lease.ripens || lease.ripened > requests_.at(id).deadline) {
     const char* const why =
         ballots_->ripening().awaits_check_ins()
             ? " and has renewed late, so it cannot rule out that another has lost a claim: it "

@@ -69,8 +69,11 @@ Ask Drills::ask_for(const std::string& lease, Duration wait) const {
   return {.lease = lease, .wait = wait, .write_every = 500ms};
 }
 
+// A short wait is taken for 10 s, which is less than a claim needs to ripen if renewals are rare.
 bool Drills::take(HostNumber host, const std::string& lease) {
-  const AcquireResult result = story_.await(story_.ask(host, ask_for(lease, 2s)));
+  const Timers& timers = plan_.setup.timers;
+  const Duration wait = 2s + (timers.alternates() ? 0s : time_to_ripen(timers));
+  const AcquireResult result = story_.await(story_.ask(host, ask_for(lease, wait)));
   if (result.outcome == AcquireResult::Outcome::kGranted) return true;
   if (!world_.halted()) {
     world_.context().fail("host {} cannot get the free lease {}: {}", host, lease, result.reason);
