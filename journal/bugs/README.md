@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-991 fixed, 80 open, 33 no fix possible.
+991 fixed, 81 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -959,6 +959,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S540](S540.md) | 4 | open | With the cache, a busy fleet does not adapt to a slow or stalled array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
 | [S601](S601.md) | 4 | fixed | The removal of a very slow disk waits for that disk, and gives up | `Votes.ASlowDiskDoesNotHoldUpItsOwnRemoval` in `tools/sim/stories/votes_test.cc` |
 | [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
+| [S651](S651.md) | 4 | open | With an array down, one slow answer as a host dies stops grants until its verdict | `OneSlowAnswer.AsAHostDiesStopsNoGrantWhileAnArrayIsDown` in `tools/sim/open_bugs/one_slow_answer_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
