@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-991 fixed, 81 open, 33 no fix possible.
+991 fixed, 82 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -957,6 +957,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S402](S402.md) | 4 | open | A host that lacks a disk, and is in doubt as another host dies, grants late or not at all | `test_a_gap_in_a_hosts_pulses_holds_up_no_other_lease` in `tests/test_crossed_faults.py` |
 | [S440](S440.md) | 4 | fixed | The copy of the cordons to a repaired disk waits 10 s, and then copies nothing | `Votes.TheCordonsAreCarriedAtOnce` in `tools/sim/stories/votes_test.cc` |
 | [S540](S540.md) | 4 | open | With the cache, a busy fleet does not adapt to a slow or stalled array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
+| [S541](S541.md) | 4 | open | With the cache, a peer that skips two disks holds up a host that is in doubt | `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` in `tools/sim/stories/repairs_test.cc`; `MuteWitness.CostsNoDrain` in `tools/sim/stories/blind_witnesses_test.cc`; `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [S601](S601.md) | 4 | fixed | The removal of a very slow disk waits for that disk, and gives up | `Votes.ASlowDiskDoesNotHoldUpItsOwnRemoval` in `tools/sim/stories/votes_test.cc` |
 | [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
 | [S651](S651.md) | 4 | open | With an array down, one slow answer as a host dies stops grants until its verdict | `OneSlowAnswer.AsAHostDiesStopsNoGrantWhileAnArrayIsDown` in `tools/sim/open_bugs/one_slow_answer_test.cc` |
@@ -1091,7 +1092,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
 | [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
-| [K124](K124.md) | 5 | open | Ten stories fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
+| [K124](K124.md) | 5 | open | Fifteen stories fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |

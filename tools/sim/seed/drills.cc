@@ -69,10 +69,7 @@ Ask Drills::ask_for(const std::string& lease, Duration wait) const {
   return {.lease = lease, .wait = wait, .write_every = 500ms};
 }
 
-// A short wait is taken for 10 s, which is less than a claim needs to ripen if renewals are rare.
-bool Drills::take(HostNumber host, const std::string& lease) {
-  const Timers& timers = plan_.setup.timers;
-  const Duration wait = 2s + (timers.alternates() ? 0s : time_to_ripen(timers));
+bool Drills::take(HostNumber host, const std::string& lease, Duration wait) {
   const AcquireResult result = story_.await(story_.ask(host, ask_for(lease, wait)));
   if (result.outcome == AcquireResult::Outcome::kGranted) return true;
   if (!world_.halted()) {
@@ -93,7 +90,9 @@ void Drills::lose_a_minority() {
   for (int turn = 0; turn < 3; ++turn) {
     story_.wait(random_.up_to(setup.timers.fence / 2));
     const HostNumber host = random_.below(setup.hosts);
-    if (!take(host, lease)) return;
+    // A short wait is taken for 10 s, and with rare renewals a claim needs longer to ripen.
+    const Duration ripening = setup.timers.alternates() ? 0s : time_to_ripen(setup.timers);
+    if (!take(host, lease, 2s + ripening)) return;
     story_.release(host, lease);
   }
 }

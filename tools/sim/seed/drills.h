@@ -34,7 +34,7 @@ class Drills {
   HostNumber at_some_phase();
   void quieten();
   Ask ask_for(const std::string& lease, Duration wait) const;
-  bool take(HostNumber host, const std::string& lease);
+  bool take(HostNumber host, const std::string& lease, Duration wait = 2s);
 
   World& world_;
   Story& story_;
