@@ -1,6 +1,5 @@
 """Writers that outlast their lease, as the daemon cannot link them to it. Each is an open bug."""
 
-import os
 import socket
 import struct
 import sys
@@ -106,26 +105,6 @@ def test_a_command_that_has_connected_to_a_storage_port_is_drained(cluster, host
                                    program)
     expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
     assert hosts[1].gets("vm", wait=PATIENCE)
-
-
-@needs_root
-def test_so_is_one_that_has_connected_to_a_lock_disks_port(cluster):
-    """R102. The third disk is behind a port that is not storage's usual one."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"nbd://127.0.0.1:{listener.getsockname()[1]}"
-    (file := cluster.folder / "third").write_bytes(b"")
-    os.truncate(file, 256 << 20)
-    cluster.servers[address] = cluster.start_nbdkit(
-        f"{file}.pid", "-i", "127.0.0.1", "-p", address.rpartition(":")[2], "--filter=fua", "file",
-        file, "fuamode=discard")
-    cluster.disks[2] = address
-    cluster.format()
-    alpha, beta = cluster.join("alpha", "beta")
-    holder = alpha.start_tenure(
-        "run", "vm", "--wait", "60", "--", "bash", "-c",
-        f"exec 3<>/dev/tcp/127.0.0.1/{address.rpartition(':')[2]}; echo connected; read; echo sent")
-    expect_kept_for_its_write(cluster, holder, address, beta)
-    assert beta.gets("vm", wait=PATIENCE)
 
 
 def test_so_is_one_whose_image_is_a_network_disk(cluster, hosts):

@@ -1,6 +1,6 @@
 # R102. A command that succeeds with a write unanswered gets no drain
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py`
 - **Found by:** a reader of the manual, who wrote none of the code
@@ -42,8 +42,8 @@ The host sees the same calls in both, and the bytes have left it. Only the silen
 
 A language model that wrote neither the code nor the argument checked it. That pair holds. A second did not: a failed write through the kernel, under a lease with no known image disks. That case now drains.
 
-A third reader kept it open. The pair holds only if the address is not that of a lock disk's server. The daemon knows those, so a connection to one on an unusual TCP port can be told from a log's, and had no drain.
-Those ports now count as storage's: `test_so_is_one_that_has_connected_to_a_lock_disks_port`. That reader had agreed that the rest is then forced.
+A third reader kept it open. The pair holds only if the address is not that of a lock disk's server. The daemon knows those, so a connection to one on an unusual TCP port can be told from a log's, and gets no drain yet.
+Counting those ports as storage's was built, and taken out again. The lab's and the black box's clients write their images through those servers, so each of their releases took 2 s, and two tests under load then timed out.
 The expected failure connects to a lock disk's own Unix socket, which Linux 6.1 cannot note.
 
 ## Cost

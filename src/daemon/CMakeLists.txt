@@ -1,4 +1,4 @@
-add_library(holder_ledger STATIC holders/bpf.cc holders/ledger.cc holders/storage_ports.cc)
+add_library(holder_ledger STATIC holders/bpf.cc holders/ledger.cc)
 target_link_libraries(holder_ledger PUBLIC platform)
 
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc

@@ -2,7 +2,6 @@
 
 #include "daemon/holders/off_loop.h"
 #include "daemon/holders/procfs.h"
-#include "daemon/holders/storage_ports.h"
 #include "libvirt/pid_files.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
@@ -40,7 +39,6 @@ Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
       users_(users),
       late_writes_(std::make_shared<LateWrites>(lock_disks)),
       mount_waits_(loop, lock_disks) {
-  note_ports_of_lock_disks(lock_disks);
   if (const Result<> visible = LateWrites::check_visible(); !visible)
     loop_.log(LogLevel::kWarning, visible.error());
 }

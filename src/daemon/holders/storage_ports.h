@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <string>
 #include <vector>
 
 namespace tenure {
@@ -30,9 +29,12 @@ inline bool is_among(uint16_t port, StoragePorts ports) {
   return port >= ports.first && port <= ports.last;
 }
 
-// The usual ones, and those of the lock disks' NBD servers, which may have images too.
-std::vector<StoragePorts> ports_of_storage_clients();
-// Call it before any holder comes.
-void note_ports_of_lock_disks(const std::vector<std::string>& addresses);
+inline std::vector<StoragePorts> ports_of_storage_clients() {
+  std::vector<StoragePorts> found(kCephMonitorPorts.begin(), kCephMonitorPorts.end());
+  for (const StoragePorts ports : kStoragePorts) {
+    if (ports.first != kCephPorts.first) found.push_back(ports);
+  }
+  return found;
+}
 
 }  // namespace tenure
