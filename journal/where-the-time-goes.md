@@ -68,3 +68,34 @@ The same kind of machine ran these once each, just before [S263](bugs/S263.md)'s
 | 1 | 38.24; 38.21 | 649; 525 |
 | 2 | 38.21; 38.17 | 608; 371 |
 | 3 | 38.19; 38.20 | 551; 789 |
+
+## After ripening, voting sets and paced racers
+
+The same kind of machine ran each row once, with no run of 0.4.1 beside it. It lost 0.5 to 2 cores to its neighbours. No host was reset, and every promise held.
+
+| `fleet-main`, in s from the victim's death | Limit | Half done | 90% | Last |
+| --- | --: | --: | --: | --: |
+| The verdict, from its last renewal | 36.0 | | | 36.11 |
+| The 150 takeovers | 38.002 | 38.20 | 38.27 | 38.32 |
+
+| Period | Typical wait, ms | Slowest 1%, ms | Cores computing | Threads waiting for a core | An array: IOPS; MiB/s |
+| --- | --: | --: | --: | --: | --- |
+| Idle | | | 4.7 | 0 | 6,000; 10 |
+| The first 5 s after the death | 6.0 | 86 | 12.9 | 14 | 25,600; 145 |
+| 15 to 20 s after it | 8.8 | 110 | 13.8 | 43 | 22,700; 144 |
+| The 5 s of the takeover | 7.4 | 81 | 16.2 | 53 | 29,300; 113 |
+| 45 to 50 s, as the losers read who won | 109 | 2,367 | 21.9 | 149 | 40,500; 391 |
+| The whole run | 8.0 | 381 | | | |
+| Taking the 300,000 leases, 150 to a call | 2,348 | 5,284 | 14 to 15 | 13 to 20 | 21,000 to 27,000; 300 to 440 |
+
+The failover is still within 1% of its timers. The racers' first seconds are [no longer the worst](racers-and-overload.md). The last are now last because 1,999 losers read at once, on full processors and arrays at 80%.
+
+| Row | p99, ms | Target |
+| --- | --- | --- |
+| `fleet-five-minutes` | 71, with a p50 of 4.8, and 20 requests to an array for each | 20 |
+| `array-restarts`; `fleet-array-restarts` | 17; 16, from 10 s after it. Before that, 2,655; 4,528. | 50 |
+| `array-stalls` | 19 from 10 s after it, and 4,432 before | 50 |
+| `array-slows` | 1,822 from 3 s after it, as leave needs 3 s to ripen | 50 |
+| `fleet-array-slows` | It does not adapt: [S540](bugs/S540.md). Before ripening it was 126. | 50 |
+
+`storm` failed over in 38.21 s. So the order for speed is now: S540, the cache's batches, the losers' reads, and the processor time of each acquire.
