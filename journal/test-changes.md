@@ -951,3 +951,23 @@ A language model that wrote none of them read the diffs. It found no check of tw
 | The soak votes a disk out | **Eased** | The vote replaces a voting disk's plain return from a snapshot. That disk counts as away for 3.5 fence times more, in which another's outage can excuse a reset. |
 | Thirteen mutations run without ripening | **Eased** | Each now shows only that its defence is needed when that rule is off. |
 | S320's test, the split of the SAN's `orphans`, and libvirt's wait for a holder | As strict | Their rounds and conditions are kept. |
+
+## Which of the eased groups exceed their price
+
+A language model that wrote none of them ran the stories at `bcf08cf9`, with their times printed and with `NoRipening` doing nothing. The rows with no figures were only read.
+
+| Change | Beyond the price? | Why |
+| --- | --- | --- |
+| `SecondPaths.DelayNoFailoverWhenever…` | **Yes** | With a witness that dies at 15 s it allows 57 s, and takes 41.1. Only deaths up to 10 s need the allowance. |
+| `LoneWitnessesOfAFleet.GoByNoOldWord…` | **Yes** | With rare renewals it takes 83 to 91 s and allows 94. It once allowed 62, and ripening explains 12. With the usual timers it takes 39 s and allows 59. |
+| `BlindFleet.DrainsOnHearing…`, `Defences.AStatusGoesRound…`, `ImageDisks.AreInTheClaim…`, `SlowDrain.CostsAWinner…`, `OneArrayDown.AReloadOfEvery…` | **Yes** | Each passes on the shipped rules with its old limit. If a mutation needs the rule off, the story can run both ways. |
+| The other whole stories under `NoRipening` | No | They fail on the shipped rules. `SilentLosses.ABallotDoesNotWait…` then takes 9 s, as its hosts lack different disks. |
+| `SlowWitness` | No | It takes 78 to 95 s on its 24 seeds, and allows 102. |
+| `test_leases_move_in_a_minute…` | **Yes** | Its passing case allows 96 s for a run of 65 s. [S401](bugs/S401.md) admits only 80. |
+| `failover_by_latency` | **Yes** | It gains a second 25 times the latency, where the run missed by 1.9 s. The manual states no such price. |
+| The soak's vote | **Yes** | No fix demands it. A soak now never has a voting disk come back old, so it should draw either. |
+| The stories that fail with the cache | **Yes** | One expected failure covers 14 cases and stops at the first. It also takes in `ForcedWaits.AreForecast…`, which stands below them for another reason. Each needs its own. |
+| Four in five ambushes under `NoRipening`, and thirteen mutations | No | They try the defences that a host of 0.4.1 relies on, and ripening would hide their loss. |
+| The three stories of `VotedOut` | No | They are new, and each compares with a whole cluster or allows the cache's 3 s. |
+| The rows on a silent or far array, and `Defences.AnAcquireGoesRound…` | No | Promise A10 begins at 7 s. The story's 100 ms is two looks. |
+| Crossed runs 445, 474 and 652 | No fix demands them | They are open bugs, [U20](bugs/U20.md) and [S402](bugs/S402.md), and not prices. |
