@@ -57,6 +57,7 @@ install_unit(tenure-ha.service)
 install_unit(tenure-metrics.service)
 install_unit(tenure-serve.service)
 install_unit(tenure-mounts.service)
+install_unit(tenure-node.service)
 install_template(udev/94-tenure.rules lib/udev/rules.d/94-tenure.rules)
 install(PROGRAMS packaging/systemd/feeder-is-armed packaging/systemd/revive-daemon
   packaging/systemd/stop-daemon

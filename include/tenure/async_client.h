@@ -173,6 +173,7 @@ class AsyncClient {
   Expected<> remove_disk(uint32_t disk, bool keep_out, OnDone done);
   Expected<> add_disk(uint32_t disk, OnDone done);
   Expected<> fence(std::string host, OnDone done);
+  Expected<> fence_for_certain(std::string host, bool gives_order, OnDone done);
   Expected<> set_timers(std::chrono::milliseconds ride_out, OnDone done);
   Expected<> limit_timers(std::chrono::milliseconds ride_out, OnDone done);
 

@@ -133,6 +133,9 @@ class Client {
   // Orders another host, by name or ID, to reset itself. It returns once that is sure to have
   // happened, or with kBusy if the host does not obey.
   Expected<> fence(const std::string& host);
+  // Succeeds only once the host with that name has been reset while it held its node lease, and its
+  // writes have drained: see docs/reference/fencing.md.
+  Expected<> fence_for_certain(const std::string& host, bool gives_order = true);
   // Has every host ride out that long without a majority of the disks. It returns once each live
   // host does, or names those that do not.
   Expected<> set_timers(std::chrono::milliseconds ride_out);

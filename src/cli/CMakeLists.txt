@@ -8,7 +8,7 @@ tenure_test(guest_view_test SOURCES guests/guest_view_test.cc top/screen_test.cc
 
 add_executable(tenure admin.cc adopt.cc follow_mounts.cc
   ask_daemon.cc capacity.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
-  lost.cc main.cc maintain.cc messages.cc metrics.cc observe.cc path_names.cc run/job.cc run/keeper.cc
+  lost.cc main.cc maintain.cc messages.cc metrics.cc node.cc observe.cc path_names.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/page_notes.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc
   can_stop.cc events/events.cc events/history.cc serve/api.cc serve/serve.cc votes.cc)

@@ -220,20 +220,35 @@ int report_refused_fence(const std::string& socket, const std::string& word, con
   return has_left ? kHasLeft : kIsDead;
 }
 
+int fence_for_certain(const std::string& socket, const std::string& host, bool gives_order) {
+  const Expected<> done = Client::connect(socket).and_then(
+      [&](Client&& client) { return client.fence_for_certain(host, gives_order); });
+  if (!done) return report(done.error());
+  return conclude(fmt::format("Host {} is down, and its writes have drained.", in_quotes(host)));
+}
+
 void add_fence(CLI::App& app, Invocation& invocation) {
   CLI::App& command =
       *app.add_subcommand("fence", "Order another host to reset itself, so that its leases move");
   const auto host = std::make_shared<std::string>();
   command.add_option("HOST", *host, "Its name or ID")->required();
+  CLI::Option* certain =
+      command.add_flag("--certain")
+          ->description("Succeed once it is down and drained, even if it was dead already");
+  command.add_flag("--no-order")->description("Only ask, and reset nothing")->needs(certain);
   command.footer(
       "The host is reset uncleanly, with all its guests. It returns once that is certain.\n"
-      "A host that does not obey keeps its leases.\n\n"
-      "Example:\n  tenure fence hv-17\n\n"
+      "A host that does not obey keeps its leases.\n"
+      "With --certain, HOST is the name of one that runs `tenure node`, and 4 and 5 are not "
+      "used.\n\n"
+      "Examples:\n  tenure fence hv-17\n  tenure fence hv-17 --certain\n\n"
       "Exit status: 0 it has been reset, 2 no such host or not permitted, 4 it has left, 5 it is\n"
       "dead already, 69 the outcome is unknown or the disks are in trouble, 75 it did not obey.");
   add_json_flag(command);
-  with_socket(command, invocation, [&invocation, host](const std::string& socket) {
+  with_socket(command, invocation, [&invocation, &command, host](const std::string& socket) {
     refuse_dashes(invocation);
+    if (is_on(command, "--certain"))
+      return fence_for_certain(socket, *host, !is_on(command, "--no-order"));
     const Expected<> done =
         Client::connect(socket).and_then([&](Client&& client) { return client.fence(*host); });
     if (done) return conclude(fmt::format("Host {} has been reset.", printable(*host)));

@@ -69,6 +69,7 @@ int main(int argc, char** argv) {
   add_doctor(app, invocation);
   add_adopt(app, invocation);
   add_cordons(app, invocation);
+  add_node(app, invocation);
   add_chores(app, invocation);
   add_maintain(app, invocation);
   app.footer(

@@ -192,6 +192,10 @@ Expected<> AsyncClient::set_timers(std::chrono::milliseconds ride_out, OnDone do
   return impl_->call(wire::SetTimers{0, on_the_wire(ride_out)}, std::move(done));
 }
 
+Expected<> AsyncClient::fence_for_certain(std::string host, bool gives_order, OnDone done) {
+  return impl_->call(wire::FenceForCertain{0, std::move(host), gives_order}, std::move(done));
+}
+
 Expected<> AsyncClient::limit_timers(std::chrono::milliseconds ride_out, OnDone done) {
   return impl_->call(wire::LimitTimers{0, on_the_wire(ride_out)}, std::move(done));
 }

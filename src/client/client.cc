@@ -124,6 +124,13 @@ Expected<> Client::fence(const std::string& host) {
   });
 }
 
+Expected<> Client::fence_for_certain(const std::string& host, bool gives_order) {
+  return connection_->use(nullptr, [&](Turn& turn) {
+    return turn.await<void>(
+        [&](auto done) { return turn->fence_for_certain(host, gives_order, done); }, kWaitForever);
+  });
+}
+
 Expected<> Client::limit_timers(std::chrono::milliseconds ride_out) {
   return connection_->use(nullptr, [&](Turn& turn) {
     return turn.await<void>([&](auto done) { return turn->limit_timers(ride_out, done); },

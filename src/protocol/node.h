@@ -185,6 +185,9 @@ class Node {
   void limit_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);
   // Orders the host with that name or ID to reset itself. It succeeds at that host's verdict.
   void fence(std::string host, Wanted wanted, std::function<void(Chore<>)> done);
+  // For another cluster manager: see admin/certain_fence.h.
+  void fence_for_certain(std::string host, bool gives_order, Wanted wanted,
+                         std::function<void(Chore<>)> done);
 
   // A cordoned host refuses each lease that it does not have already. `done` runs once that host
   // has had time to hear.

@@ -87,6 +87,7 @@ auto fields(OneOf<EventBatch> auto& v) {
 auto fields(OneOf<Cordon> auto& v) { return std::tie(v.id, v.host, v.cordoned); }
 auto fields(OneOf<RepairDisk> auto& v) { return std::tie(v.id, v.disk, v.vacated); }
 auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
+auto fields(OneOf<FenceForCertain> auto& v) { return std::tie(v.id, v.host, v.gives_order); }
 auto fields(OneOf<SetTimers, LimitTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
 auto fields(OneOf<ChangeVote> auto& v) { return std::tie(v.id, v.disk, v.votes, v.keep_out); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }

@@ -10,6 +10,7 @@ inline bool runs_at_most_once(const Request& request) {
   if (const auto* lost = std::get_if<AboutLost>(&request))
     return lost->action == AboutLost::Action::kForget;
   return std::holds_alternative<Fence>(request) || std::holds_alternative<Cordon>(request) ||
+         std::holds_alternative<FenceForCertain>(request) ||
          std::holds_alternative<SetTimers>(request) ||
          std::holds_alternative<LimitTimers>(request) ||
          std::holds_alternative<RepairDisk>(request) ||

@@ -158,6 +158,11 @@ struct Fence {
   Id id = 0;
   std::string host;
 };
+struct FenceForCertain {
+  Id id = 0;
+  std::string host;
+  bool gives_order = true;
+};
 struct SetTimers {
   Id id = 0;
   uint32_t ride_out_ms = 0;
@@ -336,7 +341,7 @@ struct Goodbye {
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
                              Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
                              DeclareDiskGone, Cordon, AboutLost, SetTimers, Fence, AskEvents,
-                             RecordRescue, LimitTimers, ChangeVote>;
+                             RecordRescue, LimitTimers, ChangeVote, FenceForCertain>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply, LostReply, EventBatch>;
 

@@ -151,6 +151,7 @@ class Session {
   void handle(wire::AskMetrics& request);
   void handle(wire::Leave& request);
   void handle(wire::Fence& request);
+  void handle(wire::FenceForCertain& request);
   void handle(wire::SetTimers& request);
   void handle(wire::LimitTimers& request);
   void handle(wire::RepairDisk& request);

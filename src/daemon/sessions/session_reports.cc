@@ -127,6 +127,12 @@ void Session::handle(wire::Fence& request) {
   run_errand(request.id, errand(&Node::fence, request.host));
 }
 
+void Session::handle(wire::FenceForCertain& request) {
+  if (const Result<> named = check_host_name(request.host); !named)
+    return refuse_if_failed(request.id, named);
+  run_errand(request.id, errand(&Node::fence_for_certain, request.host, request.gives_order));
+}
+
 void Session::handle(wire::LimitTimers& request) {
   const std::chrono::milliseconds ride_out(request.ride_out_ms);
   run_errand(request.id, errand(&Node::limit_timers, ride_out));

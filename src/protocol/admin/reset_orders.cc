@@ -218,35 +218,47 @@ Task<> listen(Disks& disks, Roster& roster, From from) {
   roster.board().post(Marks{.order = newest});
 }
 
+template <typename T>
+Task<std::optional<T>> within(Scheduler& scheduler, Duration time, Task<T> task) {
+  return with_deadline(scheduler, scheduler.now() + time, std::move(task));
+}
+
+Duration patience_with_disks(const Disks& disks) { return 3 * life_of_an_order(disks); }
+
+tl::unexpected<Setback> not_given() {
+  return setback(Setback::kUnavailable, "no order was given: too few disks answer");
+}
+
 }  // namespace
 
 Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
                           std::string host) {
-  Scheduler& scheduler = disks.scheduler();
-  const auto within = [&](Duration time, auto task) {
-    return with_deadline(scheduler, scheduler.now() + time, std::move(task));
-  };
-  const auto not_given = setback(Setback::kUnavailable, "no order was given: too few disks answer");
-  const Duration patience = 3 * life_of_an_order(disks);
-  if (!co_await within(patience, roster.read(disks.layout().table(), From::kMajority)))
-    co_return not_given;
+  if (!co_await within(disks.scheduler(), patience_with_disks(disks),
+                       roster.read(disks.layout().table(), From::kMajority)))
+    co_return not_given();
   const Chore<HostId> id = find_host(roster, host);
   if (!id) co_return tl::unexpected(id.error());
   if (*id == own_id) co_return setback(Setback::kRefused, "that is this host: run it on another");
+  co_return co_await order_reset_of(disks, roster, chronicle, *id, roster.incarnation(*id), host);
+}
 
-  const Incarnation target = roster.incarnation(*id);
+Task<Chore<>> order_reset_of(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId id,
+                             Incarnation target, std::string host) {
+  Scheduler& scheduler = disks.scheduler();
+  const Duration patience = patience_with_disks(disks);
   for (bool is_repeated = false;;) {
     const ResetOrder ahead = roster.board().marks().order;
-    const auto order = co_await within(patience, post_order(disks, roster, *id, target));
+    const auto order = co_await within(scheduler, patience, post_order(disks, roster, id, target));
     if (!order && roster.board().marks().order != ahead) continue;  // The queue is moving.
-    if (!order) co_return not_given;
+    if (!order) co_return not_given();
     scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
-                  *id);
-    chronicle.record({"order", roster.record(*id).host_name, "ordered to reset itself"});
+                  id);
+    chronicle.record({"order", roster.record(id).host_name, "ordered to reset itself"});
 
     OrderWatch watch(disks, roster, *order);
-    const auto outcome = co_await within(
-        life_of_an_order(disks) + kTimeToObey + disks.time_to_settle(), watch.await_outcome());
+    const auto outcome =
+        co_await within(scheduler, life_of_an_order(disks) + kTimeToObey + disks.time_to_settle(),
+                        watch.await_outcome());
     // Of two orders that are given at once, one is never seen.
     if (outcome == OrderWatch::Outcome::kDisplaced) continue;
     // By now this host's watchers know which disks it lacks, and pass its order on.

@@ -41,6 +41,9 @@ class Leases {
   void shut(std::string reason);
   // While it is, requests for new work are refused. While that is not known, all requests wait.
   void set_cordoned(std::optional<bool> cordoned);
+  // It refuses requests at once, for reasons that this class cannot know.
+  using Rule = std::function<Result<>(const AcquireRequest&)>;
+  void set_rule(Rule rule) { rule_ = std::move(rule); }
   using OnAgreement = std::function<void(NameAgreement::Refusal)>;
   void agree_on_names(NameSet names, Duration wait, OnAgreement done);
 
@@ -247,6 +250,7 @@ class Leases {
   Membership* member_ = nullptr;
   Time opened_at_ = kLongAgo;
   std::optional<std::string> shut_;
+  Rule rule_ = [](const AcquireRequest&) { return Result<>(); };
   std::optional<bool> cordoned_ = false;
   Signal cordon_changed_{scheduler_};
   RequestId requests_made_ = 0;

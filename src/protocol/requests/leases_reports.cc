@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/node_lease.h"
 #include "protocol/requests/leases.h"
 
 namespace tenure {
@@ -23,6 +24,11 @@ void leave_out_if_followed(LeaseStatus& status, NewestTerms& terms) {
 size_t Leases::held() const {
   return std::ranges::count_if(leases_, [this](const auto& named) {
     const auto& [name, lease] = named;
+    // A host that is cut off could otherwise release this, leave, and run on with no watchdog. The
+    // disks would show it to have died with the lease, and a certain fence would succeed.
+    if (name.starts_with(kNodeLeasePrefix) && !lease.when_written.empty() &&
+        scheduler_.defends("a-node-leaves-only-once-its-release-shows"))
+      return true;
     if (lease.state == State::kNone) return false;
     const StrayWrites::Strays* strays = strays_->find(name);
     return lease.is_held() || lease.state == State::kOffered || shares_->in_use(name) ||

@@ -5,6 +5,7 @@
 #include "protocol/core/drain_wording.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/queue_bound.h"
+#include "protocol/node_lease.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/patience.h"
 #include "protocol/requests/refusal.h"
@@ -77,7 +78,7 @@ Result<> Leases::admit(const AcquireRequest& request) const {
   if (leases_.size() >= kMostNamesInPlay && !leases_.contains(request.lease)) {
     return failure("this host already holds or waits for {} leases", kMostNamesInPlay);
   }
-  return {};
+  return rule_(request);
 }
 
 // A guest that is only paused here has its lease already, and must be able to run again.
@@ -93,6 +94,7 @@ Result<> Leases::check_queues_for(const AcquireRequest& request) const {
 Result<> Leases::check_cordon_for(const AcquireRequest& request) const {
   const std::string& name = request.lease;
   if (cordoned_ != true || request.is_admitted || name.starts_with(kOwnLeasePrefix)) return {};
+  if (name.starts_with(kNodeLeasePrefix)) return {};
   const bool joins = leases_.at(name).state == LeaseState::kShared &&
                      (request.shared || !scheduler_.defends("cordon-lets-only-readers-join"));
   if (joins || (request.presents != 0 && request.presents == offered(name))) return {};

@@ -297,6 +297,15 @@ void Clients::fence(std::string host, std::function<void(Result<>)> done) {
   });
 }
 
+void Clients::fence_for_certain(std::string host, bool gives_order,
+                                std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to fence {} for certain", name_.host, host);
+  if (gives_order) context_.ordered_to_reset.insert(host);
+  ask([=, this](Call call) {
+    daemon_->node().fence_for_certain(host, gives_order, wanted(call), reply_to(call, done));
+  });
+}
+
 void Clients::set_timers(Duration ride_out, std::function<void(Result<>)> done) {
   context_.trace("host {} is told that all must ride out {} s", name_.host, to_seconds(ride_out));
   ask([this, ride_out, done = std::move(done)](Call call) {

@@ -126,6 +126,7 @@ class Clients {
   // Gives the operator's word that no image is elsewhere, if the repair asks for it.
   void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);
   void fence(std::string host, std::function<void(Result<>)> done);
+  void fence_for_certain(std::string host, bool gives_order, std::function<void(Result<>)> done);
   void set_timers(Duration ride_out, std::function<void(Result<>)> done);
   void limit_timers(Duration ride_out, std::function<void(Result<>)> done);
   void remove_disk(DiskNumber disk, bool keep_out, std::function<void(Result<>)> done);

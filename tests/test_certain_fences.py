@@ -1,0 +1,82 @@
+"""`tenure node`, `tenure fence --certain` and fence_tenure, on real daemons.
+
+tools/sim/stories/certain_fences_test.cc has the rules, and tests/managers the real Pacemaker.
+"""
+
+import os
+import subprocess
+from xml.etree import ElementTree
+
+from conftest import ROOT
+from lab import LiveCluster
+
+AGENT = ROOT / "agents/fence_tenure"
+
+
+def enlist(lab, host):
+    node = lab.spawn(host, "tenure", "node", "--trial-watchdog")
+    assert "has its node lease" in node.stdout.readline()
+
+
+def test_a_fence_is_certain_whether_the_host_obeys_or_has_lost_power(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=4, timers="fast") as lab:
+        def fence(name, *more):
+            return lab.run(0, "tenure", "fence", name, "--certain", *more)
+
+        def agent(action, name=""):
+            return lab.run(0, AGENT, f"--action={action}", f"--plug={name}")
+
+        enlist(lab, 1)
+        enlist(lab, 2)
+        assert fence("host-1", "--no-order").returncode == 75
+        assert agent("status", "host-1").stdout == "Status: ON\n"
+        assert agent("monitor").returncode == 0
+        for name in ("host-0", "host-3", "hots-1"):
+            assert fence(name).returncode == 2
+            assert agent("reboot", name).returncode == 1
+        assert agent("off", "--help").returncode == 1
+        assert not lab.history().all("down")
+
+        lab.do("kill_host", hosts=[2])
+        assert agent("reboot", "host-1").returncode == 0
+        assert lab.history().one("down", host=1).why == "reset"
+        assert fence("host-2").stdout == 'Host "host-2" is down, and its writes have drained.\n'
+        assert agent("off", "host-2").returncode == 0
+        assert agent("status", "host-2").returncode == 2
+        assert agent("list").stdout.split() == [f"host-{host}," for host in range(4)]
+
+        lab.do("start_host", hosts=[2])
+        enlist(lab, 2)
+        assert fence("host-2", "--no-order").returncode == 75
+
+
+def test_a_host_is_a_node_only_with_a_real_watchdog_and_until_it_stops(hosts, tmp_path):
+    alpha, beta = hosts
+    refused = beta.tenure("node")
+    assert refused.returncode == 2 and "stand-in watchdog" in refused.stderr
+    (tmp_path / "settings").write_text("[watchdog]\nallow_softdog = true\n")
+    refused = beta.tenure("node", "--config", tmp_path / "settings")
+    assert refused.returncode == 2 and "softdog" in refused.stderr
+    assert alpha.tenure("run", "tenure-node/beta", "--", "true").returncode == 2
+
+    node = beta.start_tenure("node", "--trial-watchdog")
+    assert "has its node lease" in node.stdout.readline()
+    assert beta.tenure("leave").returncode == 2
+    node.terminate()
+    assert node.wait() == 0
+    refused = alpha.tenure("fence", "beta", "--certain")
+    assert refused.returncode == 2 and "runs without its node lease" in refused.stderr
+
+
+def test_the_agent_describes_itself_and_fails_without_a_daemon(bin_dir, tmp_path):
+    def agent(text):
+        return subprocess.run([AGENT], input=text, capture_output=True, text=True,
+                              env={**os.environ, "PATH": str(bin_dir)})
+
+    metadata = ElementTree.fromstring(agent("action=metadata\n").stdout)
+    assert {action.get("name") for action in metadata.iter("action")} >= {
+        "on", "off", "reboot", "status", "list", "monitor", "metadata", "validate-all"}
+    assert {"plug", "socket"} <= {each.get("name") for each in metadata.iter("parameter")}
+    for action in ("monitor", "status", "off", "reboot"):
+        done = agent(f"action={action}\nplug=alpha\nsocket={tmp_path}/none\n")
+        assert done.returncode == 1 and f"{tmp_path}/none" in done.stderr
