@@ -75,6 +75,17 @@ install(DIRECTORY docs TYPE DOC)
 install(FILES packaging/prometheus/alerts.yml packaging/grafana/dashboard.json
   DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME tenure-pacemaker)
+install(PROGRAMS agents/fence_tenure TYPE SBIN)
+install(FILES agents/fence_tenure.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME tenure-kubernetes)
+install(PROGRAMS agents/tenure-kubernetes TYPE BIN)
+install(FILES agents/tenure-kubernetes.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+install(DIRECTORY agents/kubernetes/
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tenure-kubernetes/examples)
+install_unit(tenure-kubernetes-admit.service)
+
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME libtenure-dev)
 install(TARGETS libtenure_shared LIBRARY COMPONENT libtenure1 NAMELINK_COMPONENT libtenure-dev)
 # Under its own name, the linker would take the C interface's libtenure.so for it.
