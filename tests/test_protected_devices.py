@@ -133,6 +133,28 @@ def test_only_the_holder_of_the_lease_can_write(alpha, add_host):
     assert not can_write(alpha.lun) and not can_write(beta.lun)
 
 
+def test_its_flag_does_not_wait_for_another_loop_device_of_its_holders(alpha, cluster, python):
+    """S603."""
+    (file := cluster.folder / "other").write_bytes(bytes(1 << 20))
+    with loop_device(file) as other:
+        alpha.settings.write_text(alpha.settings.read_text() + f'image_names."{other}" = "other"')
+        join_protected(alpha)
+        holder = python(alpha, """
+            leases = [client.acquire(image=path, wait=60) for path in sys.argv[1:]]
+            for path in sys.argv[1:]:
+                open(path, "r+b").close()
+            print(); input()
+            leases[0].release()
+            print(); input()
+            """, alpha.lun, other)
+        assert holder.stdout.readline()
+        print(file=holder.stdin, flush=True)
+        assert holder.stdout.readline()
+        assert is_flagged(alpha.lun) and can_write(other)
+        holder.kill()
+        eventually(lambda: "free" in alpha.tenure("who", "--image", other).stdout)
+
+
 def test_it_is_read_only_before_any_daemon_runs(alpha, add_host):
     unlisted = add_host("beta").lun
     assert alpha.protect("--udev", alpha.lun) == 0 and alpha.protect("--udev", unlisted) == 1

@@ -1,5 +1,6 @@
 """Writers that outlast their lease, as the daemon cannot link them to it. Each is an open bug."""
 
+import os
 import socket
 import struct
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually
 from test_users import needs_root, paused
 
 TESTS = Path(__file__).parent
@@ -105,6 +106,74 @@ def test_a_command_that_has_connected_to_a_storage_port_is_drained(cluster, host
                                    program)
     expect_kept_for_its_write(cluster, holder, cluster.disks[2], hosts[1])
     assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+@pytest.fixture
+def unusual_port(cluster):
+    """The third lock disk is behind it."""
+    with socket.socket() as keeper:
+        keeper.bind(("127.0.0.1", 0))
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port = keeper.getsockname()[1]
+        (file := cluster.folder / "third").write_bytes(b"")
+        os.truncate(file, 256 << 20)
+        cluster.disks[2] = f"nbd://127.0.0.1:{port}"
+        cluster.servers[cluster.disks[2]] = cluster.start_nbdkit(
+            f"{file}.pid", "-i", "127.0.0.1", "-p", str(port), "--filter=fua", "file", file,
+            "fuamode=discard")
+        cluster.format()
+        yield port
+
+
+@needs_root
+def test_so_is_one_that_has_connected_to_a_lock_disks_port(cluster, unusual_port):
+    """R102."""
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = alpha.start_tenure(
+        "run", "vm", "--wait", "60", "--", "bash", "-c",
+        f"exec 3<>/dev/tcp/127.0.0.1/{unusual_port}; echo connected; read; echo sent")
+    expect_kept_for_its_write(cluster, holder, cluster.disks[2], beta)
+    assert beta.gets("vm", wait=PATIENCE)
+
+
+@needs_root
+@pytest.mark.parametrize("before, after", [("connect()", ""), ("", "connect()")])
+def test_and_a_program_that_has(cluster, unusual_port, python, before, after):
+    """R103. It connects before its first grant, or after."""
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = python(alpha, f"""
+        import socket
+        links = []
+        connect = lambda: links.append(socket.create_connection(("127.0.0.1", {unusual_port})))
+        {before}
+        with client.acquire("vm", image_disks=[2], wait=60):
+            {after}
+            print(); input()
+        input()
+        """)
+    assert holder.stdout.readline()
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        eventually(lambda: alpha.status("vm")["leases"][0]["state"] in ("draining", "free"))
+        assert beta.tenure("run", "vm", "--wait", str(WRONG_RELEASE_SHOWS), "--", "true").returncode
+    assert beta.gets("vm", wait=PATIENCE)
+
+
+@needs_root
+def test_but_not_one_that_has_connected_to_the_next_port(cluster, unusual_port, python):
+    alpha, beta = cluster.join("alpha", "beta")
+    holder = python(alpha, f"""
+        import subprocess
+        with client.acquire("vm", image_disks=[2], wait=60):
+            subprocess.run(["unshare", "--net", "bash", "-c",
+                            ": </dev/tcp/127.0.0.1/{unusual_port ^ 1}"])
+            print(); input()
+        input()
+        """)
+    assert holder.stdout.readline()
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        assert beta.gets("vm", wait=PATIENCE)
 
 
 def test_so_is_one_whose_image_is_a_network_disk(cluster, hosts):

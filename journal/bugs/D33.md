@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py`
+- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`
 - **Found by:** the work on D14
 - **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
 
@@ -26,9 +26,14 @@ A socket shows only the user and the cgroup of its maker, and in those two tests
 be right in both, and a limit on the wait would free a lease while its bytes are still to be sent. Destroying the socket would be
 safe for the lease, but would lose the data of a program that has nothing to do with Tenure.
 
-A socket that was closed before the grant is passed over. Linux does not date a close, so each grant notes those that are closed. It lists them only if the count of orphans in `/proc/net/sockstat` has changed, and is not 0.
-A first version listed them whenever there was an orphan. One such socket then took the median acquire of 40 hosts on one busy machine to 300 ms. The price of the count is a socket that replaces another between two grants: it is still awaited.
-The notes do not outlast the daemon, and the wait for root's sockets under a named device does not use them.
+A socket that was closed before the grant is passed over. Linux does not date a close, so at first each grant noted those that were closed. To list them whenever there was an orphan took the median acquire of 40 hosts on one busy machine to 300 ms, so it listed them only if the count of orphans had changed. Those notes missed three cases:
+
+1. A socket that replaced another between two grants left the count the same.
+2. The notes did not outlast the daemon.
+3. The wait for root's sockets under a named device did not use them. Nor did a guest's.
+
+Now a BPF program on the tracepoint `inet_sock_set_state` puts the time on each TCP socket as it is closed, and the listing shows it. It is pinned, so it runs while no daemon does. A guest counts from when it came to the daemon.
+A socket has no date if it was closed before the first daemon since the boot, or if Linux skipped the program. Nothing then records when it was closed, and it is awaited.
 
 The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
 
@@ -46,8 +51,8 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
-A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes miss it in three cases.
+A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes missed it in three cases. Those are fixed, and await a second reading.
 
 ## Cost
 
-One small read at each grant. After a change in the count, that grant also lists the closed sockets of every network namespace, in 5 ms and a look at each process.
+Nothing at a grant. Each close of a TCP socket on the host runs some 15 instructions, and allocates the date.

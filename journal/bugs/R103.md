@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 2
-- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py`
+- **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_a_program_that_has` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py`
 - **Found by:** a reader of the manual, who wrote none of the code
-- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or `offer`, or leaves a Python block with no exception. That is not so if its image is a logical volume or a multipath map. Nor is it for a release of a lease with known image disks, if the program has connected to one of storage's usual TCP ports. Name the image, collect every completion first, or release as aborted.
+- **Known issue:** A write that a program has not collected can land after the next grant, if it calls `release` or `offer`, or leaves a Python block with no exception. That is not so if its image is a logical volume or a multipath map. Nor is it for a release of a lease with known image disks, if the program has connected to one of storage's usual TCP ports or to that of one of its host's servers. Name the image, collect every completion first, or release as aborted.
 
 ## How it showed
 
@@ -42,7 +42,7 @@ Linux shows no request of a running task's ring, so a wait for the first never e
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for R102's failed write and for the debugger, which are now fixed.
-A third reader kept it open for the same case as R102: a connection to a lock disk's own server on an unusual TCP port.
+A third reader kept it open for the same case as R102: a connection to a lock disk's own server on an unusual TCP port. That now drains, and awaits a second reading.
 
 ## Cost
 

@@ -2,7 +2,8 @@ add_library(holder_ledger STATIC holders/bpf.cc holders/ledger.cc)
 target_link_libraries(holder_ledger PUBLIC platform)
 
 add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holders/census.cc
-  holders/cgroupfs.cc holders/fork_programs.cc holders/fork_record.cc
+  holders/cgroupfs.cc holders/close_dates.cc holders/fork_programs.cc holders/fork_record.cc
+  holders/storage_ports.cc holders/tracers.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
   holders/image_devices.cc holders/image_writers.cc holders/kernel_writes.cc
   holders/files_by_path.cc holders/open_files.cc holders/write_count.cc

@@ -40,6 +40,25 @@ def test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease(
     assert alpha.gets("vm", wait=PATIENCE)
 
 
+def test_nor_after_a_reload(cluster, alpha, turn):  # noqa: F811
+    stranger(cluster, CLOSE, under=alpha.network)
+    holder = alpha.hold("vm")
+    assert alpha.tenure("restart").returncode == 0
+    kill(holder)
+    assert alpha.gets("vm", wait=PATIENCE)
+
+
+def test_nor_if_it_has_taken_anothers_place(cluster, alpha, turn):  # noqa: F811
+    """The count of closed sockets is the same at both grants."""
+    first = stranger(cluster, CLOSE, under=alpha.network)
+    assert alpha.gets("other", wait=PATIENCE)
+    first.kill()
+    first.wait()
+    stranger(cluster, CLOSE.replace("7000", "7001"), under=alpha.network)
+    kill(alpha.hold("vm"))
+    assert alpha.gets("vm", wait=PATIENCE)
+
+
 def test_but_it_holds_up_one_that_is_older(cluster, alpha, turn):  # noqa: F811
     older = alpha.hold("vm")
     stranger(cluster, CLOSE, under=alpha.network)

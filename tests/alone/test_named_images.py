@@ -8,6 +8,7 @@ import resource
 import signal
 import stat
 import subprocess
+import sys
 
 import pytest
 from libvirtd_files import Libvirtd, disk, lease, named
@@ -279,6 +280,15 @@ def test_nor_does_a_strangers_closed_socket(cluster, healthy):
     """On older kernels every closed socket passes for root's, so this one is to NFS's port."""
     close = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()").replace("7000", "2049")
     stranger(cluster, close, under=["nsenter", "--target", healthy.alpha.daemon.pid, "--net"])
+    kill(healthy.hold())
+    assert healthy.moves()
+
+
+def test_nor_does_roots_if_it_was_closed_before_the_grant(cluster, healthy):
+    close = HALF_CLOSE.replace("shutdown(socket.SHUT_WR)", "close()")
+    root = cluster.start("nsenter", "--target", healthy.alpha.daemon.pid, "--net", sys.executable,
+                         "-uc", close, stdout=subprocess.PIPE)
+    assert root.stdout.readline()
     kill(healthy.hold())
     assert healthy.moves()
 

@@ -34,6 +34,7 @@ void describe(CLI::App& app, Arguments& arguments) {
   app.add_option("--listen", arguments.address, "The IP address to serve on")
       ->capture_default_str();
   app.add_option("--port", arguments.port, "0 picks a free one")->capture_default_str();
+  app.add_option("--image-port", options.image_port, "Also serve here, for images' writers");
   app.add_option("--control", options.control, "The Unix socket to take faults on");
   app.add_option("--records", options.records, "Append history records to this file");
   app.add_option("--disk", options.disk, "The disk's number in the records");

@@ -35,14 +35,18 @@ Server::~Server() {
 }
 
 void Server::listen(const Options& options) {
-  try {
-    listener_.emplace(io_, tcp::acceptor(io_, options.listen),
-                      std::bind_front(&Server::hand_over, this));
-  } catch (const std::system_error& error) {
-    throw std::system_error(
-        error.code(), fmt::format("cannot listen on {} port {}",
-                                  options.listen.address().to_string(), options.listen.port()));
-  }
+  const auto listen_on = [&](auto& listener, uint16_t port) {
+    const asio::ip::address address = options.listen.address();
+    try {
+      listener.emplace(io_, tcp::acceptor(io_, {address, port}),
+                       std::bind_front(&Server::hand_over, this));
+    } catch (const std::system_error& error) {
+      throw std::system_error(
+          error.code(), fmt::format("cannot listen on {} port {}", address.to_string(), port));
+    }
+  };
+  listen_on(listener_, options.listen.port());
+  if (options.image_port != 0) listen_on(image_listener_, options.image_port);
   if (options.control.empty()) return;
   control_.emplace(io_, options.control, std::bind_front(&Server::obey, this));
 }

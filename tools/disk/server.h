@@ -20,6 +20,7 @@ struct Options {
   uint64_t size = 0;
   std::filesystem::path restore;
   asio::ip::tcp::endpoint listen;
+  uint16_t image_port = 0;  // 0 is none.
   std::filesystem::path control;
   std::filesystem::path records;
   uint32_t disk = 0;
@@ -68,6 +69,7 @@ class Server {
   Instant next_io_record_ = Clock::now();
   Wakeup io_recorder_{io_, [this] { record_io(); }};
   std::optional<AcceptLoop<asio::ip::tcp>> listener_;
+  std::optional<AcceptLoop<asio::ip::tcp>> image_listener_;
   std::optional<ControlServer> control_;
 };
 

@@ -158,8 +158,8 @@ Result<ledger::Id> keep_ledger(const Path& cgroup) try {
   mkdir(twin_of(cgroup).c_str(), 0755);
   const Duration now = read_clock(CLOCK_MONOTONIC);
   Result<ledger::Id> started = ledger::start({cgroup, twin_of(cgroup)}, own_mounts::of_host(), now);
-  if (started && have_a_storage_socket(members(cgroup), holder_of(cgroup)))
-    ledger::note_connection(*started);
+  if (started)
+    ledger::note_connections(*started, ports_connected_to(members(cgroup), holder_of(cgroup)));
   return started;
 } catch (const std::system_error& error) {
   return failure("{}", error.what());

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "daemon/holders/procfs.h"
+#include "daemon/holders/storage_ports.h"
 
 namespace tenure {
 
@@ -132,7 +133,8 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
 }
 
 bool Cgroups::Enclosure::has_connected_to_storage() const try {
-  return ledger::has_connected(ledger_);
+  const ledger::Entries own = ledger::read(ledger_);
+  return own.may_have_connected_anywhere || std::ranges::any_of(own.ports, marks_a_storage_client);
 } catch (const std::system_error&) {
   return true;
 }

@@ -1,41 +1,21 @@
 #include "daemon/holders/fork_programs.h"
 
-#include <linux/btf.h>
-#include <linux/magic.h>
-#include <sys/mount.h>
-#include <sys/statfs.h>
-
 #include <cstddef>
-#include <thread>
 
-#include "base/time.h"
-#include "daemon/holders/bpf.h"
+#include "daemon/holders/tracers.h"
 
 namespace tenure::fork_programs {
 namespace {
 
 using namespace bpf;
-using Code = std::vector<bpf_insn>;
+using namespace tracers;
 
 constexpr std::string_view kName = "tenure_forks";
-constexpr const char* kPins = "/sys/fs/bpf";
 constexpr uint32_t kOnlyKey = 0;
 // Linux skips a program while a preempted task is inside it on the same CPU. Any one copy will do.
 constexpr size_t kCopies = 3;
 
 auto refusal() { return failure("cannot use BPF: {}", std::strerror(errno)); }
-
-Code joined(std::initializer_list<Code> parts) {
-  Code all;
-  for (const Code& part : parts) all.insert(all.end(), part.begin(), part.end());
-  return all;
-}
-
-Code finish() { return {{kSet, BPF_REG_0, 0, 0, 0}, {kExit, 0, 0, 0, 0}}; }
-
-Code if_null(uint8_t pointer, const Code& then) {
-  return joined({{{kSkipUnless, pointer, 0, static_cast<int16_t>(then.size()), 0}}, then});
-}
 
 // target = &array[0]
 Code find_only_value(uint8_t target, const FileDescriptor& array) {
@@ -76,19 +56,6 @@ Code copy_words(uint8_t target, uint8_t source, int16_t bytes) {
   return code;
 }
 
-// Neither program looks inside a task, which Linux allows only under the GPL.
-FileDescriptor load(const Code& code, bpf_attach_type kind, uint32_t hook, std::string_view name) {
-  return FileDescriptor(call(BPF_PROG_LOAD, [&](bpf_attr& request) {
-    request.prog_type = BPF_PROG_TYPE_TRACING;
-    request.expected_attach_type = kind;
-    request.attach_btf_id = hook;
-    request.insns = address_of(code.data());
-    request.insn_cnt = code.size();
-    request.license = address_of("");
-    name.copy(request.prog_name, name.size());
-  }));
-}
-
 // It runs before the child does. Returns its link.
 FileDescriptor attach_to_forks(const Shared& shared, uint32_t hook) {
   constexpr uint8_t kParent = BPF_REG_6;
@@ -100,11 +67,7 @@ FileDescriptor attach_to_forks(const Shared& shared, uint32_t hook) {
               find_entry(kChild, shared),
               copy_words(kChild, kParent, sizeof(Entry::tags)),
               finish()});
-  const FileDescriptor program = load(code, BPF_TRACE_RAW_TP, hook, kName);
-  if (!program) return FileDescriptor();
-  return FileDescriptor(call(BPF_RAW_TRACEPOINT_OPEN, [&](bpf_attr& request) {
-    request.raw_tracepoint.prog_fd = program.get();
-  }));
+  return attach(code, hook, kName);
 }
 
 FileDescriptor make_array_of_one(size_t bytes) {
@@ -116,104 +79,36 @@ FileDescriptor make_array_of_one(size_t bytes) {
   }));
 }
 
-// Linux wants to be told the types of such a map. They are an int, and an array of those.
-FileDescriptor make_entries() {
-  struct [[gnu::packed]] Types {
-    btf_header header{BTF_MAGIC, BTF_VERSION, 0, sizeof(btf_header), 0, 40, 40, 1};
-    btf_type key{0, BTF_KIND_INT << 24, {sizeof(int)}};
-    uint32_t bits = 32;
-    btf_type value{0, BTF_KIND_ARRAY << 24, {0}};
-    btf_array words{1, 1, sizeof(Entry) / sizeof(int)};
-    char names = 0;
-  } const types;
-  const FileDescriptor loaded(call(BPF_BTF_LOAD, [&](bpf_attr& request) {
-    request.btf = address_of(&types);
-    request.btf_size = sizeof types;
-  }));
-  if (!loaded) return FileDescriptor();
-  return FileDescriptor(call(BPF_MAP_CREATE, [&](bpf_attr& request) {
-    request.map_type = BPF_MAP_TYPE_TASK_STORAGE;
-    request.key_size = sizeof(int);
-    request.value_size = sizeof(Entry);
-    request.map_flags = BPF_F_NO_PREALLOC;
-    request.btf_fd = loaded.get();
-    request.btf_key_type_id = 1;
-    request.btf_value_type_id = 2;
-  }));
-}
-
-// Closed if it has gone. One that is still being made is waited for.
-FileDescriptor open_link(uint32_t id) {
-  constexpr int kMostTries = 1000;
-  for (int tries = 1;; ++tries, std::this_thread::sleep_for(1ms)) {
-    FileDescriptor link = open_by_id(BPF_LINK_GET_FD_BY_ID, id);
-    if (link || errno != EAGAIN || tries == kMostTries) return link;
-  }
-}
-
-// It has no links if there is none. A pin would not show in every mount namespace.
-Shared find_oldest() {
-  Shared shared;
-  uint32_t chosen = 0;
-  bpf_attr answer;
-  for (uint32_t id = 0; call(
-                            BPF_LINK_GET_NEXT_ID, [&](bpf_attr& request) { request.start_id = id; },
-                            &answer) == 0;) {
-    id = answer.next_id;
-    FileDescriptor link = open_link(id);
-    std::array<uint32_t, 2> maps{};
-    const auto program =
-        describe(open_by_id(BPF_PROG_GET_FD_BY_ID, describe<bpf_link_info>(link).prog_id),
-                 bpf_prog_info{.nr_map_ids = maps.size(), .map_ids = address_of(maps.data())});
-    if (program.name != kName) continue;
-    if (chosen == 0) {
-      chosen = maps[0];
-      shared.entries = open_by_id(BPF_MAP_GET_FD_BY_ID, maps[0]);
-      shared.facts = open_by_id(BPF_MAP_GET_FD_BY_ID, maps[1]);
-    }
-    if (maps[0] == chosen) shared.links.push_back(std::move(link));
-  }
-  return shared;
+Shared find_record() {
+  tracers::Attached found = tracers::find_oldest(kName);
+  return {std::move(found.maps[0]), std::move(found.maps[1]), std::move(found.links)};
 }
 
 // Of daemons that do this at once, all keep the one that was attached first.
 Result<Shared> start() {
   Shared own;
   own.facts = make_array_of_one(sizeof(Facts));
-  own.entries = make_entries();
+  own.entries = make_storage(BPF_MAP_TYPE_TASK_STORAGE, sizeof(Entry));
   if (!own.entries) return refusal();
   const auto hooks = kernel_ids_of({"btf_trace_sched_process_fork", "bpf_iter_task"});
   if (hooks[0] == 0) return failure("/sys/kernel/btf/vmlinux shows no hook for forks");
   const Facts facts{.task_iterator = hooks[1]};
   if (on_entry(BPF_MAP_UPDATE_ELEM, own.facts, &kOnlyKey, &facts) != 0) return refusal();
-  Shared oldest = find_oldest();
+  Shared oldest = find_record();
   if (!oldest.links.empty()) return oldest;
   while (own.links.size() < kCopies) {
     if (!own.links.emplace_back(attach_to_forks(own, hooks[0]))) return refusal();
   }
-  oldest = find_oldest();
+  oldest = find_record();
   return oldest.links.empty() ? Result<Shared>(refusal()) : std::move(oldest);
-}
-
-// So that forks are recorded while no daemon runs. If this fails, the next starts an empty record.
-void pin(const Shared& shared) {
-  if (struct statfs found{}; statfs(kPins, &found) == 0 && found.f_type != BPF_FS_MAGIC)
-    mount("bpf", kPins, "bpf", MS_NOSUID | MS_NODEV | MS_NOEXEC, "mode=700");
-  for (size_t copy = 0; copy < shared.links.size(); ++copy) {
-    const std::string path = fmt::format("{}/{}_{}", kPins, kName, copy);
-    call(BPF_OBJ_PIN, [&](bpf_attr& request) {
-      request.pathname = address_of(path.c_str());
-      request.bpf_fd = shared.links[copy].get();
-    });
-  }
 }
 
 }  // namespace
 
 Result<Shared> find_or_start() {
-  Result<Shared> shared = find_oldest();
+  Result<Shared> shared = find_record();
   if (shared->links.empty()) shared = start();
-  if (shared) pin(*shared);
+  if (shared) tracers::pin(kName, shared->links);
   return shared;
 }
 

@@ -8,10 +8,10 @@
 
 #include "daemon/holders/block_devices.h"
 #include "daemon/holders/image_devices.h"
-#include "daemon/holders/late_writes.h"
 #include "daemon/holders/off_loop.h"
 #include "daemon/holders/open_count.h"
 #include "daemon/holders/procfs.h"
+#include "daemon/holders/unsent_bytes.h"
 #include "images/read_only.h"
 #include "images/stacks.h"
 #include "platform/clock.h"
@@ -124,9 +124,11 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   outcome.may_have_failed = co_await have_counts_moved();
   // A write that the kernel has given up on can still be in its socket to the array.
   if (outcome.may_have_failed && outcome.is_counted) {
-    co_await insist("a closed socket to block storage to deliver its bytes, or to give up", [] {
-      return LateWrites::await_kernels_sockets(untold).map([] { return true; });
-    });
+    co_await insist(
+        "a closed socket to block storage to deliver its bytes, or to give up",
+        [granted = plan_.granted] {
+          return unsent_bytes::await_kernels_delivery(granted, untold).map([] { return true; });
+        });
   }
   // A loop device keeps its flag when it is detached, for whoever gets that number next.
   if (major(image.number) == LOOP_MAJOR) co_await tools_.flags.clear(std::move(outcome.flag));

@@ -39,8 +39,9 @@ class ImageClosing {
     // These two show whether the holder has written round the device, as to one of its paths.
     std::function<Task<ledger::Id>()> ledger;
     std::vector<uint64_t> opened;
-    pid_t holder = 0;   // The likeliest opener.
-    pid_t goes_on = 0;  // If this process has the device open, it has a right to.
+    pid_t holder = 0;    // The likeliest opener.
+    pid_t goes_on = 0;   // If this process has the device open, it has a right to.
+    Duration granted{};  // By CLOCK_MONOTONIC, or any earlier time.
     bool shared = false;
     bool writes_elsewhere = false;  // Or may, so the count is not enough.
     // Waits for all that the holder can have left. It runs unless the count has shown as much.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "daemon/holders/block_devices.h"
+#include "daemon/holders/files_by_path.h"
 #include "daemon/holders/open_count.h"
 #include "daemon/holders/procfs.h"
 #include "images/stacks.h"
@@ -16,6 +17,24 @@ namespace {
 
 bool is_mapped(dev_t device) {
   return !procfs::text_of(block_devices::folder_of(device) / "dm/name").empty();
+}
+
+OpenImage behind(dev_t loop) { return files_by_path::behind_loop(device_path_of(loop), ""); }
+
+// The path that a loop device shows may be a container's, so this asks for the inode behind it.
+bool may_be_a_loop_on(dev_t image, const std::set<dev_t>& around, dev_t device) {
+  if (major(device) != LOOP_MAJOR) return false;
+  const OpenImage file = behind(device);
+  if (file.inode == 0) return true;  // Nothing is known of it.
+  const dev_t lower = file.device != 0 ? file.device : file.file_system;
+  const std::set<dev_t> under = devices_around(lower);
+  const auto has_that_file = [&](dev_t other) {
+    const OpenImage others = major(other) == LOOP_MAJOR ? behind(other) : OpenImage();
+    return others.inode == file.inode && others.file_system == file.file_system;
+  };
+  return under.contains(image) || std::ranges::any_of(around, has_that_file) ||
+         (file.device != 0 && (around.contains(lower) || have_same_bytes(image, lower) ||
+                               may_be_a_loop_on(image, around, lower)));
 }
 
 }  // namespace
@@ -39,8 +58,7 @@ std::optional<ImageDevices> ImageDevices::of(const std::vector<BlockDevice>& ima
     for (const dev_t device : opened) {
       if (over.contains(device)) continue;
       if (!around.contains(device)) {
-        // A loop device shows only the path of what is behind it, which may be a container's.
-        const bool may_be_on_it = was_opened && major(device) == LOOP_MAJOR;
+        const bool may_be_on_it = was_opened && may_be_a_loop_on(image.number, around, device);
         if (!may_be_on_it && !have_same_bytes(image.number, device)) continue;
         found.all_.merge(devices_around(device));
       }

@@ -8,9 +8,11 @@
 #include <thread>
 
 #include "daemon/holders/borrowers.h"
+#include "daemon/holders/close_dates.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/file_servers.h"
 #include "daemon/holders/shared_wait.h"
+#include "daemon/holders/storage_ports.h"
 #include "daemon/holders/unsent_bytes.h"
 #include "platform/clock.h"
 #include "platform/io_rings.h"
@@ -38,14 +40,6 @@ Result<> search_file_servers(const Delay& delay) {
   return LateWrites::check_visible() ? FileServers().await_writes(delay) : Result<>();
 }
 
-Result<> search_sockets_but(unsent_bytes::Cookies left_out, const Delay& delay) {
-  const FileServers servers;
-  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()},
-                                      std::move(left_out), delay);
-}
-
-Result<> search_sockets(const Delay& delay) { return search_sockets_but({}, delay); }
-
 // Hundreds of holders can end at once.
 template <Result<> (*search)(const Delay&)>
 Result<> shared(const Delay& delay) {
@@ -59,15 +53,17 @@ Result<> await_rings(const Delay& delay) { return shared<search_for_rings>(delay
 Result<> await_file_servers(const Delay& delay) { return shared<search_file_servers>(delay); }
 
 Result<> await_sockets(Duration granted, const Delay& delay) {
-  unsent_bytes::Cookies older = unsent_bytes::closed_before(granted);
-  return older.empty() ? shared<search_sockets>(delay)
-                       : search_sockets_but(std::move(older), delay);
+  const FileServers servers;
+  return unsent_bytes::await_delivery({servers.nfs_has_given_up(), servers.uses_cephfs()}, granted,
+                                      delay);
 }
 
 }  // namespace
 
 LateWrites::LateWrites(std::vector<std::string> lock_disks) : addresses_(std::move(lock_disks)) {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
+  close_dates::map();
+  note_ports_of_servers(addresses_);
   for (const std::string& address : addresses_) {
     if (const auto number = block_devices::number_at(address)) lock_disks_.push_back(*number);
   }
@@ -134,11 +130,7 @@ Result<> LateWrites::await_images(const ImageDevices& devices, const Reach& reac
                 .and_then(await_cache);
   }
   // A write that the kernel has given up on can still be in its socket to the array.
-  return ended.and_then([&] { return await_kernels_sockets(delay); });
-}
-
-Result<> LateWrites::await_kernels_sockets(const Delay& delay) {
-  return shared<unsent_bytes::await_kernels_delivery>(delay);
+  return ended.and_then([&] { return unsent_bytes::await_kernels_delivery(scope.granted, delay); });
 }
 
 std::optional<DiskSet> LateWrites::arrays_within_reach(ledger::Id ledger) const try {

@@ -49,8 +49,6 @@ class LateWrites {
   // Blocks. Returns whether the holder can have written to anything that another host reaches.
   // Several threads may call it at once.
   Result<bool> await(const Scope& scope, const Delay& delay);
-  // Blocks until the sockets that the kernel has closed to block storage have nothing to deliver.
-  static Result<> await_kernels_sockets(const Delay& delay);
   // The lock disks that may share an array with a block device which that ledger's holder can have
   // written: one that it has opened, or a cluster file system's. Unset if there is no such device.
   std::optional<DiskSet> arrays_within_reach(ledger::Id ledger) const;

@@ -9,6 +9,7 @@
 #include "base/test_folder.h"
 #include "daemon/holders/borrowers.h"
 #include "daemon/holders/file_servers.h"
+#include "daemon/holders/storage_ports.h"
 #include "daemon/holders/unsent_bytes.h"
 
 namespace tenure {
@@ -160,6 +161,23 @@ TEST(UnsentBytes, OnAnOpenSocketAreAwaitedOnlyIfAskedAndOnlyAsFarAsTheyWent) {
   EXPECT_EQ(turns, 0);
   EXPECT_TRUE(unsent_bytes::await_delivery({.nfs = true}, {}, keep_busy));
   EXPECT_GT(turns, 0);
+}
+
+TEST(StoragePorts, IncludeThoseOfTheHostsOwnServers) {
+  const TempFolder root;
+  const auto put = [&](const std::filesystem::path& file, const char* text) {
+    create_directories((root.path() / file).parent_path());
+    std::ofstream(root.path() / file) << text << '\n';
+  };
+  put("sys/class/iscsi_connection/connection1:0/persistent_port", "902");
+  put("sys/class/nvme/nvme1/address", "traddr=10.0.0.1,trsvcid=903,src_addr=10.0.0.2");
+  put("proc/self/mountinfo", "9 1 0:50 / /a rw - nfs s:/ rw,port=904,mountport=905");
+  note_ports_of_servers({"nbd://[::1]:901/a:906", "/dev/sda"}, root.path());
+  for (const uint16_t port : {901, 902, 903, 904}) {
+    EXPECT_TRUE(marks_a_storage_client(port) && serves_storage(port)) << port;
+    EXPECT_EQ(serves_blocks(port), port != 904);
+  }
+  for (const uint16_t port : {905, 906}) EXPECT_FALSE(serves_storage(port));
 }
 
 }  // namespace

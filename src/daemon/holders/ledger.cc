@@ -5,12 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <optional>
 #include <system_error>
 
 #include "daemon/holders/bpf.h"
-#include "daemon/holders/storage_ports.h"
 
 namespace tenure::ledger {
 namespace {
@@ -22,8 +22,20 @@ constexpr std::string_view kName = "tenure_ledger";
 constexpr uint32_t kMostEntries = 16000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
-// Daemons of later releases read these.
-enum Kind : uint8_t { kOpened, kAbsent, kLooked = 3, kRead, kFileSystem, kMount, kConnected };
+constexpr uint32_t kPortsInAWord = 64;
+
+// Daemons of later releases read these. kPorts has a bit for each port, and is keyed by the word's
+// number. kConnected stands for any port: release 0.4.1 set it for those of storage.
+enum Kind : uint8_t {
+  kOpened,
+  kAbsent,
+  kLooked = 3,
+  kRead,
+  kFileSystem,
+  kMount,
+  kConnected,
+  kPorts
+};
 struct Key {
   uint32_t high = 0;
   uint32_t low = 0;
@@ -141,32 +153,42 @@ FileDescriptor load_program(const FileDescriptor& map) {
   }));
 }
 
-// if (the port is one of those) map[{0, 0, kConnected}] = 0;
+// It notes every port, since a later daemon may know of more servers than this one.
+//
+// map[{port / 64, 0, kPorts}] |= 1 << port % 64;
 // return allowed;
 FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_type hook) {
-  constexpr int16_t kKeyAt = -16;  // Its first two words serve as the value too.
-  std::vector<bpf_insn> program{
-      {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_sock_addr, user_port), 0},
-      {BPF_ALU | BPF_END | BPF_TO_BE, BPF_REG_2, 0, 0, 16},
-      {kSet, BPF_REG_3, 0, 0, 0}};
-  for (const StoragePorts ports : ports_of_storage_clients()) {
-    program.push_back({BPF_JMP | BPF_JLT, BPF_REG_2, 0, 2, ports.first});
-    program.push_back({BPF_JMP | BPF_JGT, BPF_REG_2, 0, 1, ports.last});
-    program.push_back({kSet, BPF_REG_3, 0, 0, 1});
-  }
-  const std::vector<bpf_insn> note{{BPF_ST | BPF_MEM | BPF_DW, BPF_REG_10, 0, kKeyAt, 0},
-                                   {kPut, BPF_REG_10, 0, kKeyAt + 8, kConnected},
-                                   {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
-                                   {},
-                                   {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
-                                   {kAdd, BPF_REG_2, 0, 0, kKeyAt},
-                                   {kCopy, BPF_REG_3, BPF_REG_2, 0, 0},
-                                   {kSet, BPF_REG_4, 0, 0, BPF_ANY},
-                                   {kCall, 0, 0, 0, BPF_FUNC_map_update_elem}};
-  program.push_back({kSkipUnless, BPF_REG_3, 0, static_cast<int16_t>(note.size()), 1});
-  program.insert(program.end(), note.begin(), note.end());
-  program.push_back({kSet, BPF_REG_0, 0, 0, 1});
-  program.push_back({kExit, 0, 0, 0, 0});
+  constexpr int16_t kKeyAt = -24;
+  constexpr int16_t kValueAt = -8;
+  const std::vector<bpf_insn> program{
+      {kLoad, BPF_REG_6, BPF_REG_1, offsetof(bpf_sock_addr, user_port), 0},
+      {BPF_ALU | BPF_END | BPF_TO_BE, BPF_REG_6, 0, 0, 16},
+      {kCopy, BPF_REG_2, BPF_REG_6, 0, 0},
+      {BPF_ALU64 | BPF_DIV, BPF_REG_2, 0, 0, kPortsInAWord},
+      {kStore, BPF_REG_10, BPF_REG_2, kKeyAt, 0},
+      {kPut, BPF_REG_10, 0, kKeyAt + 4, 0},
+      {kPut, BPF_REG_10, 0, kKeyAt + 8, kPorts},
+      {BPF_ST | BPF_MEM | BPF_DW, BPF_REG_10, 0, kValueAt, 0},
+      {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+      {},
+      {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
+      {kAdd, BPF_REG_2, 0, 0, kKeyAt},
+      {kCopy, BPF_REG_3, BPF_REG_10, 0, 0},
+      {kAdd, BPF_REG_3, 0, 0, kValueAt},
+      {kSet, BPF_REG_4, 0, 0, BPF_NOEXIST},
+      {kCall, 0, 0, 0, BPF_FUNC_map_update_elem},
+      {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+      {},
+      {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
+      {kAdd, BPF_REG_2, 0, 0, kKeyAt},
+      {kCall, 0, 0, 0, BPF_FUNC_map_lookup_elem},
+      {BPF_JMP | BPF_JEQ, BPF_REG_0, 0, 4, 0},
+      {kAnd, BPF_REG_6, 0, 0, kPortsInAWord - 1},
+      {kSet, BPF_REG_1, 0, 0, 1},
+      {BPF_ALU64 | BPF_LSH | BPF_X, BPF_REG_1, BPF_REG_6, 0, 0},
+      {BPF_STX | BPF_ATOMIC | BPF_DW, BPF_REG_0, BPF_REG_1, 0, BPF_OR},
+      {kSet, BPF_REG_0, 0, 0, 1},
+      {kExit, 0, 0, 0, 0}};
   return FileDescriptor(call(BPF_PROG_LOAD, [&](bpf_attr& request) {
     request.prog_type = BPF_PROG_TYPE_CGROUP_SOCK_ADDR;
     request.expected_attach_type = hook;
@@ -204,7 +226,7 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
     request.map_type = BPF_MAP_TYPE_HASH;
     request.key_size = sizeof(Key);
     request.value_size = sizeof(Nanoseconds);
-    request.max_entries = kMostEntries + 3 * mounted.size();
+    request.max_entries = kMostEntries + (1 << 16) / kPortsInAWord + 3 * mounted.size();
     request.map_flags = BPF_F_NO_PREALLOC;
   }));
   if (!map) return refusal();
@@ -248,6 +270,9 @@ Entries read(Id ledger) {
     if (key.kind == kOpened) entries.opened[device] = time;
     if (key.kind == kRead) entries.read[device] = time;
     if (key.kind == kLooked) entries.looked = time;
+    if (key.kind == kConnected) entries.may_have_connected_anywhere = true;
+    for (uint64_t bits = key.kind == kPorts ? *value : 0; bits != 0; bits &= bits - 1)
+      entries.ports.push_back(key.high * kPortsInAWord + std::countr_zero(bits));
     if (key.kind != kFileSystem) continue;
     const FileSystem state{.serial = *value / 2,
                            .writable = *value % 2 != 0,
@@ -277,13 +302,14 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   put(map, kLooked, 0, when);
 }
 
-bool has_connected(Id ledger) {
-  const FileDescriptor map = ledger != 0 ? open_ledger(ledger) : FileDescriptor();
-  return map && get(map, {.kind = kConnected});
-}
-
-void note_connection(Id ledger) {
-  if (const FileDescriptor map = open_ledger(ledger)) put(map, kConnected, 0, Duration());
+// A change of a word from here could undo the program's, so each has an entry of its own.
+void note_connections(Id ledger, const std::optional<std::set<uint16_t>>& ports) {
+  const FileDescriptor map = open_ledger(ledger);
+  const auto note = [&](uint16_t port) {
+    const uint32_t bit = port % kPortsInAWord;
+    return put(map, kPorts, makedev(port / kPortsInAWord, 1 + bit), uint64_t{1} << bit);
+  };
+  if (map && !(ports && std::ranges::all_of(*ports, note))) put(map, kConnected, 0, Duration());
 }
 
 void note_unmount(Id ledger, dev_t device) {

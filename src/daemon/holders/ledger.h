@@ -11,6 +11,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -31,6 +33,9 @@ struct Entries {
   std::map<dev_t, Duration> opened;  // When each last was, for writing.
   std::map<dev_t, Duration> read;    // The same, only for reading.
 
+  std::vector<uint16_t> ports;  // Those that it has connected to.
+  bool may_have_connected_anywhere = false;
+
   Duration looked{};           // At the host's mounts, last.
   std::map<dev_t, Seen> seen;  // Then.
 
@@ -46,14 +51,13 @@ Id find(const std::filesystem::path& cgroup);
 
 // It is empty once it has gone. This throws std::system_error if it cannot be read.
 Entries read(Id ledger);
-// To a storage server, as a client in user space does. It throws likewise.
-bool has_connected(Id ledger);
 
 // Records that only those were mounted, at `when` or just after. It throws as `read` does.
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when);
 // Records that the device has been unmounted since. It throws likewise.
 void note_unmount(Id ledger, dev_t device);
-// Records a connection to a storage server that is older than the ledger. It throws likewise.
-void note_connection(Id ledger);
+// Records the ports of connections that are older than the ledger, which are unset if they are not
+// known. It throws likewise.
+void note_connections(Id ledger, const std::optional<std::set<uint16_t>>& ports);
 
 }  // namespace tenure::ledger

@@ -414,9 +414,14 @@ void Peer::await_image_writers(ImageWriters::Query query, std::weak_ptr<void> ow
   writers.await(std::move(query), std::move(owner), std::move(report));
 }
 
+Duration Peer::came() const {
+  const Duration now = read_clock(CLOCK_MONOTONIC);
+  return now - procfs::duration_of(procfs::ticks_since_boot() - id_.seen + 1);
+}
+
 wire::Written Peer::written_as_a_guest() const {
-  const Duration age = procfs::duration_of(procfs::ticks_since_boot() - id_.seen + 1);
-  const uint64_t came_us = (read_clock(CLOCK_REALTIME) - age).count();
+  const Duration wall = read_clock(CLOCK_REALTIME);
+  const uint64_t came_us = (wall - read_clock(CLOCK_MONOTONIC) + came()).count();
   return {.since_us = since_us_ != 0 ? since_us_ : came_us, .same_mounts = true};
 }
 

@@ -42,6 +42,8 @@ class Peer {
   pid_t pid() const { return id_.pid; }
   // The user that it was when it came.
   uid_t uid() const { return id_.uid; }
+  // By CLOCK_MONOTONIC. It may be too early, and never too late.
+  Duration came() const;
   // The user whose rights and limits it has.
   const User& user() const { return user_; }
   bool privileged() const { return user_.privileged(); }

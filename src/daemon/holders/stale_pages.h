@@ -19,10 +19,10 @@ class StalePages {
  public:
   using Images = std::optional<std::set<dev_t>>;  // Unset if it may read any device.
 
-  explicit StalePages(EventLoop& loop);
+  explicit StalePages(EventLoop& loop) : loop_(loop) {}
 
   // Runs `done` once those that are cached now have gone. Calls that come together share the work.
-  // It also notes in the new holder's ledger what is mounted, and the sockets that are closed.
+  // It also notes in the new holder's ledger what is mounted.
   void drop(ledger::Id ledger, Images images, std::function<void()> done);
 
  private:

@@ -1,7 +1,10 @@
 #pragma once
 
-#include <array>
+// The TCP ports that lead to storage: the usual ones, and those of this host's own servers.
+
 #include <cstdint>
+#include <filesystem>
+#include <string>
 #include <vector>
 
 namespace tenure {
@@ -14,27 +17,19 @@ struct StoragePorts {
 
 inline constexpr uint16_t kNfsPort = 2049;
 inline constexpr StoragePorts kCephPorts{6800, 7568, true};
-// Many services use ports in that range, but a client of Ceph first connects to a monitor.
-inline constexpr std::array<StoragePorts, 2> kCephMonitorPorts{{{3300, 3300}, {6789, 6789}}};
-// The usual ones of iSCSI, NVMe, NBD, Ceph, NFS, and SMB twice.
-inline constexpr std::array<StoragePorts, 7> kStoragePorts{{{3260, 3260, true},
-                                                            {4420, 4420, true},
-                                                            {10809, 10809, true},
-                                                            kCephPorts,
-                                                            {kNfsPort, kNfsPort},
-                                                            {139, 139},
-                                                            {445, 445}}};
 
 inline bool is_among(uint16_t port, StoragePorts ports) {
   return port >= ports.first && port <= ports.last;
 }
 
-inline std::vector<StoragePorts> ports_of_storage_clients() {
-  std::vector<StoragePorts> found(kCephMonitorPorts.begin(), kCephMonitorPorts.end());
-  for (const StoragePorts ports : kStoragePorts) {
-    if (ports.first != kCephPorts.first) found.push_back(ports);
-  }
-  return found;
-}
+// Adds those of the NBD servers among `lock_disks`, and of the host's iSCSI sessions, NVMe
+// controllers and mounts of NFS and SMB. /proc and /sys are looked for under `root`.
+void note_ports_of_servers(const std::vector<std::string>& lock_disks,
+                           const std::filesystem::path& root = "/");
+
+bool serves_storage(uint16_t port);
+bool serves_blocks(uint16_t port);
+// Whether a connection to it shows a program to be its own client of a storage server.
+bool marks_a_storage_client(uint16_t port);
 
 }  // namespace tenure

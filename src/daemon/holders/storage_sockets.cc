@@ -43,34 +43,39 @@ void leave_out_unix_sockets(const std::string& table, std::set<std::string>& soc
 
 // A line is "0: 0100007F:C350 0100007F:2A39 01 0:0 0:0 0 0 0 4711 ...". The third word ends with
 // the server's port, and the tenth is the inode.
-bool lists_any(const std::string& table, const std::set<std::string>& sockets) {
-  const std::vector<StoragePorts> ports = ports_of_storage_clients();
+void add_ports(const std::string& table, const std::set<std::string>& sockets,
+               std::set<uint16_t>& ports) {
   std::istringstream lines(table);
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
     std::array<std::string, 10> fields;
     for (std::string& field : fields) words >> field;
     if (!sockets.contains(fmt::format("socket:[{}]", fields[9]))) continue;
-    const auto port = std::stoul(fields[2].substr(fields[2].find(':') + 1), nullptr, 16);
-    if (std::ranges::any_of(ports, std::bind_front(is_among, port))) return true;
+    ports.insert(std::stoul(fields[2].substr(fields[2].find(':') + 1), nullptr, 16));
   }
-  return false;
 }
 
 }  // namespace
 
-bool have_a_storage_socket(const std::vector<pid_t>& processes, pid_t holder) try {
+std::optional<std::set<uint16_t>> ports_connected_to(const std::vector<pid_t>& processes,
+                                                     pid_t holder) try {
   std::optional<std::set<std::string>> sockets = sockets_of(processes);
-  if (!sockets) return true;
+  if (!sockets) return std::nullopt;
   const std::filesystem::path network = fmt::format("/proc/{}/net", holder);
+  std::set<uint16_t> ports;
   // Most clients have only their connection to the daemon.
-  if (sockets->size() <= 1) return false;
+  if (sockets->size() <= 1) return ports;
   // TCP's tables are slow to read, however short they are, and other first grants wait meanwhile.
   leave_out_unix_sockets(procfs::text_of(network / "unix"), *sockets);
-  return !sockets->empty() && (lists_any(procfs::text_of(network / "tcp"), *sockets) ||
-                               lists_any(procfs::text_of(network / "tcp6"), *sockets));
+  if (sockets->empty()) return ports;
+  for (const char* table : {"tcp", "tcp6"})
+    add_ports(procfs::text_of(network / table), *sockets, ports);
+  // A server has thousands, which are its clients', and each would slow every look at its ledger.
+  constexpr size_t kMostPorts = 64;
+  if (ports.size() > kMostPorts) std::erase_if(ports, std::not_fn(marks_a_storage_client));
+  return ports;
 } catch (const std::system_error&) {
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace tenure

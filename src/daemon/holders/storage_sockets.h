@@ -2,12 +2,16 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <optional>
+#include <set>
 #include <vector>
 
 namespace tenure {
 
-// Whether one of them has a TCP connection to a storage server in that holder's network, as a
-// client in user space does. True if that cannot be told. It blocks.
-bool have_a_storage_socket(const std::vector<pid_t>& processes, pid_t holder);
+// The far ports of their TCP connections in that holder's network: of very many, only storage's.
+// Unset if they cannot be told. It blocks.
+std::optional<std::set<uint16_t>> ports_connected_to(const std::vector<pid_t>& processes,
+                                                     pid_t holder);
 
 }  // namespace tenure

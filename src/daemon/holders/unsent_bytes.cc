@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <libmnl/libmnl.h>
 #include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 
 #include <algorithm>
@@ -14,8 +15,9 @@
 #include <thread>
 #include <vector>
 
+#include "daemon/holders/close_dates.h"
 #include "daemon/holders/networks.h"
-#include "daemon/holders/procfs.h"
+#include "daemon/holders/shared_wait.h"
 #include "daemon/holders/socket_diag.h"
 #include "daemon/holders/storage_ports.h"
 #include "platform/clock.h"
@@ -28,18 +30,13 @@ namespace {
 constexpr uint32_t kOpen = 1 << 1 | 1 << 8;              // ESTABLISHED, CLOSE_WAIT
 constexpr uint32_t kClosed = 1 << 4 | 1 << 9 | 1 << 11;  // FIN_WAIT1, LAST_ACK, CLOSING
 
-bool is_block_storage(uint16_t port) {
-  return std::ranges::any_of(kStoragePorts, [&](StoragePorts ports) {
-    return ports.serve_blocks && is_among(port, ports);
-  });
-}
-
-bool is_storage(uint16_t port) {
-  return std::ranges::any_of(kStoragePorts, std::bind_front(is_among, port));
-}
-
 struct Socket {
-  std::string server;
+  std::string address;
+  uint16_t port = 0;
+  bool is_closed = false;
+  Duration closed = Duration::max();  // When, by CLOCK_MONOTONIC, if that is known.
+  uid_t user = 0;
+  uint32_t inode = 0;
   uint64_t delivered = 0;
   uint64_t written = 0;
 };
@@ -50,15 +47,10 @@ struct Scope {
   std::vector<Server> servers;
   std::set<std::string> own_sockets;  // As /proc/self/fd names them.
   bool only_the_kernels = false;
-  Cookies left_out;
+  Duration granted{};
 };
 
 using Sockets = std::map<uint64_t, Socket>;  // Those with bytes to deliver, by cookie.
-
-struct Listing {
-  const Scope& scope;
-  Sockets sockets;
-};
 
 std::string address_of(const inet_diag_msg& socket) {
   std::array<char, INET6_ADDRSTRLEN> text{};
@@ -68,73 +60,130 @@ std::string address_of(const inet_diag_msg& socket) {
   return address.starts_with(kMappedIpv4) ? address.substr(kMappedIpv4.size()) : address;
 }
 
-bool counts(const inet_diag_msg& socket, bool closed, const Scope& scope) {
-  const uint16_t port = ntohs(socket.id.idiag_dport);
-  if (scope.only_the_kernels) return closed && socket.idiag_uid == 0 && is_block_storage(port);
+bool counts(const Socket& socket, const Scope& scope) {
+  const uint16_t port = socket.port;
+  if (socket.is_closed && socket.closed < scope.granted) return false;
+  if (scope.only_the_kernels) return socket.is_closed && socket.user == 0 && serves_blocks(port);
   // One that a process still has, and has only shut down, is no ended holder's. TCP would never
   // give up on it. The kernel's own are root's.
-  const bool left_behind = socket.idiag_inode == 0 || socket.idiag_uid == 0;
-  if (closed && left_behind && is_storage(port)) return true;
+  const bool left_behind = socket.inode == 0 || socket.user == 0;
+  if (socket.is_closed && left_behind && serves_storage(port)) return true;
   if ((scope.also.nfs && port == kNfsPort) || (scope.also.ceph && is_among(port, kCephPorts)))
     return true;
   const auto leads_to = [&](const Server& server) {
-    return (port == server.port || is_storage(port)) && address_of(socket) == server.address;
+    return (port == server.port || serves_storage(port)) && socket.address == server.address;
   };
   return std::ranges::any_of(scope.servers, leads_to) &&
-         !scope.own_sockets.contains(fmt::format("socket:[{}]", socket.idiag_inode));
+         !scope.own_sockets.contains(fmt::format("socket:[{}]", socket.inode));
 }
 
-int take_info(const nlattr* attribute, void* info) {
+int take_date(const nlattr* attribute, void* socket) {
+  if (mnl_attr_get_type(attribute) != SK_DIAG_BPF_STORAGE_MAP_VALUE) return MNL_CB_OK;
+  // It is 0 while the tracer is between making it and filling it in.
+  if (const uint64_t nanoseconds = mnl_attr_get_u64(attribute); nanoseconds != 0)
+    static_cast<Socket*>(socket)->closed = Duration(nanoseconds / 1000);
+  return MNL_CB_OK;
+}
+
+int take_storage(const nlattr* attribute, void* socket) {
+  const bool is_one = mnl_attr_get_type(attribute) == SK_DIAG_BPF_STORAGE;
+  return is_one ? mnl_attr_parse_nested(attribute, take_date, socket) : MNL_CB_OK;
+}
+
+int take_attribute(const nlattr* attribute, void* socket) {
+  if (mnl_attr_get_type(attribute) == INET_DIAG_SK_BPF_STORAGES)
+    return mnl_attr_parse_nested(attribute, take_storage, socket);
   if (mnl_attr_get_type(attribute) == INET_DIAG_INFO) {
-    std::memcpy(info, mnl_attr_get_payload(attribute),
-                std::min<size_t>(sizeof(tcp_info), mnl_attr_get_payload_len(attribute)));
+    tcp_info info{};
+    std::memcpy(&info, mnl_attr_get_payload(attribute),
+                std::min<size_t>(sizeof info, mnl_attr_get_payload_len(attribute)));
+    static_cast<Socket*>(socket)->delivered = info.tcpi_bytes_acked;
   }
   return MNL_CB_OK;
 }
 
-void take_socket(const nlmsghdr* message, Listing& listing) {
-  const auto& socket = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(message));
-  const bool closed = (kClosed >> socket.idiag_state & 1) != 0;
+void take_socket(Sockets& sockets, const nlmsghdr& message) {
+  const auto& shown = *static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&message));
+  const bool is_closed = (kClosed >> shown.idiag_state & 1) != 0;
   // The FIN counts as a byte.
-  if (socket.idiag_wqueue <= (closed ? 1 : 0)) return;
-  if (!counts(socket, closed, listing.scope)) return;
-  tcp_info info{};
-  mnl_attr_parse(message, sizeof(socket), take_info, &info);
-  listing.sockets[uint64_t{socket.id.idiag_cookie[1]} << 32 | socket.id.idiag_cookie[0]] = {
-      fmt::format("port {} of {}", ntohs(socket.id.idiag_dport), address_of(socket)),
-      info.tcpi_bytes_acked, info.tcpi_bytes_acked + socket.idiag_wqueue};
+  if (shown.idiag_wqueue <= (is_closed ? 1 : 0)) return;
+  Socket socket{.address = address_of(shown),
+                .port = ntohs(shown.id.idiag_dport),
+                .is_closed = is_closed,
+                .user = shown.idiag_uid,
+                .inode = shown.idiag_inode};
+  mnl_attr_parse(&message, sizeof shown, take_attribute, &socket);
+  socket.written = socket.delivered + shown.idiag_wqueue;
+  sockets[uint64_t{shown.id.idiag_cookie[1]} << 32 | shown.id.idiag_cookie[0]] = std::move(socket);
 }
 
 // Returns false with errno set.
-bool list_family(uint8_t family, Listing& listing) {
-  const inet_diag_req_v2 request{.sdiag_family = family,
-                                 .sdiag_protocol = IPPROTO_TCP,
-                                 .idiag_ext = 1 << (INET_DIAG_INFO - 1),
-                                 .idiag_states = listing.scope.also.nfs || listing.scope.also.ceph
-                                                     ? kClosed | kOpen
-                                                     : kClosed};
-  return socket_diag::list(std::as_bytes(std::span(&request, 1)),
-                           [&](const nlmsghdr& message) { take_socket(&message, listing); });
+bool list_family(uint8_t family, uint32_t states, Sockets& sockets) {
+  const struct {
+    inet_diag_req_v2 head;
+    nlattr maps{2 * sizeof(nlattr) + sizeof(int), INET_DIAG_REQ_SK_BPF_STORAGES | NLA_F_NESTED};
+    nlattr map{sizeof(nlattr) + sizeof(int), SK_DIAG_BPF_STORAGE_REQ_MAP_FD};
+    int dates = close_dates::map().get();
+  } request{{.sdiag_family = family,
+             .sdiag_protocol = IPPROTO_TCP,
+             .idiag_ext = 1 << (INET_DIAG_INFO - 1),
+             .idiag_states = states}};
+  const auto bytes = std::as_bytes(std::span(&request, 1));
+  return socket_diag::list(close_dates::map() ? bytes : bytes.first(sizeof request.head),
+                           std::bind_front(take_socket, std::ref(sockets)));
 }
 
-Result<Sockets> list(const Scope& scope) try {
-  Listing listing{scope};
-  const auto add_network = [&]() -> Result<> {
-    if (list_family(AF_INET, listing) && list_family(AF_INET6, listing)) return {};
-    return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
-                   std::strerror(errno));
-  };
-  return networks::visit_each(add_network).map([&] { return std::move(listing.sockets); });
-} catch (const std::system_error& error) {
-  return failure("{}", error.what());
+// Hundreds of holders can end at once, so those that ask together share a listing.
+class Lister {
+ public:
+  explicit Lister(uint32_t states) : states_(states) {}
+
+  Result<Sockets> list() {
+    return shared_([](const std::string&) {}).map([this] {
+      const std::scoped_lock lock(mutex_);
+      return last_;
+    });
+  }
+
+ private:
+  Result<> list_afresh() try {
+    Sockets sockets;
+    const auto add_network = [&]() -> Result<> {
+      if (list_family(AF_INET, states_, sockets) && list_family(AF_INET6, states_, sockets))
+        return {};
+      return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
+                     std::strerror(errno));
+    };
+    return networks::visit_each(add_network).map([&] {
+      const std::scoped_lock lock(mutex_);
+      last_ = std::move(sockets);
+    });
+  } catch (const std::system_error& error) {
+    return failure("{}", error.what());
+  }
+
+  const uint32_t states_;
+  SharedWait shared_{[this](const Delay&) { return list_afresh(); }};
+  std::mutex mutex_;
+  Sockets last_;
+};
+
+Result<Sockets> list(const Scope& scope) {
+  // Threads may still use them at the exit.
+  static Lister& closed = *new Lister(kClosed);
+  static Lister& all = *new Lister(kClosed | kOpen);
+  return (scope.also.nfs || scope.also.ceph ? all : closed).list().map([&](Sockets sockets) {
+    std::erase_if(sockets, [&](const auto& socket) { return !counts(socket.second, scope); });
+    return sockets;
+  });
 }
 
 // Returns whether they have delivered what they have now, or given up, by the deadline.
 Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
   Result<Sockets> awaited = list(scope);
-  for (const uint64_t cookie : awaited ? scope.left_out : Cookies()) awaited->erase(cookie);
   while (awaited && !awaited->empty() && host_now() < deadline) {
-    delay("TCP to deliver what it has for " + awaited->begin()->second.server);
+    const Socket& first = awaited->begin()->second;
+    delay(fmt::format("TCP to deliver what it has for port {} of {}", first.port, first.address));
     std::this_thread::sleep_for(50ms);
     const Result<Sockets> now = list(scope);
     if (!now) return failure("{}", now.error());
@@ -146,64 +195,18 @@ Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
   return awaited.map([](const Sockets& left) { return left.empty(); });
 }
 
-// A grant's own note is the first to begin after it. So a socket that only a later note found is
-// dated after that grant, and any other before it.
-struct Notes {
-  size_t orphans = 0;  // At the last note. Only its thread uses this.
-  std::mutex mutex;
-  Duration last_began = read_clock(CLOCK_MONOTONIC);  // No earlier daemon's grant has had a note.
-  std::map<uint64_t, Duration> closed;  // By cookie: when the last note that lacked it began.
-};
-Notes& notes() {
-  static Notes& all = *new Notes();  // Threads may still use it at the exit.
-  return all;
-}
-
-// Linux counts those of every namespace. It is 0 if that cannot be read.
-size_t count_orphans() try {
-  constexpr std::string_view kWord = " orphan ";
-  const std::string text = procfs::text_of("/proc/net/sockstat");
-  const size_t place = text.find(kWord);
-  return place == std::string::npos ? 0 : std::strtoul(&text[place + kWord.size()], nullptr, 10);
-} catch (const std::system_error&) {
-  return 0;
-}
-
 }  // namespace
-
-void note_closed() {
-  Notes& all = notes();
-  const Duration began = read_clock(CLOCK_MONOTONIC);
-  // A listing takes longer than a ballot, and one orphan can stay for minutes.
-  const size_t orphans = count_orphans();
-  const bool has_changed = std::exchange(all.orphans, orphans) != orphans;
-  const Sockets found = has_changed && orphans > 0 ? list({}).value_or(Sockets()) : Sockets();
-  const std::scoped_lock lock(all.mutex);
-  if (has_changed)
-    std::erase_if(all.closed, [&](const auto& socket) { return !found.contains(socket.first); });
-  for (const auto& [cookie, socket] : found) all.closed.try_emplace(cookie, all.last_began);
-  all.last_began = began;
-}
-
-Cookies closed_before(Duration granted) {
-  const std::scoped_lock lock(notes().mutex);
-  Cookies older;
-  for (const auto& [cookie, absent] : notes().closed) {
-    if (absent < granted) older.insert(cookie);
-  }
-  return older;
-}
 
 Result<> check_visible() {
   return list({}).map([](const auto&) {});
 }
 
-Result<> await_delivery(AlsoOpen also, Cookies left_out, const Delay& delay) {
-  return await({.also = also, .left_out = std::move(left_out)}, kNever, delay).map([](bool) {});
+Result<> await_delivery(AlsoOpen also, Duration granted, const Delay& delay) {
+  return await({.also = also, .granted = granted}, kNever, delay).map([](bool) {});
 }
 
-Result<> await_kernels_delivery(const Delay& delay) {
-  return await({.only_the_kernels = true}, kNever, delay).map([](bool) {});
+Result<> await_kernels_delivery(Duration granted, const Delay& delay) {
+  return await({.only_the_kernels = true, .granted = granted}, kNever, delay).map([](bool) {});
 }
 
 bool delivered_within(Duration patience, const std::vector<Server>& servers) {

@@ -5,7 +5,6 @@
 // Closing a socket does not take back what was written to it. So a killed program that is its own
 // NBD, iSCSI, NFS or Ceph client, as QEMU can be, still writes once the network is back.
 
-#include <set>
 #include <string>
 #include <vector>
 
@@ -24,20 +23,13 @@ struct AlsoOpen {
   bool ceph = false;
 };
 
-// A socket that was closed before a holder heard of its grant has nothing that was written under
-// it. Linux does not date a close, so this notes those that are closed now. Call it between each
-// grant and its answer, on one thread at a time.
-void note_closed();
-// Those that were noted before the answer to a grant of that time, by CLOCK_MONOTONIC.
-using Cookies = std::set<uint64_t>;
-Cookies closed_before(Duration granted);
-
 // Blocks until the closed sockets to such servers' usual ports, and those open ones, have delivered
-// what they have now, or given up.
-Result<> await_delivery(AlsoOpen also, Cookies left_out, const Delay& delay);
+// what they have now, or given up. One that was closed before `granted`, by CLOCK_MONOTONIC, has
+// nothing that was written under the lease.
+Result<> await_delivery(AlsoOpen also, Duration granted, const Delay& delay);
 // The same for only those that the kernel's block devices can have left: root's, to the ports of
 // iSCSI, NVMe, NBD and Ceph.
-Result<> await_kernels_delivery(const Delay& delay);
+Result<> await_kernels_delivery(Duration granted, const Delay& delay);
 
 struct Server {
   std::string address;  // As inet_ntop writes it.

@@ -55,6 +55,7 @@ Task<> Session::end_with_device(Numbered which, Letting letting) {
   };
   ImageClosing::Plan plan{
       .opened = letting.scope ? letting.scope->written.devices : std::vector<uint64_t>(),
+      .granted = grant.since(),
       .shared = grant.shared,
       .writes_elsewhere = !grant.names_a_device(),
       .search = search,

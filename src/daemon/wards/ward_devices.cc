@@ -93,6 +93,7 @@ Task<> Ward::close_device(std::shared_ptr<Device> device) {
     co_await await_writes(image_disks, {image}, explain);
   };
   ImageClosing::Plan plan{.goes_on = gone_ ? 0 : peer_->pid(),
+                          .granted = peer_->came(),
                           .shared = shared,
                           .search = search,
                           .search_again = search_again,
@@ -104,6 +105,7 @@ Task<> Ward::close_device(std::shared_ptr<Device> device) {
 Task<> Ward::await_writes(DiskSet image_disks, std::vector<BlockDevice> images, Delay explain) {
   const LateWrites::Scope scope{.written = peer_->written_as_a_guest(),
                                 .image_disks = image_disks,
+                                .granted = peer_->came(),
                                 .images = std::move(images)};
   co_await await_callback<bool>(loop_.scheduler(),
                                 [&](auto done) { peer_->on_writes_ended(scope, done, explain); });
@@ -135,7 +137,7 @@ Task<> Ward::outwait_other_writers(ImageWriters::Query image, DiskSet image_disk
     });
   });
   if (!found) co_return;
-  LateWrites::Scope scope{.may_run = true, .image_disks = image_disks};
+  LateWrites::Scope scope{.may_run = true, .image_disks = image_disks, .granted = peer_->came()};
   if (image.device.serial != 0) scope.images = {image.device};
   co_await await_callback<bool>(loop_.scheduler(),
                                 [&](auto done) { peer_->on_writes_ended(scope, done, explain); });

@@ -56,7 +56,8 @@ void Ward::open_drained_offers() {
     for (const std::string& name : offers) open_offer(name, false);
   } else if (gone_ && !std::exchange(awaits_quiet_, true)) {
     const auto ended = [this](bool) { quiet_since_ = loop_.now(); };
-    peer_->on_writes_ended({.written = peer_->written_as_a_guest()}, ended, [](const auto&) {});
+    peer_->on_writes_ended({.written = peer_->written_as_a_guest(), .granted = peer_->came()},
+                           ended, [](const auto&) {});
   }
 }
 

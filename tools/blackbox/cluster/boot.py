@@ -52,7 +52,8 @@ class Boot:
         staged.unlink(missing_ok=True)  # A rename onto the same file leaves both names.
 
     def exports(self, space: str) -> list[str]:
-        return [f"{disk.address}/{space}-{self.host}" for disk in self._disks]
+        return [f"{disk.image_address if space == 'images' else disk.address}/{space}-{self.host}"
+                for disk in self._disks]
 
     @property
     def host_id(self) -> int | None:

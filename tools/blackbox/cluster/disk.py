@@ -22,16 +22,19 @@ class Disk:
         self.number = number
         self.file = stem.with_suffix(".img")
         self.snapshot = stem.with_suffix(".old")
-        # The disk can bind this port too. While it is down, the kernel gives it to nobody else.
-        self._port_keeper = socket.socket()
-        self._port_keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._port_keeper.bind(("127.0.0.1", 0))
-        port = self._port_keeper.getsockname()[1]
+        # The disk can bind these ports too. While it is down, the kernel gives them to nobody else.
+        self._port_keepers = [socket.socket(), socket.socket()]
+        for keeper in self._port_keepers:
+            keeper.bind(("127.0.0.1", 0))
+            keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        port, image_port = (keeper.getsockname()[1] for keeper in self._port_keepers)
         self.address = f"nbd://127.0.0.1:{port}"
+        # Each release of a client that had connected to the lock disk's port would drain.
+        self.image_address = f"nbd://127.0.0.1:{image_port}"
         self._control = stem.with_suffix(".sock")
         self._command = [program, self.file, "--size", size, "--control", self._control,
                          "--records", stem.with_suffix(".jsonl"), "--disk", number,
-                         "--port", port, "--no-sync", "--threads", 2,
+                         "--port", port, "--image-port", image_port, "--no-sync", "--threads", 2,
                          "--latency-ms", 0.5, "--jitter-ms", 1]
         self._group = group
         self._record = record

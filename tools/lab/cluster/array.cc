@@ -32,18 +32,22 @@ nlohmann::ordered_json Array::describe() const {
 
 // Binds the port and never listens. The disk can bind it too, but while the disk is down no other
 // lab and no outgoing connection is given that port.
-void Array::keep_port() {
-  const int fd = socket(site_.endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
-  port_keeper_.assign(site_.endpoint.protocol(), or_throw(fd, "make a socket"));
-  port_keeper_.set_option(asio::socket_base::reuse_address(site_.endpoint.port() != 0));
-  const std::string aim = fmt::format("serve a disk at {}", fmt::streamed(site_.endpoint));
-  or_throw(bind(fd, site_.endpoint.data(), site_.endpoint.size()), aim);
-  port_keeper_.set_option(asio::socket_base::reuse_address(true));
-  site_.endpoint = port_keeper_.local_endpoint();
+Array::Endpoint Array::keep_port(const Endpoint& wanted) {
+  const int fd = socket(wanted.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+  auto& keeper =
+      port_keepers_.emplace_back(bench_.io, wanted.protocol(), or_throw(fd, "make a socket"));
+  keeper.set_option(asio::socket_base::reuse_address(wanted.port() != 0));
+  const std::string aim = fmt::format("serve a disk at {}", fmt::streamed(wanted));
+  or_throw(bind(fd, wanted.data(), wanted.size()), aim);
+  keeper.set_option(asio::socket_base::reuse_address(true));
+  return keeper.local_endpoint();
 }
 
 void Array::start(uint64_t bytes, judge::DiskState contents, Done serving) {
-  if (!port_keeper_.is_open()) keep_port();
+  if (port_keepers_.empty()) {
+    site_.endpoint = keep_port(site_.endpoint);
+    site_.image_port = keep_port({site_.endpoint.address(), 0}).port();
+  }
   state_ = State::kStarting;
   once_serving_.push_back(std::move(serving));
   process_ = server_->start(

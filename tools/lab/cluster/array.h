@@ -42,7 +42,7 @@ class Array {
  private:
   enum class State { kDown, kStarting, kServing };
 
-  void keep_port();
+  Endpoint keep_port(const Endpoint& wanted);
   void kill(int signal, Done gone);
   void on_serving();
   void on_exit(int code);
@@ -53,7 +53,7 @@ class Array {
   DiskSite site_;
   StandingFaults faults_;
   std::unique_ptr<DiskServer> server_;
-  asio::ip::tcp::socket port_keeper_{bench_.io};
+  std::vector<asio::ip::tcp::socket> port_keepers_;
 
   State state_ = State::kDown;
   std::shared_ptr<Process> process_;

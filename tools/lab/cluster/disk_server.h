@@ -16,6 +16,9 @@ struct DiskSite {
   judge::DiskNumber number = 0;
   asio::ip::tcp::endpoint endpoint;
   bool sync = false;  // Whether it flushes them.
+  // The lab's writers stand for guests on block devices, whose clean releases need no drain.
+  // Through the lock disk's port, which they use while this is 0, each release has one.
+  uint16_t image_port = 0;
 
   std::string file(std::string_view extension) const {
     return fmt::format("disk{}.{}", number, extension);

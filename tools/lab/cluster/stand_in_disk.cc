@@ -22,7 +22,9 @@ class StandInDisk final : public DiskServer {
     return fmt::format("nbd://{}/{}", fmt::streamed(site_.endpoint), export_name);
   }
   std::string image_address(judge::HostNumber host) const override {
-    return address(disk::image_export(host));
+    asio::ip::tcp::endpoint endpoint = site_.endpoint;
+    if (site_.image_port != 0) endpoint.port(site_.image_port);
+    return fmt::format("nbd://{}/{}", fmt::streamed(endpoint), disk::image_export(host));
   }
   std::string control_socket() const override { return socket_path_for_others(site_.file("sock")); }
   // It then writes its last `io` record.
@@ -65,6 +67,7 @@ class StandInDisk final : public DiskServer {
         fmt::format("--size={}", bytes),
         "--listen=" + site_.endpoint.address().to_string(),
         fmt::format("--port={}", site_.endpoint.port()),
+        fmt::format("--image-port={}", site_.image_port),
         "--control=" + site_.file("sock"),
         fmt::format("--disk={}", site_.number),
         "--records=" + (bench_.record_folder / site_.file("jsonl")).string()};
