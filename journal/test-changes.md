@@ -971,3 +971,8 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | The three stories of `VotedOut` | No | They are new, and each compares with a whole cluster or allows the cache's 3 s. |
 | The rows on a silent or far array, and `Defences.AnAcquireGoesRound…` | No | Promise A10 begins at 7 s. The story's 100 ms is two looks. |
 | Crossed runs 445, 474 and 652 | No fix demands them | They are open bugs, [U20](bugs/U20.md) and [S402](bugs/S402.md), and not prices. |
+## The lab's and the black box's writers use a second port
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| Every run of the lab or the black box on the stand-in array | Workload | A holder that has connected to a lock disk's port now drains at each release ([R102](bugs/R102.md)). Their writers stand for guests on block devices, so they reach the same array through `--image-port`. No limit changed. `test_and_a_program_that_has` covers the lock disk's port. |
