@@ -27,6 +27,7 @@ WRITER = {
 # As `tenure`, but it stops the controller just after its first fence has succeeded.
 FREEZING_TENURE = """#!/bin/sh
 {tenure} "$@" || exit
+[ "$1" = fence ] || exit 0
 if mkdir {folder}/frozen 2>/dev/null; then echo $PPID >{folder}/frozen/pid; kill -STOP $PPID; fi
 """
 
@@ -220,10 +221,10 @@ def test_no_node_is_reset_while_most_are_silent_nor_one_that_has_no_pod(bin_dir,
             cluster.unplug(host)
         wait_until(lambda: cluster.taints(busy) and cluster.taints(idle), "silence", PATIENCE)
         cluster.control(fencer, reset_after="0")
-        cluster.await_log("controller", fencer, f"{name_of(busy)} is silent, but not fenced")
+        cluster.await_log("controller", fencer, f"{name_of(busy)} is silent, but has not been")
         cluster.plug(busy)
         wait_until(lambda: cluster.is_in_service(busy), "its return", PATIENCE)
-        cluster.await_writes(300)
+        cluster.await_log("controller", fencer, f"{name_of(idle)} is silent, but has no pod")
         assert cluster.downs() == [] and TAINT not in cluster.taints(idle)
         assert len(cluster.turns()) == 1
 

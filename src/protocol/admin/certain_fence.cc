@@ -1,5 +1,7 @@
 #include "protocol/admin/certain_fence.h"
 
+#include <set>
+
 #include "base/in_quotes.h"
 #include "protocol/admin/reset_orders.h"
 #include "protocol/lost/lost_leases.h"
@@ -57,8 +59,9 @@ class Fencer : CertainFence {
 
   Task<Chore<>> take_a_share() {
     const Time give_up = time_to_give_up();
-    std::optional<Holder> target;
-    Tasks ordering;
+    const Chore<Boots> boots = co_await find_the_running_boot();
+    if (!boots) co_return tl::unexpected(boots.error());
+    std::optional<Tasks> ordering;
     for (AcquireResult answer = co_await ask(0s); answer.outcome != kGranted;
          answer = co_await ask(kWaitOfARequest)) {
       if (answer.outcome == kRefused) co_return unknown(answer.reason);
@@ -69,13 +72,10 @@ class Fencer : CertainFence {
                            !roster.retired(holder->id, holder->epoch);
       if (is_held && !gives_order)
         co_return say(Setback::kBusy, "has its node lease, and has not been found dead");
-      if (is_held && !target) {
-        if (Chore<> alone = co_await check_no_namesake(holder->id); !alone) co_return alone;
-        target = holder;
-        ordering.spawn(keep_ordering(*holder));
-      }
-      if (is_held && std::pair(holder->id, holder->epoch) != std::pair(target->id, target->epoch))
+      if (is_held && !boots->contains({holder->id, holder->epoch}) &&
+          scheduler_.defends("a-certain-fence-orders-no-later-boot"))
         co_return say(Setback::kBusy, "has booted again, and has its node lease back");
+      if (is_held && !ordering) ordering.emplace().spawn(keep_ordering(*holder));
       if (scheduler_.now() >= give_up) {
         co_return is_held ? say(Setback::kBusy, "did not obey, and has not been found dead")
                           : unknown(answer.reason);
@@ -86,18 +86,25 @@ class Fencer : CertainFence {
     co_return {};
   }
 
-  // No order is worth giving then, as its success would prove nothing.
-  Task<Chore<>> check_no_namesake(HostId holder) {
+  // The one that may be ordered, if any has no verdict yet. With two, a reset would prove nothing.
+  using Boots = std::set<std::pair<HostId, Epoch>>;
+  Task<Chore<Boots>> find_the_running_boot() {
+    Boots boots;
+    if (!gives_order) co_return boots;
     if (!co_await with_deadline(scheduler_, scheduler_.now() + kPatienceWithReads,
                                 roster.read(disks.layout().table(), From::kMajority)))
       co_return unknown("too few disks answer");
     for (const HostId id : roster.live_ids()) {
-      if (id != holder && roster.record(id).host_name == host &&
-          scheduler_.defends("a-certain-fence-orders-no-namesake"))
-        co_return runs_without_the_lease(id);
+      if (roster.record(id).host_name == host) boots.emplace(id, roster.incarnation(id).epoch);
     }
-    co_return {};
+    if (boots.size() < 2 || !scheduler_.defends("a-certain-fence-orders-no-namesake"))
+      co_return boots;
+    co_return say(Setback::kBusy,
+                  fmt::format("has joined as IDs {} and {}: it has just booted again, or has "
+                              "another host's name",
+                              boots.begin()->first, boots.rbegin()->first));
   }
+
   tl::unexpected<Setback> runs_without_the_lease(HostId id) const {
     return say(Setback::kBusy,
                fmt::format("has joined as ID {} without its node lease: it has just booted, does "

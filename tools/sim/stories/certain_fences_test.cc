@@ -219,6 +219,26 @@ TEST(CertainFences, NeitherCountNorResetALaterBoot) {
   EXPECT_EQ(fleet.fence(), kCertain);
 }
 
+// S902. The command begins after the verdict, and the next boot wins the lease as the drain ends.
+TEST(CertainFences, ResetNoBootThatJoinedWhileTheyWaitedForADrain) {
+  std::set<bool> won;
+  for (Duration more = 2s; more < 16s; more += 1700ms) {
+    Fleet fleet;
+    fleet.enlist();
+    fleet.stall({kC}, kFailover + 10s + more, Traffic::kWrites);
+    fleet.bury(kNode);
+    const auto answer = fleet.begin();
+    fleet.boot(kNode);
+    fleet.enlist();
+    const std::string said = fleet.outcome(answer);
+    EXPECT_THAT(said, AnyOf(HasSubstr("booted again"), HasSubstr("has joined as")));
+    won.insert(said.find("booted again") != std::string::npos);
+    fleet.wait(1min);
+    EXPECT_EQ(fleet.resets(), 0);
+  }
+  EXPECT_TRUE(won.contains(true));
+}
+
 TEST(CertainFences, ResetNeitherOfTwoHostsOfOneName) {
   Fleet fleet;
   fleet.enlist();
