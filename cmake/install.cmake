@@ -114,9 +114,16 @@ install(FILES ${generated}/TenureConfig.cmake ${generated}/TenureConfigVersion.c
 install(TARGETS sanlock_client LIBRARY COMPONENT tenure-libvirt NAMELINK_SKIP EXCLUDE_FROM_ALL)
 install(TARGETS tenure-libvirt-guard tenure-libvirt-hook tenure-libvirt-preload
   DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure COMPONENT tenure-libvirt EXCLUDE_FROM_ALL)
+install(DIRECTORY src/libvirt/qualify DESTINATION ${CMAKE_INSTALL_LIBEXECDIR}/tenure
+  USE_SOURCE_PERMISSIONS COMPONENT tenure-libvirt EXCLUDE_FROM_ALL PATTERN __pycache__ EXCLUDE)
 string(CONFIGURE [[
   cmake_path(ABSOLUTE_PATH CMAKE_INSTALL_PREFIX NORMALIZE OUTPUT_VARIABLE prefix)
   cmake_path(APPEND prefix "@CMAKE_INSTALL_LIBEXECDIR@" OUTPUT_VARIABLE libexecdir)
+  cmake_path(APPEND prefix "@CMAKE_INSTALL_BINDIR@" OUTPUT_VARIABLE bindir)
+  set(qualify "${prefix}/lib/systemd/system/tenure-qualify.service")
+  configure_file("@PROJECT_SOURCE_DIR@/packaging/systemd/tenure-qualify.service.in"
+    "$ENV{DESTDIR}${qualify}" NO_SOURCE_PERMISSIONS @ONLY)
+  list(APPEND CMAKE_INSTALL_MANIFEST_FILES "${qualify}")
   foreach(unit libvirtd virtqemud virtstoraged)
     set(drop_in "${prefix}/lib/systemd/system/${unit}.service.d/tenure.conf")
     configure_file("@PROJECT_SOURCE_DIR@/packaging/systemd/libvirt.conf.in" "$ENV{DESTDIR}${drop_in}"

@@ -46,4 +46,4 @@ A save over an image that another host uses is now refused only after libvirt ha
 
 The first version took process group 0 to mean that guarding was off. A PID namespace shows a group that began outside it as 0, so nothing was guarded there. Every test with no libvirt passed, and the stories failed.
 
-**Releases.** The library stands in front of private functions and reads one private structure, so an untested release is refused. A setting to allow one was left out: nobody could know that it was safe.
+**Releases.** The library stands in front of private functions and reads one private structure, so a build is refused until it is [qualified](qualifying-libvirt.md).

@@ -976,3 +976,11 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | Test | Kind | Why |
 | --- | --- | --- |
 | Every run of the lab or the black box on the stand-in array | Workload | A holder that has connected to a lock disk's port now drains at each release ([R102](bugs/R102.md)). Their writers stand for guests on block devices, so they reach the same array through `--image-port`. No limit changed. `test_and_a_program_that_has` covers the lock disk's port. |
+
+## Any libvirt from 9.0 on
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_the_package_for_libvirt_names_the_oldest_release` | It no longer demands an upper limit on libvirt's version. | A newer libvirt is now [qualified](qualifying-libvirt.md). |
+| `test_an_untested_release_of_libvirt_is_refused…`, `test_no_pool_is_mounted_without_its_lease` | They expect "is not qualified". | The refusal was reworded. |
+| `test_a_dump_keeps_no_guest_from_coming_back` | From libvirt 12.9 on, it makes no live dump. | That libvirt refuses the flag itself: "unsupported flags (0x2)". |

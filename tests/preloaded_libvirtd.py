@@ -14,6 +14,7 @@ STAND_IN = r"""
 #include <string.h>
 int virStateInitialize() { return 0; }
 void virThreadJobSet() {}
+int virAccessManagerGetDefault() { return 1; }
 int virDomainObjBeginJob() { return 0; }
 int virDomainObjBeginAsyncJob() { return 0; }
 void* virDomainObjGetOneDef(void* guest) { return guest; }

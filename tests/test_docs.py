@@ -135,10 +135,8 @@ def test_the_page_of_commands_has_exactly_the_options_of_the_programs(help_of):
     assert not [command for command in commands if " ".join(command) not in page]
 
 
-def test_the_package_for_libvirt_names_the_releases_that_were_tested():
+def test_the_package_for_libvirt_names_the_oldest_release():
     """K621. apt installed it beside a libvirtd that it crashed."""
     source = (ROOT / "src/libvirt/releases.cc").read_text()
-    oldest, *_, newest = re.findall(r'"([0-9.]+)"', re.search(r"kTested\{.*?\}", source, re.S)[0])
-    series, _, micro = newest.rpartition(".")
-    assert (f"Breaks: libvirt0 (<< {oldest}), libvirt0 (>= {series}.{int(micro) + 1}~)"
-            in (ROOT / "debian/control").read_text())
+    oldest, *_ = re.findall(r'"([0-9.]+)"', re.search(r"kTested\{.*?\}", source, re.S)[0])
+    assert f"Breaks: libvirt0 (<< {oldest})\n" in (ROOT / "debian/control").read_text()

@@ -21,7 +21,8 @@ NVRAM = "<os><nvram>{}</nvram></os>"
 
 @pytest.mark.parametrize("firmware", [
     NVRAM, "<os><nvram type='file'><source file='{}'/></nvram></os>",
-    "<os><loader type='pflash' readonly='no'>{}</loader></os>"], ids=["path", "source", "loader"])
+    "<os><loader type='pflash' readonly='no'>{}</loader></os>", "<os><varstore path='{}'/></os>"],
+    ids=["path", "source", "loader", "varstore"])
 def test_an_nvram_has_one_writer(filer, path, firmware):
     filer.start("vm", firmware.format(path), key("vm"))
     assert HELD in filer.launch("clone", firmware.format(path), key("clone")).outcome
@@ -85,8 +86,9 @@ def test_a_migration_is_refused_early_if_another_guest_has_the_nvram(hosts, file
     "<graphics type='vnc'><listen type='socket' socket='{}'/></graphics>",
     "<interface type='user'><backend type='passt' logFile='{}'/></interface>",
     "<audio type='oss'><output dev='{}'/></audio>",
-    "<tpm><backend type='passthrough'><device path='{}'/></backend></tpm>"],
-    ids=["file", "log", "socket", "rng", "vnc", "passt", "oss", "tpm"])
+    "<tpm><backend type='passthrough'><device path='{}'/></backend></tpm>",
+    "<pstore backend='acpi-erst'><path>{}</path></pstore>"],
+    ids=["file", "log", "socket", "rng", "vnc", "passt", "oss", "tpm", "pstore"])
 def test_a_consoles_log_is_no_image_in_use(hosts, filer, path, console):
     for file in path, path.with_name("log"):
         file.write_text("data")

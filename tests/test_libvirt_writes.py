@@ -379,7 +379,7 @@ def test_a_tpm_is_set_up_under_its_guests_lease_throughout(hosts, filer, preload
 
 
 def test_an_untested_release_of_libvirt_is_refused_and_its_guests_stay(hosts, filer, volume):
-    untested = "not been tested with libvirt 12.1.0"
+    untested = "libvirt 12.1.0 is not qualified"
     filer.install_hook()
     filer.start("running", key("running"))
     assert findings(hosts[0]) == []

@@ -23,6 +23,8 @@ A pool's mount gets its lease through a private structure, which is now left alo
 
 To have libvirtd run itself again without the library would be simpler still. But it could then wipe an image in use, which it cannot today.
 
+Symbol versions have since given way to [qualifying each build](../qualifying-libvirt.md).
+
 ## Cost
 
 Under an untested release, with the lock manager on, no pool is mounted, and a migration away drains at its switch. Neither starts a guest there anyway.

@@ -57,6 +57,15 @@ groups:
           summary: "Tenure had {{ $labels.instance }} reset."
           action: "`tenure status` there says why."
 
+      # An upgrade of libvirt shows here for the half minute that its trials take.
+      - alert: TenureLibvirtBlocked
+        expr: tenure_libvirt_blocked == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "libvirt on {{ $labels.instance }} can start no guest, so none is restarted there."
+          action: "`tenure doctor` there says why. After an upgrade, run `tenure libvirt qualify`."
+
       - alert: TenureRenewalsLate
         expr: increase(tenure_late_renewals_total[15m]) > 2.5
         labels: {severity: warning}

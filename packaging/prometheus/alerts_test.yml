@@ -351,3 +351,17 @@ tests:
             exp_annotations:
               summary: "2 of the guests on a would stay down if it died."
               action: "`tenure guests --problems` says why. Mend that, or give the guest restart='no'."
+
+  # On a, the trials of a new libvirt pass. On b they fail.
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_libvirt_blocked{instance="a"}', values: '0x4 1x1 0x4'}
+      - {series: 'tenure_libvirt_blocked{instance="b"}', values: '1x10'}
+    alert_rule_test:
+      - alertname: TenureLibvirtBlocked
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations:
+              summary: "libvirt on b can start no guest, so none is restarted there."
+              action: "`tenure doctor` there says why. After an upgrade, run `tenure libvirt qualify`."

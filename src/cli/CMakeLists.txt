@@ -6,7 +6,7 @@ add_library(guest_view STATIC guests/guest_report.cc guests/guest_view.cc top/sc
 target_link_libraries(guest_view PUBLIC ha status_view)
 tenure_test(guest_view_test SOURCES guests/guest_view_test.cc top/screen_test.cc LIBRARIES guest_view)
 
-add_executable(tenure admin.cc adopt.cc follow_mounts.cc
+add_executable(tenure admin.cc adopt.cc follow_mounts.cc libvirt.cc
   ask_daemon.cc capacity.cc command.cc connect.cc cordon.cc doctor.cc dump.cc format.cc
   lost.cc main.cc maintain.cc messages.cc metrics.cc node.cc observe.cc path_names.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/page_notes.cc run/run.cc

@@ -9,6 +9,7 @@
 #include "client/daemon_link.h"
 #include "client/distinct_names.h"
 #include "client/locations.h"
+#include "libvirt/releases.h"
 #include "platform/processes.h"
 #include "protocol/api.h"
 
@@ -141,6 +142,8 @@ Expected<GuestsDown> ask_cheaply_for_guests_down(const std::string& socket, int 
 Health ask_health(const std::string& socket, const Status& status) {
   Health health = health_of(status);
   if (status.state != "joined" || health.word == "unavailable") return health;
+  if (const auto obstacle = libvirt::obstacle_to_starts())
+    health = {"degraded", health.why + "; this host's " + obstacle->what + ": see `tenure doctor`"};
   const int seconds = health.word == "healthy" ? kStatusSeconds : kSecondsInTrouble;
   return with_guests(std::move(health), status.hosts.size() > kFewHosts
                                             ? ask_cheaply_for_guests_down(socket, seconds, true)

@@ -68,6 +68,7 @@ int main(int argc, char** argv) {
   add_serve(app, invocation);
   add_doctor(app, invocation);
   add_adopt(app, invocation);
+  add_libvirt(app, invocation);
   add_cordons(app, invocation);
   add_node(app, invocation);
   add_chores(app, invocation);

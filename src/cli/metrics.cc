@@ -6,6 +6,7 @@
 
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
+#include "libvirt/releases.h"
 #include "monitor/exposition.h"
 
 namespace tenure::cli {
@@ -28,6 +29,8 @@ std::string page_of(const std::string& socket, const Expected<std::string>& answ
   monitor::Exposition own;
   own.gauge("up", "1 if tenured answered.").add(answer.has_value());
   if (!answer) return own.text();
+  own.gauge("libvirt_blocked", "1 if this host's libvirt can start no guest, as after an upgrade.")
+      .add(libvirt::obstacle_to_starts().has_value());
   // It alone needs the disks, and the rest matter most when those do not answer.
   constexpr int kSecondsForTheDisks = 1;
   own.gauge("guests_down", "Guests that were lost with their hosts, and that run nowhere yet.");

@@ -4,6 +4,6 @@ target_link_libraries(ha PUBLIC config protocol)
 
 find_package(pugixml REQUIRED)
 add_executable(tenure-ha daemon_client.cc main.cc page_watch.cc program.cc starter.cc)
-target_link_libraries(tenure-ha PRIVATE ha libtenure platform pugixml::pugixml)
+target_link_libraries(tenure-ha PRIVATE guests ha libtenure platform pugixml::pugixml)
 
 tenure_test(ha_test SOURCES fleet_test.cc placement_test.cc test_fleet.cc LIBRARIES ha)

@@ -11,6 +11,7 @@
 #include "ha/program.h"
 #include "ha/wording.h"
 #include "libvirt/comeback/metadata.h"
+#include "libvirt/releases.h"
 #include "platform/small_files.h"
 #include "wire/running_mark.h"
 
@@ -102,7 +103,22 @@ const std::vector<std::string>& Starter::command_for(const std::string& kind) co
   return kind == kLibvirt ? virsh_ : config_.start;
 }
 
-bool Starter::can_start(const std::string& kind) const { return !command_for(kind).empty(); }
+// A host that took guests and failed to start them would delay each, and use up its tries.
+bool Starter::can_start(const std::string& kind) const {
+  if (command_for(kind).empty()) return false;
+  if (kind != kLibvirt) return true;
+  // This is asked for each of thousands of guests.
+  if (const Time now = loop_.scheduler().now(); now >= next_look_) {
+    const std::optional<libvirt::Obstacle> obstacle = libvirt::obstacle_to_starts();
+    if (obstacle && !is_libvirt_blocked_) {
+      loop_.scheduler().log(LogLevel::kWarning, "taking none of libvirt's guests: {}. {}",
+                            obstacle->what, obstacle->remedy);
+    }
+    is_libvirt_blocked_ = obstacle.has_value();
+    next_look_ = now + 2s;
+  }
+  return !is_libvirt_blocked_;
+}
 
 uint64_t Starter::most() const {
   const uint64_t whole = config_.memory ? *config_.memory : meminfo("MemTotal:");

@@ -30,6 +30,8 @@ class Starter final : public Hypervisor {
   const HaConfig config_;
   const std::string socket_;
   std::vector<std::string> virsh_;  // Empty if it is not installed.
+  mutable bool is_libvirt_blocked_ = false;
+  mutable Time next_look_ = kLongAgo;
 };
 
 }  // namespace tenure::ha

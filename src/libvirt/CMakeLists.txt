@@ -23,13 +23,15 @@ add_executable(tenure-libvirt-guard
 target_link_libraries(tenure-libvirt-guard PRIVATE guests platform)
 add_library(tenure-libvirt-preload MODULE
   preload/calls.cc preload/guard.cc preload/guests.cc preload/naming.cc preload/permit.cc
-  preload/changes.cc preload/pools.cc preload/volumes.cc preload/work.cc preload/writes.cc)
-target_link_options(tenure-libvirt-preload PRIVATE
-  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/preload/versions.map)
+  preload/changes.cc preload/pools.cc preload/restores.cc preload/standing.cc preload/volumes.cc
+  preload/work.cc preload/writes.cc)
 add_dependencies(tenure-libvirt-preload tenure-libvirt-guard)
 set_target_properties(tenure-libvirt-guard tenure-libvirt-preload PROPERTIES PREFIX ""
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/tenure)
+foreach(file hosts.py known.txt main.py names.py trials.py)
+  configure_file(qualify/${file} ${PROJECT_BINARY_DIR}/libexec/tenure/qualify/${file} COPYONLY)
+endforeach()
 
 tenure_test(libvirt_test SOURCES state_test.cc LIBRARIES guests)
 tenure_fuzzer(state_fuzz SOURCES state_fuzz.cc LIBRARIES sanlock_text)

@@ -134,7 +134,7 @@ constexpr const char* kMayBeHeaded =
 constexpr const char* kOutputs =
     ".//log/@file | .//source/@path | graphics//@socket | audio[@type = 'file']/@path"
     " | audio/output/@dev | interface/backend/@logFile | tpm/backend/device/@path"
-    " | memory/source/path/text()";
+    " | memory/source/path/text() | pstore/path/text()";
 constexpr const char* kSockets =
     ".//source[@mode = 'bind' or @mode = 'server']/@path | graphics//@socket";
 
@@ -244,6 +244,8 @@ std::vector<GuestStatus::Disk> firmware_of(const pugi::xml_node& domain, const f
     if (const std::string path = found.node().child_value(); path.starts_with('/'))
       files.push_back({.local = true, .path = path});
   }
+  for (const std::string& path : attributes_at(domain, "os/varstore/@path"))
+    files.push_back({.local = true, .path = path});
   return files;
 }
 

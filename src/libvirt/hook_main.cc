@@ -32,6 +32,7 @@
 #include "libvirt/patience.h"
 #include "libvirt/plugs.h"
 #include "libvirt/programs.h"
+#include "libvirt/releases.h"
 #include "libvirt/saved_guests.h"
 #include "libvirt/state.h"
 #include "platform/clock.h"
@@ -303,7 +304,9 @@ int on_prepare(const std::string& name, const std::string& definition) {
   Changes(libvirtd, name).forget_all();
   note_processor(libvirtd, name, definition);
   const std::string guest = read_definition(definition, libvirtd.pools()).uuid;
-  const Result<> unused = with_reverts_patience(guest, [&] { return check_outputs(definition); });
+  const Result<> unused = check_known(definition).and_then([&] {
+    return with_reverts_patience(guest, [&] { return check_outputs(definition); });
+  });
   if (!unused) {
     std::cerr << kDriversRefusal << "Tenure: " << unused.error() << '\n';
     return 1;

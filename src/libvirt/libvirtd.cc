@@ -46,12 +46,6 @@ void replace_all(std::string& text, std::string_view from, std::string_view to) 
     text.replace(at, from.size(), to);
 }
 
-std::string text_of(const fs::path& file) {
-  std::ostringstream text;
-  text << std::ifstream(file).rdbuf();
-  return text.str();
-}
-
 std::string unescaped(std::string name) {
   for (size_t i = kEntities.size(); i-- > 0;)
     replace_all(name, kEntities[i].second, kEntities[i].first);
@@ -59,6 +53,12 @@ std::string unescaped(std::string name) {
 }
 
 }  // namespace
+
+std::string contents_of(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
 
 Storage Settings::storage_of(const std::string& image) const {
   if (known_storage && known_storage->contains(image)) return known_storage->at(image);
@@ -108,12 +108,16 @@ Result<Config> Libvirtd::tenure_settings() const {
 Settings Libvirtd::settings() const {
   auto driver = read_settings(etc_ / "qemu-sanlock.conf");
   driver.emplace("disk_lease_dir", "/var/lib/libvirt/sanlock");
-  return {.locking = read_settings(etc_ / "qemu.conf")["lock_manager"] == "sanlock",
+  return {.locking = is_locking(),
           .automatic = driver["auto_disk_leases"] == "1",
           .requires_leases = driver["require_lease_for_disks"] != "0",
           .lease_folder = driver["disk_lease_dir"],
           .tenure = tenure_settings(),
           .root = root_};
+}
+
+bool Libvirtd::is_locking() const {
+  return read_settings(etc_ / "qemu.conf")["lock_manager"] == "sanlock";
 }
 
 bool Libvirtd::is_installed() const { return std::ifstream(etc_ / "qemu.conf").is_open(); }
@@ -133,7 +137,7 @@ std::vector<pid_t> Libvirtd::daemons() const {
 
 bool Libvirtd::lacks_preload() const {
   return std::ranges::any_of(daemons(), [](pid_t pid) {
-    const std::string mapped = text_of(fmt::format("/proc/{}/maps", pid));
+    const std::string mapped = contents_of(fmt::format("/proc/{}/maps", pid));
     return !mapped.empty() && mapped.find(kPreload) == std::string::npos;
   });
 }
@@ -182,7 +186,7 @@ std::vector<GuestStatus> Libvirtd::known_guests() const {
   std::vector<GuestStatus> guests;
   for (const fs::path& folder : {run_ / "qemu", etc_ / "qemu", run_ / kUndefined}) {
     for (const fs::path& file : entries_of(folder)) {
-      if (file.extension() == ".xml") guests.push_back(read_definition(text_of(file), pools()));
+      if (file.extension() == ".xml") guests.push_back(read_definition(contents_of(file), pools()));
     }
   }
   return guests;
@@ -192,14 +196,14 @@ std::vector<Pool> Libvirtd::known_pools() const {
   std::vector<Pool> found;
   for (const fs::path& folder : {pools(), etc_ / "storage"}) {
     for (const fs::path& file : entries_of(folder)) {
-      if (file.extension() == ".xml") found.push_back(read_pool(text_of(file)));
+      if (file.extension() == ".xml") found.push_back(read_pool(contents_of(file)));
     }
   }
   return found;
 }
 
 GuestStatus Libvirtd::definition(const std::string& guest) const {
-  return read_definition(text_of(definition_file(guest)), pools());
+  return read_definition(contents_of(definition_file(guest)), pools());
 }
 
 // libvirt-guests lists the UUIDs of those that ran at the last shutdown, until it has started them.
@@ -207,7 +211,8 @@ bool Libvirtd::starts_at_boot(const GuestStatus& guest) const {
   std::error_code missing;
   return exists(etc_ / "qemu/autostart" / (guest.name + ".xml"), missing) ||
          exists(etc_ / "qemu/autostart" / (guest.name + ".xml.once"), missing) ||
-         text_of(root_ / "var/lib/libvirt/libvirt-guests").find(guest.uuid) != std::string::npos;
+         contents_of(root_ / "var/lib/libvirt/libvirt-guests").find(guest.uuid) !=
+             std::string::npos;
 }
 
 Result<> Libvirtd::remember_definition(const std::string& guest) const {

@@ -17,6 +17,9 @@
 
 namespace tenure::libvirt {
 
+// Empty if the file cannot be read.
+std::string contents_of(const std::filesystem::path& file);
+
 // From qemu.conf, qemu-sanlock.conf and tenure.toml.
 struct Settings {
   bool locking = false;  // lock_manager = "sanlock"
@@ -60,6 +63,8 @@ class Libvirtd {
 
   Settings settings() const;
   Result<Config> tenure_settings() const;
+  const std::filesystem::path& root() const { return root_; }
+  bool is_locking() const;
   bool is_installed() const;
   bool has_hook() const;
   // Those that run, and may write to images.

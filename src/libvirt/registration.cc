@@ -54,6 +54,12 @@ bool lacks_preload() {
          !std::string_view(found.dli_fname).ends_with(kPreload);
 }
 
+// Where the preloaded library does not say, this copy of libvirtd must stand for it.
+pid_t own_daemon() {
+  const auto ask = reinterpret_cast<pid_t (*)()>(dlsym(RTLD_DEFAULT, "tenure_libvirtd"));
+  return ask != nullptr && ask() != 0 ? ask() : getpid();
+}
+
 // Each release has more ways to start a guest by itself, so a start counts as an operator's only if
 // a client has asked for it. libvirt-guests is a client, but no operator.
 bool is_unattended(const Libvirtd& libvirtd, const GuestStatus& guest) {
@@ -111,7 +117,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
     return refuse(fmt::format("guest {} cannot start: {}", in_quotes(name), why));
   };
   if (lacks_preload()) return cannot_start(fmt::format("{}. {}", kUnguarded, kHowToGuard));
-  if (const Result<> tested = check_release(getpid()); !tested) return cannot_start(tested.error());
+  if (const Result<> tested = check_release(own_daemon()); !tested)
+    return cannot_start(tested.error());
   if (const Result<> sound = check_caches(*guest, settings); !sound)
     return cannot_start(sound.error());
   const auto unless_mounted = [&] {

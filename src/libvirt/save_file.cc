@@ -1,5 +1,7 @@
 #include "libvirt/save_file.h"
 
+#include <dlfcn.h>
+
 #include <map>
 
 #include "libvirt/headers.h"
@@ -15,7 +17,7 @@ bool is_save_of(const fs::path& file, const std::string& uuid) {
   std::error_code closed;
   if (!is_regular_file(file, closed) || file_size(file, closed) == 0) return false;
   const std::string start = header_of_file(file).value_or("").substr(0, 4096);
-  return start.starts_with("LibvirtQemudSave") &&
+  return start.starts_with(kSaveMagic) &&
          start.find("<uuid>" + uuid + "</uuid>") != std::string::npos;
 }
 
@@ -38,6 +40,9 @@ std::map<std::string, fs::path> inputs_of_pipes() {
 
 std::optional<fs::path> find_own_save_file(const std::string& uuid) {
   constexpr int kMostHelpers = 2;
+  // That adds it to this process's descriptors, until QEMU runs: see preload/restores.h.
+  if (void* const open_it = dlsym(RTLD_DEFAULT, "tenure_open_save_file"))
+    reinterpret_cast<int (*)()>(open_it)();
   const std::map<std::string, fs::path> inputs = inputs_of_pipes();
   for (fs::path source : entries_of("/proc/self/fd")) {
     for (int helpers = 0; helpers < kMostHelpers; ++helpers) {

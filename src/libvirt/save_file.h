@@ -6,6 +6,8 @@
 
 namespace tenure::libvirt {
 
+inline constexpr std::string_view kSaveMagic = "LibvirtQemudSave";
+
 // For the process that is about to become a QEMU. libvirtd has given it the file to restore the
 // guest from, or a pipe from the helpers that read and unpack it. The result is a path in /proc.
 // Unset at a boot, and if those helpers have already ended.

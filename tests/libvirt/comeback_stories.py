@@ -377,7 +377,8 @@ def test_a_dump_keeps_no_guest_from_coming_back(defined_site):
     start(site, alpha)
     await_definition(alpha, "ready")
     alpha.shell("mkdir /run/small; mount -t tmpfs -o size=64k small /run/small")
-    for options in [], ["--memory-only"], ["--memory-only", "--live"]:
+    live = [["--memory-only", "--live"]] if libvirt_release() < (12, 9) else []  # It has none.
+    for options in [], ["--memory-only"], *live:
         alpha.virsh("dump", "vm", "/run/core", *options)
         alpha.refusal("dump", "vm", "/run/small/core", *options)
         site.boot.await_writes(alpha)

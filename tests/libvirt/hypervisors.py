@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import uuid
@@ -11,6 +12,7 @@ from pathlib import Path
 from lab import wait_until
 from libvirtd_files import definitions_at
 
+RECORDS = Path("/var/lib/tenure/libvirt")
 LOCK_MANAGER = 'lock_manager = "sanlock"\n'
 MAP = 'uncounted_queue = 128\n[image_disks]\n"/run/images/*" = [0]\n"/dev/*" = [0]\n'
 QEMU_CONF = """
@@ -95,6 +97,8 @@ class Hypervisor:
         (etc / "libvirt/libvirtd.conf").write_text(
             f'host_uuid = "{uuid.uuid4()}"\nauth_unix_rw = "none"\n'
             'log_outputs = "3:file:/var/log/libvirtd.log"\n')
+        if RECORDS.exists():
+            shutil.copytree(RECORDS, self.file(str(RECORDS)))
         (etc / "passwd").write_text("root:x:0:0::/root:/bin/sh\n"
                                     "libvirt-qemu:x:64055:64055::/:/bin/false\n")
         (etc / "group").write_text("root:x:0:\nlibvirt-qemu:x:64055:\n")

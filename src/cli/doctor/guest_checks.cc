@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/in_quotes.h"
 #include "base/words.h"
 #include "cli/doctor/doctor.h"
@@ -23,11 +25,12 @@ void check_set_up(Check& check, const libvirt::Libvirtd& libvirtd) {
     check.warn("libvirt lacks Tenure's hook, so a guest that arrives paused loses its leases",
                "Reinstall tenure-libvirt, and restart libvirtd");
   }
-  if (libvirtd.settings().locking && libvirtd.lacks_preload())
-    check.fail(std::string(libvirt::kUnguarded), std::string(libvirt::kHowToGuard));
-  for (const pid_t daemon : libvirtd.daemons()) {
-    if (const auto release = libvirt::untested_release(daemon))
-      return check.fail(libvirt::refusal_of(*release), std::string(libvirt::kHowToGetTested));
+  if (const auto obstacle = libvirt::obstacle_to_starts())
+    check.fail(obstacle->what, obstacle->remedy);
+  if (const std::vector<std::string> refused = libvirt::refused_by_name(); !refused.empty()) {
+    check.warn(fmt::format("these are not guarded in this build of libvirt, and are refused: {}",
+                           fmt::join(refused, ", ")),
+               "If you need those, run tenure libvirt qualify to see why");
   }
 }
 

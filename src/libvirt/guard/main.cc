@@ -4,6 +4,7 @@
 // call may go ahead, and otherwise with the reason. Another zero byte then says that the call has
 // returned. With "permits", its input is the socket on which it serves those: see permits.h.
 
+#include <algorithm>
 #include <regex>
 
 #include "base/in_quotes.h"
@@ -29,7 +30,7 @@ namespace tenure::libvirt {
 namespace {
 
 constexpr std::string_view kUsage =
-    R"(Usage: tenure-libvirt-guard permits PID | pool start|adopt | arrive DISKS | listen URI
+    R"(Usage: tenure-libvirt-guard permits PID | pool start|adopt | arrive DISKS | listen URI | standing -
        tenure-libvirt-guard plug|copy|reuse|overlay|snapshot|backup|pull|leave|stay|change GUEST
        tenure-libvirt-guard save|managedsave|revert|revert-and-start|forget|undefine|suspended GUEST
 Only libvirtd runs this.
@@ -49,7 +50,11 @@ Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
   if (kind == kOpen || kind == kChange)
     return with_reverts_patience(guest, [&] { return hold_for_write(request, libvirtd); });
   if (Result<> tested = check_release(libvirtd); !tested) return tested;
-  if (kind == kMount) return {};
+  if (kind == kMount) {
+    // A pool's autostart is no client's call, so it is not refused by name.
+    if (std::ranges::count(refused_by_name(), "remoteDispatchStoragePoolCreate") == 0) return {};
+    return failure("mounts are not guarded in this build of libvirt: see tenure libvirt qualify");
+  }
   if (kind == "volume") return hold_for_rewrite(working_on(), {image_of_volume(subject)});
   if (kind == "delete") return hold_for_deletion(image_of_volume(subject), text);
   if (kind == "pool") return hold_for_pool(subject, text);
@@ -60,6 +65,11 @@ Result<> hold_for_permit(pid_t libvirtd, const PermitRequest& request) {
 std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
                               const std::string& text) {
   const auto run = [] { let_it_run(); };
+  if (kind == "standing") {
+    return note_standing(getppid())
+        .map([](const std::string& note) { std::cout << note; })
+        .map(run);
+  }
   // Under any release of libvirt, guests keep their pools, and can be saved or moved away.
   if (kind == "pool" && subject == "adopt") return Result<>().map(run).map(adopt_pools);
   if (kind == "pool") return hold_for_pool(subject, text).map(run);
@@ -76,6 +86,7 @@ std::optional<Result<>> guard(std::string_view kind, const std::string& subject,
   }
   if (kind == "leave") return check_may_leave(subject).map(run);
   if (Result<> tested = check_release(getppid()); !tested) return tested;
+  if (Result<> known = check_known(text); !known) return known;
   if (kind == "plug") return guard_gain(subject, text, Gain::kDisk);
   if (kind == "copy") return guard_gain(subject, text, Gain::kNewCopy);
   if (kind == "reuse") return guard_gain(subject, text, Gain::kReusedCopy);

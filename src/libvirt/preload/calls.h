@@ -8,7 +8,7 @@
 //
 // libvirt's public functions never change, but its private ones do, and a wrong guess at their
 // arguments would crash libvirtd. So each of ours that stands for a private one either is
-// ONLY_WHERE_TESTED, or passes on ANY_ARGUMENTS unread.
+// ONLY_WHERE_QUALIFIED, or passes on ANY_ARGUMENTS unread.
 
 #include <dlfcn.h>
 
@@ -19,18 +19,22 @@
 
 #include "libvirt/preload/guard.h"
 #include "libvirt/preload/permit.h"
-
-// libvirt gives its private functions the version of its release. So under any other than these,
-// the dynamic linker passes this one by. The releases are those of libvirt/releases.cc.
-#define ONLY_WHERE_TESTED(function)       \
-  asm(".symver " #function ", " #function \
-      "@LIBVIRT_PRIVATE_9.0.0\n"          \
-      ".symver " #function ", " #function "@@@LIBVIRT_PRIVATE_11.3.0\n")
+#include "libvirt/preload/standing.h"
 
 // More than any such function has ever taken, and each as wide as a pointer. It does no harm to
 // read and pass on those that the caller did not give.
-#define ANY_ARGUMENTS Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j
-#define THE_SAME_ARGUMENTS a, b, c, d, e, f, g, h, i, j
+#define ANY_ARGUMENTS \
+  Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j, Word k, Word l
+#define THE_SAME_ARGUMENTS a, b, c, d, e, f, g, h, i, j, k, l
+
+// Stands in front of libvirt's function with the one of that name in the namespace `typed`, but
+// only under a build that is qualified. Under any other, it passes the arguments on unread.
+#define ONLY_WHERE_QUALIFIED(function)                                                          \
+  extern "C" Word function(ANY_ARGUMENTS) {                                                     \
+    void* const next =                                                                          \
+        is_qualified() ? reinterpret_cast<void*>(typed::function) : dlsym(RTLD_NEXT, __func__); \
+    return reinterpret_cast<Word (*)(ANY_ARGUMENTS)>(next)(THE_SAME_ARGUMENTS);                 \
+  }
 
 namespace tenure::libvirt {
 

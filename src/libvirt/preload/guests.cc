@@ -94,10 +94,89 @@ std::string as_disk(std::string_view path, bool raw) {
   return xml + "'/></disk>";
 }
 
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are private to libvirt.
+namespace typed {
+
+// These are private to libvirt: the first calls at a migration's source without and with --p2p.
+char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, char** reply,
+                                   int* reply_size, unsigned flags) {
+  if (!may_leave(domain, flags)) return nullptr;
+  return call<char*>(__func__, domain, parameters, count, reply, reply_size, flags);
+}
+
+int virDomainMigratePerform3Params(void* domain, const char* peer, void* parameters, int count,
+                                   const char* cookie, int size, char** reply, int* reply_size,
+                                   unsigned flags) {
+  return perform(__func__, flags, domain, peer, parameters, count, cookie, size, reply, reply_size,
+                 flags);
+}
+
+// Clients that pass no parameters call these in their place.
+char* virDomainMigrateBegin3(void* domain, const char* xml, char** reply, int* reply_size,
+                             unsigned long flags, const char* name, unsigned long speed) {
+  if (!may_leave(domain, flags)) return nullptr;
+  return call<char*>(__func__, domain, xml, reply, reply_size, flags, name, speed);
+}
+
+int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, int size,
+                             char** reply, int* reply_size, const char* peer, const char* uri,
+                             unsigned long flags, const char* name, unsigned long speed) {
+  return perform(__func__, flags, domain, xml, cookie, size, reply, reply_size, peer, uri, flags,
+                 name, speed);
+}
+
+// This is private too: the first call at a migration's destination that names the disks to copy.
+int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters, int count,
+                                   const char* cookie, int size, char** reply, int* reply_size,
+                                   char** uri, unsigned flags) {
+  std::string disks;
+  std::string xml;
+  for (const TypedParameter& parameter : std::span(parameters, count)) {
+    const std::string_view name = parameter.type == kString ? parameter.name.data() : "";
+    if (name == "migrate_disks") disks += std::string(parameter.text) + ",";
+    if (name == "destination_xml") xml = parameter.text;
+    if ((name == "migrate_uri" || name == "disks_uri") && !may_listen(connection, parameter.text))
+      return -1;
+  }
+  if (!disks.empty() && !is_read_only(connection) &&
+      is_refused(Guard("arrive", disks.c_str(), xml).refusal()))
+    return -1;
+  return call(__func__, connection, parameters, count, cookie, size, reply, reply_size, uri, flags);
+}
+
+// Older clients call these in its place.
+int virDomainMigratePrepare3(void* connection, const char* cookie, int size, char** reply,
+                             int* reply_size, const char* wanted, char** uri, unsigned long flags,
+                             const char* name, unsigned long speed, const char* xml) {
+  if (!may_listen(connection, wanted)) return -1;
+  return call(__func__, connection, cookie, size, reply, reply_size, wanted, uri, flags, name,
+              speed, xml);
+}
+
+int virDomainMigratePrepare2(void* connection, char** reply, int* reply_size, const char* wanted,
+                             char** uri, unsigned long flags, const char* name, unsigned long speed,
+                             const char* xml) {
+  if (!may_listen(connection, wanted)) return -1;
+  return call(__func__, connection, reply, reply_size, wanted, uri, flags, name, speed, xml);
+}
+
+}  // namespace typed
+// NOLINTEND(readability-identifier-naming,google-runtime-int)
+
 }  // namespace
 }  // namespace tenure::libvirt
 
 using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming)
+ONLY_WHERE_QUALIFIED(virDomainMigrateBegin3Params)
+ONLY_WHERE_QUALIFIED(virDomainMigratePerform3Params)
+ONLY_WHERE_QUALIFIED(virDomainMigrateBegin3)
+ONLY_WHERE_QUALIFIED(virDomainMigratePerform3)
+ONLY_WHERE_QUALIFIED(virDomainMigratePrepare3Params)
+ONLY_WHERE_QUALIFIED(virDomainMigratePrepare3)
+ONLY_WHERE_QUALIFIED(virDomainMigratePrepare2)
+// NOLINTEND(readability-identifier-naming)
 
 // NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are libvirt's.
 extern "C" {
@@ -176,76 +255,6 @@ int virDomainUndefine(void* domain) { return guarded("undefine", "", __func__, d
 
 int virDomainUndefineFlags(void* domain, unsigned flags) {
   return guarded("undefine", "", __func__, domain, flags);
-}
-
-// These are private to libvirt: the first calls at a migration's source without and with --p2p.
-ONLY_WHERE_TESTED(virDomainMigrateBegin3Params);
-char* virDomainMigrateBegin3Params(void* domain, void* parameters, int count, char** reply,
-                                   int* reply_size, unsigned flags) {
-  if (!may_leave(domain, flags)) return nullptr;
-  return call<char*>(__func__, domain, parameters, count, reply, reply_size, flags);
-}
-
-ONLY_WHERE_TESTED(virDomainMigratePerform3Params);
-int virDomainMigratePerform3Params(void* domain, const char* peer, void* parameters, int count,
-                                   const char* cookie, int size, char** reply, int* reply_size,
-                                   unsigned flags) {
-  return perform(__func__, flags, domain, peer, parameters, count, cookie, size, reply, reply_size,
-                 flags);
-}
-
-// Clients that pass no parameters call these in their place.
-ONLY_WHERE_TESTED(virDomainMigrateBegin3);
-char* virDomainMigrateBegin3(void* domain, const char* xml, char** reply, int* reply_size,
-                             unsigned long flags, const char* name, unsigned long speed) {
-  if (!may_leave(domain, flags)) return nullptr;
-  return call<char*>(__func__, domain, xml, reply, reply_size, flags, name, speed);
-}
-
-ONLY_WHERE_TESTED(virDomainMigratePerform3);
-int virDomainMigratePerform3(void* domain, const char* xml, const char* cookie, int size,
-                             char** reply, int* reply_size, const char* peer, const char* uri,
-                             unsigned long flags, const char* name, unsigned long speed) {
-  return perform(__func__, flags, domain, xml, cookie, size, reply, reply_size, peer, uri, flags,
-                 name, speed);
-}
-
-// This is private too: the first call at a migration's destination that names the disks to copy.
-ONLY_WHERE_TESTED(virDomainMigratePrepare3Params);
-int virDomainMigratePrepare3Params(void* connection, TypedParameter* parameters, int count,
-                                   const char* cookie, int size, char** reply, int* reply_size,
-                                   char** uri, unsigned flags) {
-  std::string disks;
-  std::string xml;
-  for (const TypedParameter& parameter : std::span(parameters, count)) {
-    const std::string_view name = parameter.type == kString ? parameter.name.data() : "";
-    if (name == "migrate_disks") disks += std::string(parameter.text) + ",";
-    if (name == "destination_xml") xml = parameter.text;
-    if ((name == "migrate_uri" || name == "disks_uri") && !may_listen(connection, parameter.text))
-      return -1;
-  }
-  if (!disks.empty() && !is_read_only(connection) &&
-      is_refused(Guard("arrive", disks.c_str(), xml).refusal()))
-    return -1;
-  return call(__func__, connection, parameters, count, cookie, size, reply, reply_size, uri, flags);
-}
-
-// Older clients call these in its place.
-ONLY_WHERE_TESTED(virDomainMigratePrepare3);
-int virDomainMigratePrepare3(void* connection, const char* cookie, int size, char** reply,
-                             int* reply_size, const char* wanted, char** uri, unsigned long flags,
-                             const char* name, unsigned long speed, const char* xml) {
-  if (!may_listen(connection, wanted)) return -1;
-  return call(__func__, connection, cookie, size, reply, reply_size, wanted, uri, flags, name,
-              speed, xml);
-}
-
-ONLY_WHERE_TESTED(virDomainMigratePrepare2);
-int virDomainMigratePrepare2(void* connection, char** reply, int* reply_size, const char* wanted,
-                             char** uri, unsigned long flags, const char* name, unsigned long speed,
-                             const char* xml) {
-  if (!may_listen(connection, wanted)) return -1;
-  return call(__func__, connection, reply, reply_size, wanted, uri, flags, name, speed, xml);
 }
 }
 // NOLINTEND(readability-identifier-naming,google-runtime-int)

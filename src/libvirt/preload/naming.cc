@@ -33,25 +33,17 @@ int naming_images(const char* function, void* plugin, auto... arguments) {
   return result;
 }
 
-}  // namespace
-}  // namespace tenure::libvirt
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are private to libvirt.
+namespace typed {
 
-using namespace tenure::libvirt;
-
-// NOLINTBEGIN(readability-identifier-naming): they are libvirt's.
-extern "C" {
-
-ONLY_WHERE_TESTED(virDomainLockImageAttach);
 int virDomainLockImageAttach(void* plugin, const char* uri, void* domain, void* image) {
   return naming_images(__func__, plugin, uri, domain, image);
 }
 
-ONLY_WHERE_TESTED(virDomainLockImageDetach);
 int virDomainLockImageDetach(void* plugin, void* domain, void* image) {
   return naming_images(__func__, plugin, domain, image);
 }
 
-ONLY_WHERE_TESTED(virLockManagerAddResource);
 int virLockManagerAddResource(void* lock, unsigned type, const char* name, size_t count,
                               Parameter* parameters, unsigned flags) {
   const int result = call(__func__, lock, type, name, count, parameters, flags);
@@ -60,5 +52,17 @@ int virLockManagerAddResource(void* lock, unsigned type, const char* name, size_
       {{.key = "lockspace", .text = kNamingLockspace}, {.key = "path", .text = name}}};
   return call(__func__, lock, kLease, "image", image.size(), image.data(), flags);
 }
-}
+
+}  // namespace typed
+// NOLINTEND(readability-identifier-naming,google-runtime-int)
+
+}  // namespace
+}  // namespace tenure::libvirt
+
+using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming)
+ONLY_WHERE_QUALIFIED(virDomainLockImageAttach)
+ONLY_WHERE_QUALIFIED(virDomainLockImageDetach)
+ONLY_WHERE_QUALIFIED(virLockManagerAddResource)
 // NOLINTEND(readability-identifier-naming)

@@ -148,3 +148,6 @@ Permit::~Permit() {
 }
 
 }  // namespace tenure::libvirt
+
+// For the lock driver, in a child of libvirtd.
+extern "C" pid_t tenure_libvirtd() { return tenure::libvirt::libvirtd; }

@@ -66,15 +66,16 @@ using namespace tenure::libvirt;
 // NOLINTBEGIN(readability-identifier-naming): they are libvirt's.
 extern "C" {
 
-// This is private to libvirt.
-ONLY_WHERE_TESTED(virStorageBackendRegister);
-int virStorageBackendRegister(Backend* backend) {
-  if (backend->type == kFileSystemPool && backend->start_pool != mount_pool) {
+// This is private to libvirt, which calls it as it loads its drivers.
+Word virStorageBackendRegister(ANY_ARGUMENTS) {
+  learn_standing();
+  auto* const backend = reinterpret_cast<Backend*>(a);  // NOLINT(performance-no-int-to-ptr)
+  if (is_qualified() && backend->type == kFileSystemPool && backend->start_pool != mount_pool) {
     libvirts_mount = std::exchange(backend->start_pool, mount_pool);
     // libvirt will take those that are mounted to have started.
     const Guard guard("pool", "adopt", "");
   }
-  return call(__func__, backend);
+  return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
 
 void* virStorageVolCreateXML(void* pool, const char* xml, unsigned flags) {

@@ -11,6 +11,7 @@
 
 #include "libvirt/permit_request.h"
 #include "libvirt/preload/calls.h"
+#include "libvirt/preload/restores.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -84,10 +85,31 @@ int run(const char* program, char* const* words, char* const* environment) {
   return call("execve", all[0], all.data(), environment);
 }
 
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are private to libvirt.
+namespace typed {
+
+int virDomainObjBeginJob(void* guest, int job) {
+  begin_work(uuid_of(guest));
+  return call(__func__, guest, job);
+}
+
+int virDomainObjBeginAsyncJob(void* guest, int job, int operation, unsigned long flags) {
+  begin_work(uuid_of(guest), job == kMigrationIn);
+  return call(__func__, guest, job, operation, flags);
+}
+
+}  // namespace typed
+// NOLINTEND(readability-identifier-naming,google-runtime-int)
+
 }  // namespace
 }  // namespace tenure::libvirt
 
 using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming)
+ONLY_WHERE_QUALIFIED(virDomainObjBeginJob)
+ONLY_WHERE_QUALIFIED(virDomainObjBeginAsyncJob)
+// NOLINTEND(readability-identifier-naming)
 
 // NOLINTBEGIN(readability-*,google-runtime-int): they are the C library's, and private to libvirt.
 extern "C" {
@@ -99,6 +121,7 @@ int execve(const char* program, char* const* words, char* const* environment) no
 int execv(const char* program, char* const* words) noexcept { return run(program, words, environ); }
 
 Word virStateInitialize(ANY_ARGUMENTS) {
+  learn_standing();
   start_permits();
   return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
@@ -106,6 +129,8 @@ Word virStateInitialize(ANY_ARGUMENTS) {
 // Each request of a client begins so.
 Word virThreadJobSet(ANY_ARGUMENTS) {
   begin_work();
+  begin_request(reinterpret_cast<const char*>(a));  // NOLINT(performance-no-int-to-ptr)
+  forget_save();
   serves_clients = true;
   return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
@@ -113,17 +138,5 @@ Word virThreadJobSet(ANY_ARGUMENTS) {
 // For the lock driver, in the child that is to become QEMU. That is a copy of the thread that
 // starts the guest.
 bool tenure_serves_a_client() { return serves_clients; }
-
-ONLY_WHERE_TESTED(virDomainObjBeginJob);
-int virDomainObjBeginJob(void* guest, int job) {
-  begin_work(uuid_of(guest));
-  return call(__func__, guest, job);
-}
-
-ONLY_WHERE_TESTED(virDomainObjBeginAsyncJob);
-int virDomainObjBeginAsyncJob(void* guest, int job, int operation, unsigned long flags) {
-  begin_work(uuid_of(guest), job == kMigrationIn);
-  return call(__func__, guest, job, operation, flags);
-}
 }
 // NOLINTEND(readability-*,google-runtime-int)

@@ -19,6 +19,7 @@
 
 #include "libvirt/permit_request.h"
 #include "libvirt/preload/calls.h"
+#include "libvirt/preload/restores.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -129,10 +130,42 @@ Word harmlessly(const char* function, auto... arguments) {
   return result;
 }
 
+// NOLINTBEGIN(readability-identifier-naming,google-runtime-int): they are private to libvirt.
+namespace typed {
+
+// Where a server squashes root, a child opens the file and sends the descriptor back. Nothing shows
+// who has one that is on its way, so this permit covers that time.
+int virFileOpenAs(const char* path, int flags, mode_t mode, uid_t user, gid_t group, unsigned how) {
+  const bool may_harm = writes(flags) && ((flags & O_CREAT) == 0 || access(path, F_OK) == 0);
+  int result = -EBUSY;
+  with_permit(kOpen, may_harm ? watched(AT_FDCWD, path) : std::nullopt,
+              [&] { return result = call("virFileOpenAs", path, flags, mode, user, group, how); });
+  if (result >= 0 && !writes(flags)) remember_if_save(path, result);
+  return result;
+}
+
+// After a refused start, libvirtd tries to remove the TPM's state. That refusal must not take the
+// place of the start's.
+int virFileDeleteTree(const char* folder) {
+  void* earlier = nullptr;
+  call<void>("virErrorPreserveLast", &earlier);
+  const int result = call(__func__, folder);
+  call<void>("virErrorRestore", &earlier);
+  return result;
+}
+
+}  // namespace typed
+// NOLINTEND(readability-identifier-naming,google-runtime-int)
+
 }  // namespace
 }  // namespace tenure::libvirt
 
 using namespace tenure::libvirt;
+
+// NOLINTBEGIN(readability-identifier-naming)
+ONLY_WHERE_QUALIFIED(virFileOpenAs)
+ONLY_WHERE_QUALIFIED(virFileDeleteTree)
+// NOLINTEND(readability-identifier-naming)
 
 // The C library's headers declare these in several ways, so each gets its name only in the linker.
 #define STANDS_FOR(symbol) asm(#symbol)
@@ -230,28 +263,6 @@ const char* g_strerror(int error) {
 }
 
 // The rest are private to libvirt.
-
-// Where a server squashes root, a child opens the file and sends the descriptor back. Nothing shows
-// who has one that is on its way, so this permit covers that time.
-ONLY_WHERE_TESTED(virFileOpenAs);
-int virFileOpenAs(const char* path, int flags, mode_t mode, uid_t user, gid_t group, unsigned how) {
-  const bool may_harm = writes(flags) && ((flags & O_CREAT) == 0 || access(path, F_OK) == 0);
-  int result = -EBUSY;
-  with_permit(kOpen, may_harm ? watched(AT_FDCWD, path) : std::nullopt,
-              [&] { return result = call("virFileOpenAs", path, flags, mode, user, group, how); });
-  return result;
-}
-
-// After a refused start, libvirtd tries to remove the TPM's state. That refusal must not take the
-// place of the start's.
-ONLY_WHERE_TESTED(virFileDeleteTree);
-int virFileDeleteTree(const char* folder) {
-  void* earlier = nullptr;
-  call<void>("virErrorPreserveLast", &earlier);
-  const int result = call(__func__, folder);
-  call<void>("virErrorRestore", &earlier);
-  return result;
-}
 
 // It opens each of a guest's images for writing, but only to lock it while it changes its owner.
 Word virSecurityManagerTransactionCommit(ANY_ARGUMENTS) {
