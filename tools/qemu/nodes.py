@@ -1,0 +1,67 @@
+"""tenure-node.service under systemd, and certain fences on a real watchdog driver."""
+
+import time
+
+from qemu.cluster import I6300ESB, Cluster, Host, expect, expect_text
+from qemu.fencing import signal
+from qemu.guest import wait_for
+
+# It stands for a cluster manager, and knows nothing of Tenure.
+MANAGER = """
+[Service]
+Environment=TENURE_GENERATION=1
+ExecStart=/bin/bash /share/writer
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def await_write(cluster: Cluster) -> None:
+    began = time.time()
+    wait_for("the manager to write", lambda: cluster.writes and cluster.writes[-1].after > began)
+
+
+def fence(node: Host, fencer: Host) -> float:
+    began = time.time()
+    fencer.run(f"tenure fence {node.name} --certain")
+    expect(node.monitor.times_of("RESET", began), "it succeeded before the reset")
+    return time.time() - began
+
+
+def life_of_a_node(cluster: Cluster) -> str:
+    node, fencer = cluster.boot(I6300ESB, I6300ESB)
+    fencer.join()
+    node.join()
+    node.run(f"cp {cluster.share('manager', MANAGER)} /etc/systemd/system/corosync.service\n"
+             "systemctl enable --now tenure-node corosync; sync")
+    await_write(cluster)
+    expect(node.attempt("systemctl stop tenure-node").status != 0, "its unit could be stopped")
+    obeyed = fence(node, fencer)
+    await_write(cluster)
+
+    # The next boot cannot join.
+    node.wait_until_up()
+    node.run("systemctl mask tenured; sync")
+    signal(node, "STOP", "tenured")
+    frozen = fence(node, fencer)
+    fenced = time.time()
+    wait_for("the next boot", node.answers)
+    wait_for("its wait", lambda: "waiting" in node.run("journalctl -b -u tenure-node"))
+    expect_text("corosync.service", node.run("systemctl list-jobs"))
+    fencer.run(f"tenure fence {node.name} --certain --no-order")
+    expect(cluster.writes[-1].after < fenced, "the manager started without the node lease")
+    node.run("systemctl unmask tenured; systemctl start tenured")
+    await_write(cluster)
+
+    began = time.time()
+    node.start("systemctl poweroff")
+    wait_for("the power to go", lambda: node.process.poll() is not None)
+    shut_down = time.time() - began
+    expect(not node.monitor.times_of("WATCHDOG", began), "it was reset as it shut down")
+    expect_text("has left", fencer.attempt(f"tenure fence {node.name} --certain").output)
+    fencer.expect_no_reset()
+    return (f"fenced in {obeyed:.1f} s, and in {frozen:.1f} s with a frozen daemon; "
+            f"shut down in {shut_down:.1f} s")
+
+
+STORIES = [life_of_a_node]
