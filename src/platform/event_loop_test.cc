@@ -41,6 +41,39 @@ TEST_F(Platform, AnAlarmObeysOnlyItsLastSetting) {
   EXPECT_THAT(rings, testing::ElementsAre(testing::Ge(last)));
 }
 
+TEST_F(Platform, AnAlarmThatWasPutOffDoesNotWakeTheLoopAtItsOldTime) {
+  asio::io_context io;
+  bool has_rung = false;
+  Alarm alarm(io, [&] { has_rung = true; });
+  alarm.set(host_now() + 400ms);
+  alarm.set(host_now() + 500ms);
+  // The kernel's timer may run a little fast, and then the loop sleeps once more.
+  const Time began = host_now();
+  io.run_one();
+  EXPECT_GE(host_now() - began, 440ms);
+  io.run();
+  EXPECT_TRUE(has_rung);
+}
+
+TEST_F(Platform, AlarmsRingInOrderAndMayDestroyEachOther) {
+  asio::io_context io;
+  std::string rings;
+  std::optional<Alarm> first;
+  std::optional<Alarm> second;
+  first.emplace(io, [&] {
+    rings += "1";
+    second.reset();
+  });
+  second.emplace(io, [&] { rings += "2"; });
+  Alarm third(io, [&] { rings += "3"; });
+  Alarm cancelled(io, [&] { rings += "4"; });
+  const Time due = host_now() + 500ms;
+  for (Alarm* alarm : {&*first, &*second, &third}) alarm->set(due);
+  for (const Time when : {due + 1h, kNever}) cancelled.set(when);
+  io.run();  // It ends once none is set.
+  EXPECT_EQ(rings, "13");
+}
+
 TEST_F(Platform, RandomNumbersDoNotRepeat) {
   EventLoop other("other");
   std::set<uint64_t> seen;

@@ -10,6 +10,7 @@
 #include <array>
 #include <span>
 
+#include "platform/clock.h"
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -120,6 +121,17 @@ void share_one_heap() { mallopt(M_ARENA_MAX, 1); }
 
 // glibc frees with MADV_DONTNEED, which locked pages ignore.
 void release_free_memory() {
+  // It takes a millisecond, and the pages that it frees are soon faulted in again. Only a fault
+  // makes a process larger, so this waits until it may have grown by a megabyte, or for a while.
+  constexpr long kFewFaults = 256;
+  constexpr Duration kLongestWait = 30s;
+  thread_local long faults_then = 0;
+  thread_local Time then = kLongAgo;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  if (usage.ru_minflt < faults_then + kFewFaults && host_now() < then + kLongestWait) return;
+  then = host_now();
+  faults_then = usage.ru_minflt;
   renew_cached_blocks();
   if (locked) munlock(heap_start, heap_bytes());
   malloc_trim(0);

@@ -85,7 +85,7 @@ void Notebook::commit() {
 }
 
 void Notebook::compact() {
-  const std::string old = std::exchange(log_, {});
+  std::string old = std::exchange(log_, {});
   std::unordered_map<std::string_view, std::string_view> notes;
   for_each_change(old, [&](std::string_view name, std::string_view fields) {
     if (fields.empty()) {
@@ -98,6 +98,9 @@ void Notebook::compact() {
     add(name);
     add(fields);
   }
+  // It will grow as large again, and each fresh page would be a fault.
+  if (old.capacity() <= 4 * kGrowth * std::max(log_.size(), kLeastCompactedBytes))
+    log_ = std::move(old.assign(log_));
   compacted_ = log_.size();
   kept_ = 0;
 }

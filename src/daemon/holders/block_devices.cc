@@ -224,11 +224,11 @@ std::vector<Node> nodes() {
   return found;
 }
 
-std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_out) {
+std::vector<Node> nodes_with_a_medium(const FileSystems& left_out) {
   std::vector<Node> found;
   std::set<dev_t> elsewhere;  // Listing all nodes takes much longer.
   for (const auto& [number, name] : names_with_a_medium()) {
-    if (is_left_out(number)) continue;
+    if (left_out.contains(number)) continue;
     const std::string path = "/dev/" + name;
     struct stat node{};
     const bool is_there =
@@ -241,11 +241,9 @@ std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_
   return found;
 }
 
-std::vector<dev_t> with_file_systems(const FileSystems& known) {
+std::vector<dev_t> with_file_systems(const std::vector<Node>& asked) {
   static const bool kCanAsk = quota_error_of("/dev/null") == ENOTBLK;
   if (!kCanAsk) return {};
-  const std::vector<Node> asked =
-      nodes_with_a_medium([&](dev_t one) { return known.contains(one); });
   std::vector<Call> calls;
   calls.reserve(asked.size());
   for (const Node& node : asked) calls.push_back({has_no_file_system, node.path});

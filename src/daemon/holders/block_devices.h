@@ -31,11 +31,11 @@ std::optional<dev_t> number_at(const std::string& path);
 std::optional<dev_t> number_within_dev(const std::string& path);
 // Those in /dev. It throws std::system_error if it cannot list them all.
 std::vector<Node> nodes();
-std::vector<Node> nodes_with_a_medium(const std::function<bool(dev_t)>& is_left_out);
+std::vector<Node> nodes_with_a_medium(const FileSystems& left_out);
 
-// The devices, other than those `known`, that have a file system of any kind, in any mount
+// Those of them that have a file system of any kind, in any mount
 // namespace or in none. It opens none of them, and throws likewise.
-std::vector<dev_t> with_file_systems(const FileSystems& known);
+std::vector<dev_t> with_file_systems(const std::vector<Node>& asked);
 // Fills in the states that are unseen, of the kinds that can have quotas. It throws likewise.
 void ask_about_unseen(FileSystems& mounted);
 // Whether it is a read-only loop device on a file, as an installed package or a CD's image is.

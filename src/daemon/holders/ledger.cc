@@ -5,12 +5,15 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstring>
+#include <mutex>
 #include <optional>
 #include <system_error>
 
 #include "daemon/holders/bpf.h"
+#include "platform/clock.h"
 
 namespace tenure::ledger {
 namespace {
@@ -23,9 +26,14 @@ constexpr uint32_t kMostEntries = 16000;
 constexpr size_t kMostPrograms = 64;  // That Linux lets a cgroup have.
 
 constexpr uint32_t kPortsInAWord = 64;
+// On the programs' stack.
+constexpr int16_t kKeyAt = -24;
+constexpr int16_t kValueAt = -8;
 
 // Daemons of later releases read these. kPorts has a bit for each port, and is keyed by the word's
 // number. kConnected stands for any port: release 0.4.1 set it for those of storage.
+// The programs add 1 to kChanges after each change, and a daemon gives kNoted a new value after
+// each but to kLooked. A ledger of 0.4.1 has no kChanges.
 enum Kind : uint8_t {
   kOpened,
   kAbsent,
@@ -34,7 +42,9 @@ enum Kind : uint8_t {
   kFileSystem,
   kMount,
   kConnected,
-  kPorts
+  kPorts,
+  kChanges,
+  kNoted
 };
 struct Key {
   uint32_t high = 0;
@@ -70,6 +80,11 @@ std::optional<uint64_t> get(const FileDescriptor& map, Key key) {
 void erase(const FileDescriptor& map, Kind kind, dev_t device) {
   const Key key{major(device), minor(device), kind};
   on_entry(BPF_MAP_DELETE_ELEM, map, &key, nullptr);
+}
+
+bool note_change(const FileDescriptor& map) {
+  static std::atomic<uint32_t> count;
+  return put(map, kNoted, 0, uint64_t{++count} << 40 ^ read_clock(CLOCK_MONOTONIC).count());
 }
 
 // Closed if it has gone.
@@ -112,13 +127,26 @@ bool has_one_to_override(bpf_attach_type hook, fs::path cgroup) {
   return false;
 }
 
+// ++map[{0, 0, kChanges}];
+std::vector<bpf_insn> then_count(std::vector<bpf_insn> change, const FileDescriptor& map) {
+  change.insert(change.end(), {{BPF_ST | BPF_MEM | BPF_DW, BPF_REG_10, 0, kKeyAt, 0},
+                               {kPut, BPF_REG_10, 0, kKeyAt + 8, kChanges},
+                               {BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+                               {},
+                               {kCopy, BPF_REG_2, BPF_REG_10, 0, 0},
+                               {kAdd, BPF_REG_2, 0, 0, kKeyAt},
+                               {kCall, 0, 0, 0, BPF_FUNC_map_lookup_elem},
+                               {BPF_JMP | BPF_JEQ, BPF_REG_0, 0, 2, 0},
+                               {kSet, BPF_REG_1, 0, 0, 1},
+                               {BPF_STX | BPF_ATOMIC | BPF_DW, BPF_REG_0, BPF_REG_1, 0, BPF_ADD}});
+  return change;
+}
+
 // if (a block device is opened) map[{major, minor, for writing ? kOpened : kRead}] = now;
 // return allowed;
 FileDescriptor load_program(const FileDescriptor& map) {
-  constexpr int16_t kKeyAt = -24;
-  constexpr int16_t kValueAt = -8;
   // Each is an operation, its target, its source, an offset and a constant.
-  const std::vector<bpf_insn> note{
+  const std::vector<bpf_insn> change{
       {kPut, BPF_REG_10, 0, kKeyAt + 8, kOpened},
       {BPF_JMP | BPF_JSET, BPF_REG_3, 0, 1, BPF_DEVCG_ACC_WRITE << 16},
       {kPut, BPF_REG_10, 0, kKeyAt + 8, kRead},
@@ -136,6 +164,7 @@ FileDescriptor load_program(const FileDescriptor& map) {
       {kAdd, BPF_REG_3, 0, 0, kValueAt},
       {kSet, BPF_REG_4, 0, 0, BPF_ANY},
       {kCall, 0, 0, 0, BPF_FUNC_map_update_elem}};
+  const std::vector<bpf_insn> note = then_count(change, map);
   std::vector<bpf_insn> program{
       {kLoad, BPF_REG_2, BPF_REG_1, offsetof(bpf_cgroup_dev_ctx, access_type), 0},
       {kCopy, BPF_REG_3, BPF_REG_2, 0, 0},
@@ -158,9 +187,7 @@ FileDescriptor load_program(const FileDescriptor& map) {
 // map[{port / 64, 0, kPorts}] |= 1 << port % 64;
 // return allowed;
 FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_type hook) {
-  constexpr int16_t kKeyAt = -24;
-  constexpr int16_t kValueAt = -8;
-  const std::vector<bpf_insn> program{
+  const std::vector<bpf_insn> change{
       {kLoad, BPF_REG_6, BPF_REG_1, offsetof(bpf_sock_addr, user_port), 0},
       {BPF_ALU | BPF_END | BPF_TO_BE, BPF_REG_6, 0, 0, 16},
       {kCopy, BPF_REG_2, BPF_REG_6, 0, 0},
@@ -186,9 +213,10 @@ FileDescriptor load_connection_program(const FileDescriptor& map, bpf_attach_typ
       {kAnd, BPF_REG_6, 0, 0, kPortsInAWord - 1},
       {kSet, BPF_REG_1, 0, 0, 1},
       {BPF_ALU64 | BPF_LSH | BPF_X, BPF_REG_1, BPF_REG_6, 0, 0},
-      {BPF_STX | BPF_ATOMIC | BPF_DW, BPF_REG_0, BPF_REG_1, 0, BPF_OR},
-      {kSet, BPF_REG_0, 0, 0, 1},
-      {kExit, 0, 0, 0, 0}};
+      {BPF_STX | BPF_ATOMIC | BPF_DW, BPF_REG_0, BPF_REG_1, 0, BPF_OR}};
+  std::vector<bpf_insn> program = then_count(change, map);
+  program.push_back({kSet, BPF_REG_0, 0, 0, 1});
+  program.push_back({kExit, 0, 0, 0, 0});
   return FileDescriptor(call(BPF_PROG_LOAD, [&](bpf_attr& request) {
     request.prog_type = BPF_PROG_TYPE_CGROUP_SOCK_ADDR;
     request.expected_attach_type = hook;
@@ -208,6 +236,55 @@ bool attach(const FileDescriptor& program, const fs::path& cgroup, bpf_attach_ty
     request.attach_flags = BPF_F_ALLOW_MULTI;
   };
   return !folder || call(BPF_PROG_ATTACH, fill) == 0 || errno == ENOENT;
+}
+
+Entries walk(const FileDescriptor& map) {
+  Entries entries;
+  const Key* last = nullptr;
+  for (Key key; on_entry(BPF_MAP_GET_NEXT_KEY, map, last, &key) == 0; last = &key) {
+    const std::optional<uint64_t> value = key.kind == kAbsent ? std::nullopt : get(map, key);
+    if (!value) continue;
+    const dev_t device = makedev(key.high, key.low);
+    const Duration time(*value / 1000);
+    if (key.kind == kOpened) entries.opened[device] = time;
+    if (key.kind == kRead) entries.read[device] = time;
+    if (key.kind == kConnected) entries.may_have_connected_anywhere = true;
+    for (uint64_t bits = key.kind == kPorts ? *value : 0; bits != 0; bits &= bits - 1)
+      entries.ports.push_back(key.high * kPortsInAWord + std::countr_zero(bits));
+    if (key.kind != kFileSystem) continue;
+    const FileSystem state{.serial = *value / 2,
+                           .writable = *value % 2 != 0,
+                           .oldest_mount = get(map, {key.high, key.low, kMount}).value_or(0)};
+    if (const auto absent = get(map, {key.high, key.low, kAbsent}))
+      entries.seen[device] = {state, Duration(*absent / 1000)};
+  }
+  if (errno == ENOENT) return entries;
+  throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
+}
+
+// A walk goes through 32,768 buckets, however few entries there are, and each grant and release
+// would make several. So the last is used again while the ledger shows no change.
+Entries read(Id ledger, const FileDescriptor& map) {
+  using Version = std::pair<std::optional<uint64_t>, std::optional<uint64_t>>;
+  constexpr size_t kMostKept = 1024;
+  // Threads may still use them at the exit.
+  static auto& mutex = *new std::mutex;
+  static auto& kept = *new std::map<Id, std::pair<Version, Entries>>;
+  // This is written last, so it is read first.
+  const Duration looked(get(map, {.kind = kLooked}).value_or(0) / 1000);
+  const Version version{get(map, {.kind = kChanges}), get(map, {.kind = kNoted})};
+  std::unique_lock lock(mutex);
+  if (const auto last = kept.find(ledger);
+      !version.first || last == kept.end() || last->second.first != version) {
+    lock.unlock();
+    Entries entries = walk(map);
+    lock.lock();
+    if (kept.size() >= kMostKept) kept.clear();
+    kept[ledger] = {version, std::move(entries)};
+  }
+  Entries entries = kept[ledger].second;
+  entries.looked = looked;
+  return entries;
 }
 
 }  // namespace
@@ -233,7 +310,8 @@ Result<Id> start(const std::vector<fs::path>& cgroups, const FileSystems& mounte
   for (const auto& [device, file_system] : mounted) {
     if (!put(map, device, {file_system})) return refusal();
   }
-  if (!put(map, kLooked, 0, when)) return refusal();
+  if (!put(map, kLooked, 0, when) || !put(map, kChanges, 0, uint64_t{0}) || !note_change(map))
+    return refusal();
   const FileDescriptor program = load_program(map);
   if (!program) return refusal();
   for (const bpf_attach_type hook : {BPF_CGROUP_INET4_CONNECT, BPF_CGROUP_INET6_CONNECT}) {
@@ -259,38 +337,19 @@ Id find(const fs::path& cgroup) {
 
 Entries read(Id ledger) {
   if (ledger == 0) return {};
-  const FileDescriptor map = open_by_id(BPF_MAP_GET_FD_BY_ID, ledger);
-  Entries entries;
-  const Key* last = nullptr;
-  for (Key key; map && on_entry(BPF_MAP_GET_NEXT_KEY, map, last, &key) == 0; last = &key) {
-    const std::optional<uint64_t> value = key.kind == kAbsent ? std::nullopt : get(map, key);
-    if (!value) continue;
-    const dev_t device = makedev(key.high, key.low);
-    const Duration time(*value / 1000);
-    if (key.kind == kOpened) entries.opened[device] = time;
-    if (key.kind == kRead) entries.read[device] = time;
-    if (key.kind == kLooked) entries.looked = time;
-    if (key.kind == kConnected) entries.may_have_connected_anywhere = true;
-    for (uint64_t bits = key.kind == kPorts ? *value : 0; bits != 0; bits &= bits - 1)
-      entries.ports.push_back(key.high * kPortsInAWord + std::countr_zero(bits));
-    if (key.kind != kFileSystem) continue;
-    const FileSystem state{.serial = *value / 2,
-                           .writable = *value % 2 != 0,
-                           .oldest_mount = get(map, {key.high, key.low, kMount}).value_or(0)};
-    if (const auto absent = get(map, {key.high, key.low, kAbsent}))
-      entries.seen[device] = {state, Duration(*absent / 1000)};
-  }
-  if (errno == ENOENT) return entries;
-  throw std::system_error(errno, std::generic_category(), "cannot read a holder's ledger");
+  const FileDescriptor map = open_ledger(ledger);
+  return map ? read(ledger, map) : Entries();
 }
 
 void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
   if (ledger == 0) return;
   const FileDescriptor map = open_ledger(ledger);
   if (!map) return;
-  const Entries entries = read(ledger);
+  const Entries entries = read(ledger, map);
+  bool has_changed = false;
   for (const auto& [device, seen] : entries.seen) {
     if (mounted.contains(device)) continue;
+    has_changed = true;
     for (const Kind kind : {kFileSystem, kMount, kAbsent}) erase(map, kind, device);
   }
   // One for which there is no room passes for newer than it is.
@@ -298,7 +357,9 @@ void note_mounts(Id ledger, const FileSystems& mounted, Duration when) {
     const auto seen = entries.seen.find(device);
     if (seen != entries.seen.end() && seen->second.file_system == file_system) continue;
     put(map, device, {file_system, entries.last_without(device, file_system)});
+    has_changed = true;
   }
+  if (has_changed) note_change(map);
   put(map, kLooked, 0, when);
 }
 
@@ -309,12 +370,17 @@ void note_connections(Id ledger, const std::optional<std::set<uint16_t>>& ports)
     const uint32_t bit = port % kPortsInAWord;
     return put(map, kPorts, makedev(port / kPortsInAWord, 1 + bit), uint64_t{1} << bit);
   };
-  if (map && !(ports && std::ranges::all_of(*ports, note))) put(map, kConnected, 0, Duration());
+  if (!map) return;
+  if (!ports || !std::ranges::all_of(*ports, note)) put(map, kConnected, 0, Duration());
+  note_change(map);
 }
 
 void note_unmount(Id ledger, dev_t device) {
   if (ledger == 0) return;
-  if (const FileDescriptor map = open_ledger(ledger)) erase(map, kFileSystem, device);
+  const FileDescriptor map = open_ledger(ledger);
+  if (!map) return;
+  erase(map, kFileSystem, device);
+  note_change(map);
 }
 
 }  // namespace tenure::ledger

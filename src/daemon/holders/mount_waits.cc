@@ -50,6 +50,7 @@ MountWaits::MountWaits(EventLoop& loop, std::vector<std::string> lock_disks)
 }
 
 MountWaits::Claim MountWaits::add(own_mounts::Claim claim) {
+  if (claim.device.empty()) return std::make_shared<own_mounts::Claim>(std::move(claim));
   const auto place = claims_.insert(claims_.end(), std::move(claim));
   return {&*place, [this, place](void*) { claims_.erase(place); }};
 }
@@ -95,10 +96,7 @@ own_mounts::Judge MountWaits::make_judge() const {
     if (!arrays) arrays.emplace(lock_disks, map);
     return arrays->is_on_none_of(disks, device) || arrays->is_local(device);
   };
-  std::vector<own_mounts::Claim> claims;
-  std::ranges::copy_if(claims_, std::back_inserter(claims),
-                       [](const own_mounts::Claim& claim) { return !claim.device.empty(); });
-  return {std::move(claims), std::move(is_elsewhere)};
+  return {{claims_.begin(), claims_.end()}, std::move(is_elsewhere)};
 }
 
 void MountWaits::run_round() {

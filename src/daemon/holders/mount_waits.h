@@ -54,7 +54,7 @@ class MountWaits {
   ImageMap image_map_;
   std::shared_ptr<own_mounts::History> history_ = std::make_shared<own_mounts::History>();
   MountWatch watch_;
-  std::list<own_mounts::Claim> claims_;
+  std::list<own_mounts::Claim> claims_;  // Those that name a device. No other can take a mount.
   std::vector<Waiter> next_;
   std::vector<Waiter> running_;
   Alarm next_round_{loop_.io(), [this] { run_round(); }};

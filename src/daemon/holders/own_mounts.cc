@@ -53,17 +53,22 @@ bool may_be_newer(const ledger::Entries& own, const Claim& claim, dev_t device,
 
 FileSystems listed_now() { return file_systems_in(procfs::text_of("/proc/self/mountinfo")); }
 
-}  // namespace
-
-FileSystems with_unlisted(FileSystems listed) {
+FileSystems with_those_on(std::vector<block_devices::Node> nodes, FileSystems listed) {
+  std::erase_if(nodes, [&](const auto& node) { return listed.contains(node.number); });
   block_devices::ask_about_unseen(listed);
-  for (const dev_t device : block_devices::with_file_systems(listed)) {
+  for (const dev_t device : block_devices::with_file_systems(nodes)) {
     // Nothing dates it either, so even one on a read-only device may be new.
     const bool may_change = !block_devices::is_package(device);
     listed[device] = {.writable = may_change, .unseen = may_change};
   }
   add_mount_ids(listed);
   return listed;
+}
+
+}  // namespace
+
+FileSystems with_unlisted(const FileSystems& listed) {
+  return with_those_on(block_devices::nodes_with_a_medium(listed), listed);
 }
 
 FileSystems of_host() { return with_unlisted(listed_now()); }
@@ -81,14 +86,15 @@ bool may_be_needed(ledger::Id ledger) {
   });
 }
 
-std::set<dev_t> take_stock(const std::set<ledger::Id>& ledgers) {
+std::vector<block_devices::Node> take_stock(const std::set<ledger::Id>& ledgers) {
   const Duration now = read_clock(CLOCK_MONOTONIC);
   const std::string table = procfs::text_of("/proc/self/mountinfo");
-  const FileSystems mounted = with_unlisted(file_systems_in(table));
+  FileSystems in_table;
+  for (const MountLine& mount : parse_mounts(table)) in_table[mount.number];
+  std::vector<block_devices::Node> others = block_devices::nodes_with_a_medium(in_table);
+  const FileSystems mounted = with_those_on(others, file_systems_in(table));
   for (const ledger::Id ledger : ledgers) ledger::note_mounts(ledger, mounted, now);
-  std::set<dev_t> listed;
-  for (const MountLine& mount : parse_mounts(table)) listed.insert(mount.number);
-  return listed;
+  return others;
 }
 
 FileSystems History::look() {

@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/holders/block_devices.h"
 #include "daemon/holders/ledger.h"
 #include "images/location.h"
 #include "protocol/types.h"
@@ -45,12 +46,12 @@ using IsElsewhere = std::function<bool(DiskSet, dev_t)>;
 // In any mount namespace, or in none.
 FileSystems of_host();
 // Adds those that no table and no folder of sysfs lists, and the states that none shows.
-FileSystems with_unlisted(FileSystems listed);
+FileSystems with_unlisted(const FileSystems& listed);
 // Whether one of them, or a device, may keep a lease of that ledger's holder.
 bool may_be_needed(ledger::Id ledger);
-// Brings the ledgers of holders that are about to hear of a grant up to date. Returns the numbers
-// of the file systems in the host's own table.
-std::set<dev_t> take_stock(const std::set<ledger::Id>& ledgers);
+// Brings the ledgers of holders that are about to hear of a grant up to date. Returns the devices
+// that have a medium, and are not in the host's own table of mounts.
+std::vector<block_devices::Node> take_stock(const std::set<ledger::Id>& ledgers);
 
 // Those that the host has had. One may live on after a lazy unmount, with nothing to list it.
 class History {

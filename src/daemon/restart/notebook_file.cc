@@ -119,7 +119,8 @@ void NotebookFile::keep(std::string_view log, size_t same) {
 void NotebookFile::shrink(size_t bytes) {
   bytes = std::bit_ceil(std::max(bytes, kLeastBytes));
   const size_t before = memory_.size();
-  if (bytes >= before || !map(bytes)) return;
+  // One that was halved would soon have to grow again.
+  if (2 * bytes >= before || !map(bytes)) return;
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(bytes),
             static_cast<off_t>(before - bytes));
 }
