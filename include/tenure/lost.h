@@ -40,8 +40,9 @@ enum class Defined : uint8_t { kNone = 0, kChanging = 1, kReady = 2 };
 // "none", "changing" or "ready".
 const char* name_of(Defined defined);
 
-// The numbers are stable. At kStarting a live host has an open rescue of it.
-enum class GuestState : uint8_t { kLost = 0, kStarting = 1, kRunning = 2, kPaused = 3 };
+// The numbers are stable. At kStarting a live host has an open rescue of it. At kParked it was
+// stopped by `tenure park`, and a rescuer should leave it alone.
+enum class GuestState : uint8_t { kLost = 0, kStarting, kRunning, kPaused, kParked };
 
 // A lease that was held alone when its host died, and has not been granted since. A list of
 // guests also has leases in other states, with their present grants and hosts.
@@ -65,6 +66,8 @@ struct LostLease {
   std::string label;
   GuestState state = GuestState::kLost;
   std::string last_failure;  // Why the last rescue failed, if that is known.
+  // When `tenure park` marked it, by the clock of generations, or 0. It may still be running.
+  uint64_t parked_at = 0;
 
   bool operator==(const LostLease&) const = default;
 };

@@ -105,7 +105,7 @@ class Fleet {
 };
 
 bool is_meant_to_stay_down(const LostLease& guest) {
-  return guest.state == GuestState::kPaused ||
+  return guest.state >= GuestState::kPaused ||
          (guest.defined == Defined::kNone && guest.guest.caveat == wire::kAsksForNoRestart);
 }
 

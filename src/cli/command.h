@@ -40,6 +40,8 @@ void add_dump(CLI::App& app, Invocation& invocation);
 void add_metrics(CLI::App& app, Invocation& invocation);
 void add_cordons(CLI::App& app, Invocation& invocation);
 void add_node(CLI::App& app, Invocation& invocation);
+void add_drain(CLI::App& app, Invocation& invocation);
+void add_parking(CLI::App& app, Invocation& invocation);
 void add_serve(CLI::App& app, Invocation& invocation);
 void add_chores(CLI::App& app, Invocation& invocation);  // disk repair, leave and restart
 

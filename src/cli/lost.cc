@@ -28,6 +28,7 @@ std::string describe(const LostLease& lease) {
     text += "; it has no definition, so start it by hand";
   if (!lease.guest.caveat.empty()) text += "; " + printable(lease.guest.caveat);
   if (lease.defined == Defined::kReady) text += fmt::format(", priority {}", lease.guest.priority);
+  if (lease.state == GuestState::kParked) text += "; parked";
   if (lease.defined == Defined::kChanging) text += "; its definition was being changed";
   if (lease.tries > 0) text += fmt::format("; failed rescues: {}", lease.tries);
   if (!lease.last_failure.empty()) text += "; the last: " + printable(lease.last_failure);

@@ -71,6 +71,8 @@ int main(int argc, char** argv) {
   add_libvirt(app, invocation);
   add_cordons(app, invocation);
   add_node(app, invocation);
+  add_drain(app, invocation);
+  add_parking(app, invocation);
   add_chores(app, invocation);
   add_maintain(app, invocation);
   app.footer(

@@ -175,6 +175,10 @@ Result<> read_libvirt(const toml::node& node, Config& config) {
   return read_value(node, config.ha.libvirt);
 }
 
+Result<> read_migrate_to(const toml::node& node, Config& config) {
+  return read_value(node, config.ha.migrate_to);
+}
+
 // A bare number is refused, since nobody means bytes.
 std::optional<uint64_t> size_with_a_unit(const std::string& text) {
   const std::optional<uint64_t> bytes = parse_size(text);
@@ -252,6 +256,7 @@ constexpr std::array kKeys = {
     Key{"watchdog.socket", path_into<&Config::watchdog_socket>},
     Key{"ha.start", read_start},
     Key{"ha.libvirt", read_libvirt},
+    Key{"ha.migrate_to", read_migrate_to},
     Key{"ha.memory", read_memory},
     Key{"ha.reserve", read_reserve},
     Key{"ha.labels", read_labels},

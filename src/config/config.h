@@ -27,7 +27,8 @@ struct HaConfig {
 
   std::vector<std::string> start;
   std::string libvirt = "qemu:///system";
-  std::optional<uint64_t> memory;  // In bytes.
+  std::string migrate_to = "qemu+ssh://{host}/system";  // For `tenure drain`.
+  std::optional<uint64_t> memory;                       // In bytes.
   uint32_t at_once = 8;
   uint32_t start_timeout = 300;  // In seconds.
   uint32_t give_up_after = 3;

@@ -143,6 +143,7 @@ std::string Forecast::own_obstacle(const LostLease& guest) const {
     return guest.guest.caveat.empty() ? "it has no definition" : guest.guest.caveat;
   if (guest.defined == Defined::kChanging) return "its definition is marked as changing";
   if (guest.state == GuestState::kPaused) return "it is paused";
+  if (guest.parked_at != 0 && guest.state != GuestState::kLost) return "it is parked";
   const uint32_t deaths = guest.state == GuestState::kLost
                               ? guest.hosts_lost - view_.lifetimes.power_cuts_of(guest)
                               : deaths_with_its_host(guest);
@@ -168,7 +169,8 @@ std::string Forecast::lack_of_hosts(const Wants& guest, const Room& room) const 
     case kNothing:
       return "no host is left that is not cordoned, and runs tenure-ha of 0.5 or later";
     case kRuns:
-      return guest.is_libvirts ? "no host has virsh" : "no host has a start command under [ha]";
+      return guest.is_libvirts ? "no host has virsh and a libvirt that starts guests"
+                               : "no host has a start command under [ha]";
     case kKind:
       return "no host has " + needs;
     case kLabels:

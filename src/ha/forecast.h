@@ -23,6 +23,9 @@ class Forecast {
   std::vector<Casualty> lose(const std::vector<HostId>& hosts) const;
   // For a guest that is lost already. Empty if some host could start it.
   std::string why_is_down(const LostLease& guest) const;
+  // For a guest that a packing has left over.
+  std::string why_is_left_over(const Wants& guest) const { return lack_of_hosts(guest, room_); }
+  const std::map<HostId, Berth>& berths() const { return berths_; }
   // Those that have any guest.
   std::vector<HostId> hosts() const;
 

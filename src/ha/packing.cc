@@ -200,7 +200,8 @@ uint32_t deaths_with_its_host(const LostLease& guest) {
 }
 
 bool is_to_be_packed(const LostLease& guest, uint32_t give_up_after) {
-  return guest.defined == Defined::kReady && guest.state != GuestState::kPaused &&
+  return guest.defined == Defined::kReady && guest.state < GuestState::kPaused &&
+         (guest.parked_at == 0 || guest.state == GuestState::kLost) &&
          deaths_with_its_host(guest) < give_up_after;
 }
 

@@ -21,7 +21,8 @@ struct Wants {
   bool is_libvirts;
   DiskSet arrays;
   std::vector<std::string> labels;
-  size_t group;  // A hash of its name, or 0.
+  size_t group;               // A hash of its name, or 0.
+  std::vector<HostId> shuns;  // Hosts that have refused it.
 };
 
 // A host that runs tenure-ha, with what it has left.
@@ -41,7 +42,8 @@ struct Berth {
   bool reaches(const Wants& guest) const { return (lacks & guest.arrays).none(); }
   // Whatever its room.
   bool suits(const Wants& guest) const {
-    return can_start(guest) && reaches(guest) && has_labels_for(guest);
+    return can_start(guest) && reaches(guest) && has_labels_for(guest) &&
+           std::ranges::count(guest.shuns, id) == 0;
   }
 };
 

@@ -119,6 +119,11 @@ Plan Placer::plan(Means means, Time now) {
     const GuestFacts& facts = guest.lost.guest;
     guest.patience.stop(now);
     if (claimed_.contains(guest.lost.name)) continue;
+    if (guest.lost.state == GuestState::kParked) {
+      // Only a check shows that `tenure unpark` has let it go.
+      if (guest.checked == kLongAgo) ask_about(guest.lost, plan.check);
+      continue;
+    }
     if (const Obstacle obstacle = obstacle_to(guest, means); obstacle != Obstacle::kNone) {
       report(obstacle, guest, means, now, plan);
       continue;
@@ -237,8 +242,9 @@ std::string Placer::describe(Obstacle obstacle, const Guest& guest, const Means&
     case Obstacle::kCordon:
       return waits("this host is cordoned");
     case Obstacle::kKind:
-      return waits(guest.lost.guest.kind == kLibvirt ? "this host has no virsh"
-                                                     : "this host's [ha] has no start command");
+      return waits(guest.lost.guest.kind == kLibvirt
+                       ? "this host has no virsh, or its libvirt starts no guest"
+                       : "this host's [ha] has no start command");
     case Obstacle::kLabel:
       return waits("this host does not have " + in_quotes(guest.lost.guest.needs));
     case Obstacle::kArray:

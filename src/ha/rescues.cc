@@ -164,7 +164,9 @@ Task<Result<Success>> Rescues::start(Rescue& rescue, uint64_t generation) {
   if (!definition) co_return failure("{}", printable(definition.error().message));
   if (!co_await has_room_for(rescue.guest)) co_return failure("this host has filled up meanwhile");
   scheduler_.log(LogLevel::kInfo, "starting {}, which {} host {}", title_of(rescue.guest),
-                 rescue.guest.tries > 0 ? "failed to start on" : "was lost on",
+                 rescue.guest.tries > 0         ? "failed to start on"
+                 : rescue.guest.hosts_lost == 0 ? "was parked on"
+                                                : "was lost on",
                  in_quotes(rescue.guest.host_name));
   const std::optional<Result<>> started = co_await with_deadline(
       scheduler_, scheduler_.now() + std::chrono::seconds(config_.start_timeout),
@@ -232,7 +234,8 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Result<Succ
   }
   // The guest has ended, or has settled it with a definition of its own.
   const std::vector<LostLease> here = co_await guests_here();
-  co_return std::ranges::count(here, lease, &LostLease::name) > 0;
+  const auto guest = std::ranges::find(here, lease, &LostLease::name);
+  co_return guest != here.end() && guest->state != GuestState::kParked;
 }
 
 // An earlier copy of this program was starting these when it ended.

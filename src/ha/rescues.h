@@ -20,6 +20,7 @@ class Rescues {
           const HaConfig& config, std::function<void()> on_change);
 
   void begin(LostLease guest);
+  bool has(const std::string& lease) const { return rescues_.contains(lease); }
   // Adds to `tenure events` that it runs here, or is given up. Nothing waits for that.
   void record(LostLease guest, bool runs);
   // Those whose leases this host has.

@@ -56,6 +56,10 @@ uint64_t Service::limit(const std::vector<LostLease>& here) const {
 Task<> Service::keep_offering() {
   for (;;) {
     const std::vector<LostLease> here = co_await rescues_.guests_here();
+    // Those that `tenure unpark` has asked for.
+    for (const LostLease& guest : here) {
+      if (guest.state == GuestState::kLost && !rescues_.has(guest.name)) rescues_.begin(guest);
+    }
     const uint64_t memory = limit(here);
     offered_ = {memory, offered_[0]};
     HostFacts facts{.memory_bytes = memory - std::min(memory, rescues_.hidden_memory(here)),

@@ -15,6 +15,9 @@ inline constexpr std::string_view kGuestLeasePrefix = "__LIBVIRT__GUESTS__/";
 
 inline bool is_guest_lease(std::string_view name) { return name.starts_with(kGuestLeasePrefix); }
 
+// The process ID in the entry of a parked guest's lease, which its host holds for no process.
+inline constexpr uint32_t kParkedPid = INT32_MAX;
+
 // A libvirt guest counts even with no definition, as then only an operator can bring it back.
 inline bool is_guest(std::string_view lease, Defined defined) {
   return defined != Defined::kNone || is_guest_lease(lease);

@@ -10,6 +10,7 @@ namespace tenure {
 namespace {
 
 using wills::LostLeases;
+using Stage = wills::ParkMark::Stage;
 
 constexpr size_t kMaxKindBytes = 32;
 constexpr size_t kMaxFailureBytes = 200;
@@ -193,8 +194,31 @@ Result<> LostCalls::offer_room(std::optional<HostFacts> facts) {
   return {};
 }
 
+void LostCalls::park(std::string lease, Generation generation, bool parks, Done<> done) {
+  const auto start = [=](LostLeases& lost) {
+    return lost.mark_parked(lease, generation, parks ? Stage::kAsked : Stage::kDue);
+  };
+  tasks_.spawn(answer(start, std::move(done)));
+}
+
+std::optional<AcquireResult> LostCalls::reopen(const std::string& lease, Generation generation) {
+  return leases_.reopen(lease, generation);
+}
+
 // A grant takes a lease off the list, and one that writes to no image waits for no drain.
 uint64_t LostCalls::forget(std::string lease, Done<> done) {
+  if (leases_.lost() != nullptr && leases_.lost()->parks(lease)) {
+    const auto unmark = [=, this](LostLeases& lost) -> Task<Answered<>> {
+      Answered<> unmarked = co_await lost.mark_parked(lease, lost.held(lease), Stage::kNone);
+      if (!unmarked || !leases_.is_parked(lease)) co_return unmarked;
+      co_await await_callback<bool>(scheduler_, [&](auto written) {
+        std::ignore = leases_.release(lease, ImageWrites::kEnded, std::bind_front(written, true));
+      });
+      co_return {};
+    };
+    tasks_.spawn(answer(unmark, std::move(done)));
+    return 0;
+  }
   const auto release = [=, this](AcquireResult result) {
     if (result.outcome != AcquireResult::Outcome::kGranted)
       return done(tl::make_unexpected(std::move(result)));

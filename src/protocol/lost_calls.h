@@ -55,6 +55,11 @@ class LostCalls {
   void note_failure(const std::string& lease, Generation generation, std::string_view why);
   // With none, it takes the last offer back.
   Result<> offer_room(std::optional<HostFacts> facts);
+  // Marks a guest that runs here, so that it is parked when it stops. Without `parks`, it has a
+  // guest that is parked here listed as lost, for this host's rescuer.
+  void park(std::string lease, Generation generation, bool parks, Done<> done);
+  // The rescue of a guest that is parked here, which needs no ballot. Unset for any other lease.
+  std::optional<AcquireResult> reopen(const std::string& lease, Generation generation);
   // The second takes what the first has returned. It has no effect once the lease is forgotten.
   uint64_t forget(std::string lease, Done<> done);
   void stop_forgetting(uint64_t request);

@@ -119,7 +119,7 @@ auto fields(OneOf<Definition> auto& v) { return std::tie(v.guest, v.body); }
 auto fields(OneOf<LostLease> auto& v) {
   return std::tie(v.name, v.generation, v.host_id, v.host_name, v.estate, v.image_disks, v.defined,
                   v.guest, v.tries, v.hosts_lost, v.power_cuts, v.pid, v.label, v.state,
-                  v.last_failure);
+                  v.last_failure, v.parked_at);
 }
 auto fields(OneOf<LostQuery> auto& v) {
   return std::tie(v.estates, v.names, v.only_defined, v.unchecked, v.scope);
@@ -190,7 +190,7 @@ constexpr size_t kOptionalFields<ForProcess> = 7;
 template <>
 constexpr size_t kOptionalFields<OpenRescue> = 1;
 template <>
-constexpr size_t kOptionalFields<LostLease> = 5;
+constexpr size_t kOptionalFields<LostLease> = 6;
 template <>
 constexpr size_t kOptionalFields<LostQuery> = 1;
 template <>

@@ -254,6 +254,8 @@ struct AboutLost {
     kForget,
     kAttend,     // This one does not.
     kNotePages,  // As in the facts of `definition`.
+    kPark,       // These two are as in LostCalls::park.
+    kUnpark,
   };
 
   Id id = 0;

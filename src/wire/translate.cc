@@ -7,6 +7,7 @@
 #include "protocol/requests/silences.h"
 
 #include "images/leases.h"
+#include "protocol/guests.h"
 
 namespace tenure {
 namespace {
@@ -19,7 +20,7 @@ std::optional<LeaseHolder> to_client(std::optional<Holder> holder) {
                      holder->generation,
                      holder->shared,
                      "",
-                     holder->pid};
+                     holder->pid == kParkedPid ? 0 : holder->pid};
 }
 
 void note_silence(LeaseHolder& holder, const Silence& silence) {
@@ -146,6 +147,7 @@ Error to_error(AcquireResult result) {
 }
 
 Status::Lease to_client(LeaseStatus lease) {
+  const bool is_parked = lease.holder && lease.holder->pid == kParkedPid;
   Status::Lease shown{std::move(lease.lease), to_client(std::move(lease.holder)), lease.offered};
   if (const auto label = ImageLabel::in(shown.name, lease.value)) {
     shown.image = label->image;
@@ -155,7 +157,7 @@ Status::Lease to_client(LeaseStatus lease) {
   }
   for (Holder& reader : lease.readers) shown.readers.push_back(*to_client(std::move(reader)));
   for (Holder& host : lease.claimants) shown.claimants.push_back(*to_client(std::move(host)));
-  shown.state = name_of(lease.state);
+  shown.state = is_parked ? "parked" : name_of(lease.state);
   shown.waits_for = std::move(lease.waits_for);
   shown.last_holder = to_client(std::move(lease.last_holder));
   shown.undrained = places_in(lease.undrained);

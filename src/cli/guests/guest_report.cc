@@ -19,12 +19,17 @@ using Restart = Guest::Restart;
 State state_of(const LostLease& lease) {
   if (lease.state == GuestState::kLost) return State::kDown;
   if (lease.state == GuestState::kStarting) return State::kStarting;
+  if (lease.state == GuestState::kParked) return State::kParked;
   return lease.state == GuestState::kPaused ? State::kPaused : State::kRunning;
 }
 
 std::pair<Restart, std::string> restart_of(const LostLease& lease) {
   const std::string& caveat = lease.guest.caveat;
   if (lease.state == GuestState::kPaused) return {Restart::kOff, "it is paused"};
+  if (lease.state == GuestState::kParked && lease.defined == Defined::kReady)
+    return {Restart::kOff, "it is parked, until its host joins again or `tenure unpark`"};
+  if (lease.state == GuestState::kRunning && lease.parked_at != 0)
+    return {Restart::kNo, "it is being parked, and has not stopped yet"};
   if (lease.defined == Defined::kReady)
     return {caveat.empty() ? Restart::kYes : Restart::kMaybe, caveat};
   if (caveat == wire::kAsksForNoRestart) return {Restart::kOff, caveat};
@@ -119,7 +124,7 @@ GuestReport report_on(std::shared_ptr<const LostList> list, const Status& hosts,
     const Status::Host& host = *found->second;
     if (guest.is_down()) {
       note_time_down(guest, host);
-    } else if (is_late(hosts, host) || host.state == "dead") {
+    } else if (guest.state != State::kParked && (is_late(hosts, host) || host.state == "dead")) {
       guest.state = State::kSilent;
     }
   }

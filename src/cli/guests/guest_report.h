@@ -16,7 +16,7 @@ namespace tenure::cli {
 
 struct Guest {
   // At kSilent its host has missed a renewal, so it may be down already.
-  enum class State : uint8_t { kRunning, kPaused, kSilent, kStarting, kDown };
+  enum class State : uint8_t { kRunning, kPaused, kParked, kSilent, kStarting, kDown };
   // Whether it comes back if its host dies, or has died. At kOff somebody has chosen that it won't.
   enum class Restart : uint8_t { kYes, kMaybe, kNo, kOff };
 
@@ -36,7 +36,8 @@ struct Guest {
   // By its own name, its lease's or its UUID.
   bool is_called(std::string_view word) const;
 };
-inline constexpr std::array kGuestStates{"running", "paused", "silent", "starting", "down"};
+inline constexpr std::array kGuestStates{"running", "paused",   "parked",
+                                         "silent",  "starting", "down"};
 inline constexpr std::array kRestarts{"yes", "maybe", "no", "off"};
 
 struct GuestReport {

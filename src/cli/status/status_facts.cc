@@ -91,13 +91,20 @@ GuestsDown GuestsDown::among(const std::vector<LostLease>& lost) {
   GuestsDown down;
   for (const LostLease& lease : lost) {
     if (!is_guest(lease.name, lease.defined)) continue;
-    if (++down.count <= kMostNamed) down.names.push_back(guest_name_of(lease));
+    if (lease.state == GuestState::kParked) {
+      ++down.parked;
+    } else if (++down.count <= kMostNamed) {
+      down.names.push_back(guest_name_of(lease));
+    }
   }
   return down;
 }
 
 Health with_guests(Health health, const Expected<GuestsDown>& down) {
   if (down) health.guests_down = down->count;
+  if (down && down->parked > 0)
+    health.why +=
+        fmt::format("; hosts that are down have parked {}", counted(down->parked, "guest"));
   if (down && down->count == 0) return health;
   if (health.word == "healthy") health.word = "degraded";
   if (!down) {

@@ -28,6 +28,7 @@ bool is_before_by_name(const std::string& one, const std::string& other);
 struct GuestsDown {
   size_t count = 0;
   std::vector<std::string> names;  // Of a few.
+  size_t parked = 0;               // These are not counted above.
 
   static GuestsDown among(const std::vector<LostLease>& lost);
 };

@@ -114,6 +114,7 @@ Json lost_as_json(const LostLease& lease) {
           {"image_disks", lease.image_disks},
           {"definition", name_of(lease.defined)},
           {"guest", lease.defined == Defined::kNone ? Json() : facts},
+          {"parked", lease.state == GuestState::kParked},
           {"tries", lease.tries},
           {"hosts_lost", lease.hosts_lost}};
 }

@@ -53,10 +53,10 @@ std::string lease_counts(const Status& status) {
     const auto count = std::ranges::count(status.leases, state, &Status::Lease::state);
     return count > 0 ? fmt::format(", {}{} {}", lead, count, state) : "";
   };
-  return fmt::format("{} held{}{}{}{}{}", held,
+  return fmt::format("{} held{}{}{}{}{}{}", held,
                      shared > 0 ? fmt::format(", {} of them shared", shared) : "",
-                     offered > 0 ? fmt::format(", {} on offer", offered) : "", in("ending", ""),
-                     in("draining", ""), in("claimed", "and "));
+                     offered > 0 ? fmt::format(", {} on offer", offered) : "", in("parked", ""),
+                     in("ending", ""), in("draining", ""), in("claimed", "and "));
 }
 
 // A line, unless every live host has the same.
@@ -227,7 +227,9 @@ std::string holding(const Status::Lease& lease, const StatusStyle& style) {
   if (const auto& holder = lease.holder) {
     parts.push_back(fmt::format(
         "{}{}{}{}{}", describe(*holder), describe_process(*holder),
-        lease.offered ? ", on offer" : "",
+        lease.offered             ? ", on offer"
+        : lease.state == "parked" ? ", parked"
+                                  : "",
         holder->value.empty() ? describe_image(lease) : ", value " + in_quotes(holder->value),
         describe_silence(*holder)));
   }

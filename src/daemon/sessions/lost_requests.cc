@@ -98,6 +98,10 @@ Result<> LostRequests::start(wire::AboutLost& request, Peer& peer) {
       calls.note_failure(lease, generation, remark);
       calls.give_back(lease, generation, confirm(id));
       return {};
+    case Action::kPark:
+    case Action::kUnpark:
+      calls.park(lease, generation, action == Action::kPark, confirm(id));
+      return {};
     case Action::kForget:
       forget(lease, confirm(id));
       return {};
@@ -156,6 +160,10 @@ Result<> LostRequests::rescue(const wire::AboutLost& request, int pid) {
     host_.notebook().commit();
     send_(wire::LostReply{.id = id, .generation = result.generation});
   };
+  if (std::optional<AcquireResult> own = host_.lost().reopen(request.lease, request.generation)) {
+    decided(std::move(*own));
+    return {};
+  }
   const Duration wait(std::min<uint64_t>(request.wait_us, kLongestWait.count()));
   return host_.check_room(1)
       .and_then([&] { return host_.request_for({request.lease, request.image_disks}, wait, pid); })

@@ -12,7 +12,7 @@
 namespace tenure::libvirt {
 
 // libvirt gives every size in KiB.
-Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
+Result<std::optional<GuestFacts>> facts_in(const std::string& definition, bool always) {
   pugi::xml_document document;
   if (!document.load_string(definition.c_str(), pugi::parse_default | pugi::parse_ws_pcdata_single))
     return failure("libvirt's definition of it is not XML");
@@ -24,8 +24,8 @@ Result<std::optional<GuestFacts>> facts_in(const std::string& definition) {
   const pugi::xml_node options = domain.select_node(ours.c_str()).node();
 
   const std::string_view restart = options.attribute("restart").as_string("yes");
-  if (restart == "no") return std::nullopt;
-  if (restart != "yes")
+  if (restart == "no" && !always) return std::nullopt;
+  if (restart != "yes" && !always)
     return failure("restart is {} in its metadata, and must be yes or no", in_quotes(restart));
   const std::string_view priority = options.attribute("priority").as_string("0");
   const auto [end, error] = std::from_chars(priority.begin(), priority.end(), facts.priority);

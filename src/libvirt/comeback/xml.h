@@ -13,8 +13,8 @@
 
 namespace tenure::libvirt {
 
-// All but its arrays. Unset if its metadata says that it is not to be restarted.
-Result<std::optional<GuestFacts>> facts_in(const std::string& definition);
+// All but its arrays. Unset if its metadata says that it is not to be restarted, unless `always`.
+Result<std::optional<GuestFacts>> facts_in(const std::string& definition, bool always = false);
 
 // The definition within a running guest's status. Empty if that cannot be read.
 std::string definition_in(const std::filesystem::path& status_file);

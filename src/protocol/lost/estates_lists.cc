@@ -27,6 +27,7 @@ LostLease Estates::judge(HostId id, const Item& item, const Reading* slots) cons
   const bool is_open =
       !trial->given_back && !reader_.has_ended(trial->id, trial->revision, trial->epoch);
   if (is_open) lease.state = GuestState::kStarting;
+  lease.parked_at = 0;  // Somebody has tried to start it.
   lease.generation = trial->generation;
   lease.host_id = trial->id;
   lease.host_name = trial->host_name;

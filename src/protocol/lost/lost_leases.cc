@@ -148,6 +148,7 @@ Task<LostList> LostLeases::list_lost(LostQuery query) {
         !scheduler_.defends("an-entry-stands-for-a-trial")) {
       const auto is_taken = [&](const LostLease& lease) { return taken.contains(lease.name); };
       if (std::erase_if(list.leases, is_taken) > 0) news_.remind_watchers();
+      hold_back_parked(list.leases);
       co_return std::move(list);
     }
     taken.merge(co_await find_taken_(std::move(without_trials)));
@@ -466,6 +467,7 @@ void LostLeases::end_rescue(const std::string& lease, Generation generation) {
 Task<> LostLeases::give_back(std::string lease) {
   scheduler_.reached("lost: gave a rescue back");
   Rescue& rescue = rescues_.at(lease);
+  if (rescue.is_own()) co_return end_rescue(lease, rescue.trial.generation);
   rescue.stage = Rescue::Stage::kGivingBack;
   rescue.trial.given_back = true;
   rescue.trial.ends_definition = rescue.found.item.defined == Defined::kNone;
@@ -511,6 +513,7 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   open.stage = Rescue::Stage::kSettling;
   open.is_redefined = open.is_redefined || change;
   note(open);
+  if (open.is_own() && holdings_.contains(lease) && holdings_.at(lease).rests) will_.rest(lease);
   changed_.notify();
   const Rescue rescue = open;
   const Generation generation = rescue.trial.generation;
@@ -527,11 +530,12 @@ Task<Result<bool>> LostLeases::settle(std::string lease, std::optional<Will::Cha
   }
   change->hosts_lost = rescue.trial.hosts_lost;
   change->power_cuts = rescue.trial.power_cuts;
+  if (rescue.is_own()) change->parked.emplace();
   if (!scheduler_.defends("rescue-is-listed-before-its-receipt"))
     co_await write_receipts({rescue.found});
   const Result<bool> changed =
       co_await will_.change(lease, renewed(lease, generation), std::move(*change));
-  co_await write_receipts({rescue.found});
+  if (!rescue.is_own()) co_await write_receipts({rescue.found});
   end_rescue(lease, generation);
   co_return changed;
 }
@@ -564,7 +568,7 @@ void LostLeases::note_end_of_bid(const std::string& lease) {
 void LostLeases::note_rest(const std::string& lease, bool offered) {
   if (holdings_.contains(lease)) holdings_.at(lease).rests = true;
   released_.notify();
-  if (!offered || !migrations_.stays_listed(lease)) will_.rest(lease);
+  if (offered ? !migrations_.stays_listed(lease) : !parks(lease)) will_.rest(lease);
   if (offered) note_use(lease);
   if (!is_at(lease, Rescue::Stage::kOpen)) return;
   if (offered) return tasks_.spawn(settle_unasked(lease));
@@ -574,6 +578,7 @@ void LostLeases::note_rest(const std::string& lease, bool offered) {
 
 void LostLeases::note_release(const std::string& lease) {
   holdings_.erase(lease);
+  failed_unparks_.erase(lease);
   changed_.notify();
   released_.notify();
   will_.drop(lease);
@@ -617,7 +622,7 @@ void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
   holding.image_disks = image_disks;
   if (scheduler_.defends("will-has-the-takers-disks")) will_.set_image_disks(lease, image_disks);
   if (!is_at(lease, Rescue::Stage::kOpen)) return;
-  will_.add(lease, holding);
+  if (!rescues_.at(lease).is_own()) will_.add(lease, holding);
   rescues_.at(lease).was_taken = true;
   note(rescues_.at(lease));
 }
@@ -625,10 +630,14 @@ void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
                                     std::optional<Will::Change> change) {
   const Generation meant = generation != 0 ? generation : held(lease);
+  // libvirt's hook takes the definition off whenever a guest stops. A parked guest must keep it.
+  if (change && change->defined == Defined::kNone && is_guest_lease(lease) && parks(lease) &&
+      !was_taken(lease) && scheduler_.defends("a-parked-guest-keeps-its-definition"))
+    co_return {};
   // A guest that dies before it hears of its grant, or has failed, must not pass for one that runs.
   if (!change) co_await await_taker(lease, Rescue::Stage::kOpen);
   if (change && change->defined == Defined::kReady && is_at(lease, Rescue::Stage::kOpen) &&
-      scheduler_.defends("a-refused-definition-settles-no-rescue") &&
+      !parks(lease) && scheduler_.defends("a-refused-definition-settles-no-rescue") &&
       !co_await will_.has_room_for(lease, change->definition))
     co_return refusal(kRefused, kNoRoom);
   note_use(lease);
@@ -648,6 +657,8 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
       changed = co_await settle(lease, std::move(change));
     } else if (change) {
       changed = co_await will_.change(lease, holding->second.generation, std::move(*change));
+    } else if (parks(lease) && will_.item(lease)->parked.stage == ParkMark::Stage::kStopped) {
+      changed = false;  // Its start has failed.
     }
   }
   if (!changed) co_return refusal(kRefused, changed.error());
@@ -703,7 +714,8 @@ std::vector<LostLease> LostLeases::guests(bool only_defined) const {
   for (const auto& [lease, holding] : holdings_) {
     const bool is_rescue = is_rescuing(lease) && !is_at(lease, Rescue::Stage::kGranted);
     const Item unlisted{.label = holding.label};
-    const Item* item = is_rescue ? &rescues_.at(lease).found.item : will_.item(lease);
+    const bool has_lost_item = is_rescue && !rescues_.at(lease).is_own();
+    const Item* item = has_lost_item ? &rescues_.at(lease).found.item : will_.item(lease);
     if (item == nullptr) item = &unlisted;
     if (only_defined ? item->defined == Defined::kNone : !is_guest(lease, item->defined)) continue;
     const GuestState held = holding.rests ? GuestState::kPaused : GuestState::kRunning;
@@ -714,6 +726,7 @@ std::vector<LostLease> LostLeases::guests(bool only_defined) const {
     guest.host_name = member_.as_holder(holding.generation).host_name;
     guest.image_disks = places_in(holding.image_disks);
     if (const Entry* const entry = member_.ledger().find(lease)) guest.pid = entry->pid;
+    if (failed_unparks_.contains(lease)) guest.last_failure = failed_unparks_.at(lease);
   }
   return guests;
 }

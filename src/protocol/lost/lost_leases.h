@@ -19,6 +19,7 @@ namespace tenure::wills {
 //   definition stay where they are. To settle, it saves its copy, and then writes the receipt.
 // - A guest's start is a rescue even if nobody asked for one, since it may yet fail.
 // - A lease leaves this host's will before any other host can be granted it, but see Migrations.
+// - A parked guest's lease stays held and listed after its holder has ended: see parking.cc.
 class LostLeases {
  public:
   // Those of the leases that a live host has to itself, or may just have won. Each comes with the
@@ -91,6 +92,13 @@ class LostLeases {
   std::vector<LostLease> guests(bool only_defined = true) const;
   std::vector<OpenRescue> rescues() const;
 
+  // Whether that grant is to outlive its holder. If so, call the second in place of a release.
+  bool parks(const std::string& lease) const;
+  void note_parked(const std::string& lease);
+  // The grant of a parked guest has been reserved for its start.
+  void reopen(const std::string& lease);
+  Task<Answered<>> mark_parked(std::string lease, Generation generation, ParkMark::Stage stage);
+
   Task<bool> carry() { return sweeper_.carry(); }
   DiskSet unended() const { return pen_.unended(); }
 
@@ -117,6 +125,8 @@ class LostLeases {
     bool was_held = false;  // At that time, by its rescuer's word.
     bool is_attended = false;
 
+    // Of a guest that is parked here. It has no lost item, and writes no trial or receipt.
+    bool is_own() const { return found.estate == 0; }
     bool has_been_up() const {
       return began == kNever ? stage == Stage::kEnded && was_held : began < up_at && up_at < ended;
     }
@@ -125,6 +135,7 @@ class LostLeases {
   Task<> hurry_through_takeovers();
   Task<LostList> list_lost(LostQuery query);
   Task<LostList> list_guests(LostQuery query);
+  void hold_back_parked(std::vector<LostLease>& lost) const;
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);
   Task<> sign(std::string lease, Generation generation);
@@ -156,6 +167,7 @@ class LostLeases {
   Pen pen_{disks_, member_};
   Holdings holdings_;
   std::map<std::string, Rescue> rescues_;
+  std::map<std::string, std::string> failed_unparks_;  // Why, by lease.
   std::set<std::string> preparing_;
   std::set<std::string> signing_;
   Signal changed_{scheduler_};

@@ -385,6 +385,12 @@ void Will::set_image_disks(const std::string& lease, DiskSet image_disks) {
   list_soon();
 }
 
+void Will::set_stage(const std::string& lease, ParkMark::Stage stage) {
+  find(lease)->parked.stage = stage;
+  needs_index_ = true;
+  hurry();
+}
+
 // Returns a copy of the item, or the item itself if there is no room or no need for one.
 Will::Own* Will::supersede(Own& item) {
   if (superseded_.contains(item.lease) ||
@@ -642,6 +648,14 @@ Result<> Will::redefine(Own& item, const Change& change) {
   item.hosts_lost = change.hosts_lost.value_or(item.hosts_lost);
   item.power_cuts = change.power_cuts.value_or(item.power_cuts);
   item.guest.has_ordinary_pages = change.has_ordinary_pages.value_or(item.guest.has_ordinary_pages);
+  if (change.parked) {
+    Item marked = item;
+    marked.parked = *change.parked;
+    const size_t bytes = item_bytes_ - item.bytes() + marked.bytes();
+    if (bytes > item_bytes_ && !space_.fits_an_index(bytes, Room::kPromised))
+      return failure(kNoRoom);
+    std::tie(item_bytes_, item.parked) = std::pair(bytes, marked.parked);
+  }
   if (!change.defined) return {};
   if (std::exchange(item.part, nullptr)) spent_.emplace_back(hurry(), std::exchange(item.body, {}));
   item.defined = std::min(*change.defined, Defined::kChanging);

@@ -42,6 +42,7 @@ class Will {
     std::optional<uint8_t> hosts_lost;
     std::optional<uint8_t> power_cuts;
     std::optional<bool> has_ordinary_pages;
+    std::optional<ParkMark> parked;
   };
 
   Will(Disks& disks, WillReader& reader, Estates& estates, Membership& member, Pen& pen);
@@ -78,6 +79,9 @@ class Will {
   Task<bool> has_room_for(std::string lease, Definition definition);
   // Returns once it is durable, or false if that grant has ended. Changes keep their order.
   Task<Result<bool>> change(std::string lease, Generation generation, Change change);
+
+  // For an item that is marked already. Nothing waits for it to be durable.
+  void set_stage(const std::string& lease, ParkMark::Stage stage);
 
   // The index has those facts for a while, if it has room. With none, it soon has none.
   void offer_room(std::optional<HostFacts> facts) {

@@ -29,8 +29,10 @@ using PackedItem =
 using PackedLabels = std::vector<std::pair<uint16_t, std::string>>;
 using PackedTexts = std::vector<std::tuple<uint16_t, std::string, std::string, std::string>>;
 using PackedHost = std::optional<std::tuple<uint64_t, std::string, bool, bool>>;
+using PackedMarks = std::vector<std::tuple<uint16_t, uint8_t, Generation>>;
 using PackedIndex =
-    std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts, PackedHost>;
+    std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts, PackedHost, PackedMarks>;
+constexpr size_t kMarkBytes = 15;
 constexpr size_t kHostOverhead = 16;
 constexpr size_t kLabelOverhead = 7;
 constexpr size_t kTextsOverhead = 10;
@@ -119,7 +121,7 @@ std::optional<FieldReader> fields_about(const Item& item, Kind kind, SectorView 
 
 size_t Item::bytes() const {
   return kItemOverhead + lease.size() + holder.size() + bytes_of_texts(guest) +
-         (label.empty() ? 0 : kLabelOverhead + label.size()) +
+         (parked ? kMarkBytes : 0) + (label.empty() ? 0 : kLabelOverhead + label.size()) +
          (was_defined ? kDefinitionOverhead + guest.name.size() + guest.kind.size() : 0);
 }
 
@@ -128,6 +130,12 @@ size_t bytes_of(const std::optional<HostFacts>& host) {
 }
 
 LostLease Item::as_lease(HostId id, GuestState now) const {
+  // A guest that was not running is not to blame for its host's death.
+  const bool counts_a_death = now == GuestState::kLost && !parked;
+  if (now == GuestState::kRunning && parked.stage == ParkMark::Stage::kStopped)
+    now = GuestState::kParked;
+  const bool is_due = parked.stage == ParkMark::Stage::kDue;
+  if (now == GuestState::kRunning && is_due) now = GuestState::kLost;
   return {.name = lease,
           .generation = generation,
           .host_id = id,
@@ -136,10 +144,11 @@ LostLease Item::as_lease(HostId id, GuestState now) const {
           .image_disks = places_in(image_disks),
           .defined = defined,
           .guest = defined == Defined::kNone ? GuestFacts{.caveat = guest.caveat} : guest,
-          .hosts_lost = hosts_lost + (now == GuestState::kLost ? 1U : 0U),
+          .hosts_lost = hosts_lost + (counts_a_death ? 1U : 0U),
           .power_cuts = power_cuts,
           .label = label,
-          .state = now};
+          .state = now,
+          .parked_at = is_due ? 0 : parked.at};
 }
 
 Names::Hash Names::hash(std::string_view lease) { return XXH3_64bits(lease.data(), lease.size()); }
@@ -199,7 +208,10 @@ std::string encode_index(const Index& index) {
   items.reserve(index.items.size());
   PackedLabels labels;
   PackedTexts texts;
+  PackedMarks marks;
   for (const Item& item : index.items) {
+    if (item.parked)
+      marks.emplace_back(items.size(), static_cast<uint8_t>(item.parked.stage), item.parked.at);
     if (const GuestFacts& guest = item.guest; bytes_of_texts(guest) != 0)
       texts.emplace_back(items.size(), guest.needs, guest.apart, guest.caveat);
     if (!item.label.empty()) labels.emplace_back(items.size(), item.label);
@@ -210,7 +222,7 @@ std::string encode_index(const Index& index) {
     host.emplace(facts->memory_bytes, facts->labels, facts->starts_libvirt, facts->starts_commands);
   msgpack::sbuffer bytes;
   msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels),
-                                   std::move(texts), std::move(host)));
+                                   std::move(texts), std::move(host), std::move(marks)));
   return compress({bytes.data(), bytes.size()});
 }
 
@@ -222,9 +234,10 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   PackedLabels labels;
   PackedTexts texts;
   PackedHost host;
+  PackedMarks marks;
   try {
     const msgpack::unpack_limit limit(Layout::kMostWillSectors, 0, kMaxLeaseNameBytes, 0, 0, 6);
-    std::tie(index.inherited_slots, items, labels, texts, host) =
+    std::tie(index.inherited_slots, items, labels, texts, host, marks) =
         msgpack::unpack(bytes->data(), bytes->size(), nullptr, nullptr, limit)->as<PackedIndex>();
   } catch (const std::exception&) {
     return std::nullopt;
@@ -246,6 +259,10 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
     if (place >= index.items.size()) return std::nullopt;
     GuestFacts& guest = index.items[place].guest;
     std::tie(guest.needs, guest.apart, guest.caveat) = std::tie(needs, apart, caveat);
+  }
+  for (const auto& [place, stage, at] : marks) {
+    if (place >= index.items.size()) return std::nullopt;
+    index.items[place].parked = {std::min(ParkMark::Stage{stage}, ParkMark::Stage::kDue), at};
   }
   return index;
 }

@@ -28,6 +28,17 @@ struct Blob {
 using Slot = uint16_t;  // A sector of a will's space.
 inline constexpr Slot kNoSlot = 0xffff;
 
+// See Parking.
+struct ParkMark {
+  // The guest has been told to stop, has stopped, and is to be started.
+  enum class Stage : uint8_t { kNone, kAsked, kStopped, kDue };
+
+  Stage stage = Stage::kNone;
+  Generation at = 0;  // By the generation clock.
+
+  explicit operator bool() const { return stage != Stage::kNone; }
+};
+
 struct Item {
   enum class State : uint8_t {
     kListed,
@@ -51,6 +62,7 @@ struct Item {
   Blob body;
   uint8_t power_cuts = 0;  // Among `hosts_lost`.
   std::string label;       // Its grant's value, if that says what a name that is a hash stands for.
+  ParkMark parked;
 
   // At least what it adds to an index.
   size_t bytes() const;

@@ -41,8 +41,8 @@ constexpr bool may_become(LeaseState from, LeaseState to) {
     case kHeld:  // The holder ends, or gives it up: with writes that failed, for a taker, or
                  // cleanly.
       return to == kEnding || to == kDraining || to == kOffered || to == kReleasing;
-    case kEnding:  // The daemon gives it up for the holder.
-      return to == kDraining || to == kOffered || to == kReleasing;
+    case kEnding:  // The daemon gives it up for the holder, or keeps it for a parked guest.
+      return to == kDraining || to == kOffered || to == kReleasing || to == kHeld;
     case kShared:  // The last reader goes. Some reader's writes may have failed.
       return to == kDraining || to == kReleasing;
     case kDraining:  // The image disks have drained, a writer needs none of those that are left, or

@@ -66,7 +66,11 @@ Task<bool> Leases::await_idle(Time deadline) {
     co_await idle_.wait(scheduler_.now() + 100ms);
     deadline = std::min(scheduler_.now() + patience, last());
   }
-  co_return co_await idle_.until([this] { return leases_.empty(); }, std::min(deadline, last()));
+  co_return co_await idle_.until([this] { return is_idle(); }, std::min(deadline, last()));
+}
+
+bool Leases::is_idle() const {
+  return std::ranges::all_of(leases_, [this](const auto& one) { return is_at_rest(one.first); });
 }
 
 Leases::Lease& Leases::find_or_add(const std::string& name) {
@@ -112,7 +116,7 @@ Task<> Leases::serve(std::string name) {
     }
   }
   leases_.erase(name);
-  if (leases_.empty()) idle_.notify();
+  if (is_idle()) idle_.notify();
 }
 
 Task<> Leases::write_state(const std::string& name, Lease& lease) {

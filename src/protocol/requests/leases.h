@@ -81,6 +81,9 @@ class Leases {
 
   // Keeps a grant for the next taker again. Its last one must have written nothing.
   void reserve_again(const std::string& name);
+  // Whether this host holds it only for a parked guest. The second is as in LostCalls.
+  bool is_parked(const std::string& name) const;
+  std::optional<AcquireResult> reopen(const std::string& name, Generation generation);
 
   // How many have open offers, or holders whose writes this host may still deliver.
   size_t held() const;
@@ -173,6 +176,7 @@ class Leases {
     return {image_disks_of(id), requests_.at(id).asked.shared, requests_.at(id).asked.presents};
   }
 
+  bool is_idle() const;
   Lease& find_or_add(const std::string& name);
   void move(const std::string& name, Lease& lease, LeaseState next);
   Task<> serve(std::string name);
@@ -206,6 +210,9 @@ class Leases {
   bool is_superseded_by_strays(const AcquireRequest& presenter) const;
 
   void start_wills();
+  void keep_parked(const std::string& name, Lease& lease, std::function<void()> done);
+  // Whether this host may leave with that lease as it is.
+  bool is_at_rest(const std::string& name) const;
   void tell_wills(const std::string& name, LeaseState was, LeaseState next);
   void prepare_wills(RequestId id, const Bid& bid, DiskSet undrained);
   Task<bool> ask_wills(RequestId id, const Bid& bid);

@@ -106,6 +106,10 @@ Result<> Leases::release(const std::string& name, ImageWrites writes, std::funct
     scheduler_.reached("leases: drained for a holder that died");
     strays_->add(name, lease->holder, {lease->image_disks}, std::exchange(done, [] {}));
   }
+  if (lost_ && lost_->parks(name)) {
+    keep_parked(name, *lease, std::move(done));
+    return {};
+  }
   move(name, *lease, strays_->find(name) != nullptr ? State::kDraining : State::kReleasing);
   await_write(*lease, std::move(done));
   return {};

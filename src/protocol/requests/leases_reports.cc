@@ -29,7 +29,7 @@ size_t Leases::held() const {
     if (name.starts_with(kNodeLeasePrefix) && !lease.when_written.empty() &&
         scheduler_.defends("a-node-leaves-only-once-its-release-shows"))
       return true;
-    if (lease.state == State::kNone) return false;
+    if (lease.state == State::kNone || is_at_rest(name)) return false;
     const StrayWrites::Strays* strays = strays_->find(name);
     return lease.is_held() || lease.state == State::kOffered || shares_->in_use(name) ||
            (strays != nullptr && strays->connected.any());

@@ -1,5 +1,6 @@
 // What Leases tells the list of lost leases, and the grants that it keeps for a rescuer's guest.
 
+#include "protocol/guests.h"
 #include "protocol/lost/lost_leases.h"
 #include "protocol/requests/leases.h"
 #include "protocol/requests/refusal.h"
@@ -84,6 +85,50 @@ void Leases::reserve_again(const std::string& name) {
   lease.is_reserved = true;
   note(name, lease);
   lease.changed.notify();
+}
+
+// The entry keeps its image disks, so whoever takes over after a verdict drains them.
+void Leases::keep_parked(const std::string& name, Lease& lease, std::function<void()> done) {
+  scheduler_.reached("lost: parked a guest");
+  move(name, lease, State::kHeld);
+  lease.is_reserved = false;
+  lease.kept_until.clear();
+  Entry entry = *member_->ledger().find(name);
+  entry.phase = Phase::kGranted;
+  lease.holder.pid = entry.pid = kParkedPid;
+  member_->write(entry);
+  note(name, lease);
+  lost_->note_parked(name);
+  refuse(lease, own_obstacle(name, lease));
+  tasks_.spawn(after_write(std::move(done)));
+}
+
+bool Leases::is_parked(const std::string& name) const {
+  const auto found = leases_.find(name);
+  return found != leases_.end() && found->second.is_held() &&
+         found->second.holder.pid == kParkedPid && !found->second.is_reserved;
+}
+
+bool Leases::is_at_rest(const std::string& name) const {
+  return is_parked(name) && strays_->find(name) == nullptr;
+}
+
+// With `reserved_as`, its taker gets a new generation.
+std::optional<AcquireResult> Leases::reopen(const std::string& name, Generation generation) {
+  if (!is_parked(name) || !lost_->parks(name)) return std::nullopt;
+  Lease& lease = leases_.at(name);
+  if (generation != lease.holder.generation)
+    return AcquireResult{.outcome = AcquireResult::Outcome::kOutdated,
+                         .reason = "it has run since"};
+  if (!is_at_rest(name) && scheduler_.defends("a-parked-guest-drains-first"))
+    return unavailable("the writes of its last run have yet to drain");
+  if (shut_) return unavailable(*shut_);
+  if (const Result<> open = check_cordon_for({.lease = name}); !open)
+    return unavailable(open.error());
+  lease.reserved_as = generation;
+  lost_->reopen(name);
+  reserve_again(name);
+  return AcquireResult{AcquireResult::Outcome::kGranted, generation};
 }
 
 // Returns 0 if no request may have the reserved grant.

@@ -4,6 +4,7 @@
 
 #include "base/lateness.h"
 #include "protocol/core/drain_wording.h"
+#include "protocol/guests.h"
 
 namespace tenure {
 namespace {
@@ -52,7 +53,8 @@ AcquireResult put_into_words(const Outcome& refusal, const AcquireRequest& reque
                           host.host_name, host.id, host.generation,
                           refusal.phase == Phase::kEnding
                               ? ": its holder has ended, but not all of the holder's writes"
-                              : "")};
+                          : host.pid == kParkedPid ? ": it is parked, until `tenure unpark` there"
+                                                   : "")};
     case Kind::kAbandoned:
       return {taken, 0, host,
               fmt::format("its holder on host {} (ID {}) has ended, and it waits for {}",

@@ -1,0 +1,94 @@
+// A parked guest has been stopped, and is to come back later. Its item has a mark, and then:
+//
+// - Its grant outlives its holder. While this host runs, it holds the lease for no process, so no
+//   other host can run the guest and leave the definition here stale.
+// - This host may leave with such grants. They end with its verdict, as if it had died, and their
+//   guests are lost like any other. A list calls them parked until the hosts have joined anew.
+// - To start one here is a rescue with no lost item. The mark goes when that is settled, so a start
+//   that fails or is cut short leaves the guest parked.
+//
+// Release 0.4.1 passes over the mark. It would start such a guest early, and lose none.
+
+#include "protocol/lost/lost_leases.h"
+
+namespace tenure::wills {
+
+using Stage = ParkMark::Stage;
+
+bool LostLeases::parks(const std::string& lease) const {
+  const Item* const item = will_.item(lease);
+  return item != nullptr && item->parked && item->state == Item::State::kListed &&
+         item->defined != Defined::kNone && !is_at(lease, Rescue::Stage::kSettling);
+}
+
+// A new daemon releases each grant that has no holder. That must not undo an order to start it.
+void LostLeases::note_parked(const std::string& lease) {
+  holdings_.at(lease).rests = false;
+  if (is_rescuing(lease)) {
+    const Trial trial = rescues_.at(lease).trial;
+    failed_unparks_[lease] = trial.failure;
+    end_rescue(lease, trial.generation);
+  } else if (will_.item(lease)->parked.stage != Stage::kAsked) {
+    return;
+  }
+  will_.set_stage(lease, Stage::kStopped);
+}
+
+void LostLeases::reopen(const std::string& lease) {
+  const Item& item = *will_.item(lease);
+  failed_unparks_.erase(lease);
+  note(rescues_[lease] = {.found = {.item = {.lease = lease, .receipt = item.receipt}},
+                          .trial = {.generation = held(lease),
+                                    .hosts_lost = item.hosts_lost,
+                                    .power_cuts = item.power_cuts},
+                          .is_redefined = true});
+}
+
+Task<Answered<>> LostLeases::mark_parked(std::string lease, Generation generation, Stage stage) {
+  const auto refuse = [](std::string why) {
+    return tl::make_unexpected(
+        AcquireResult{.outcome = AcquireResult::Outcome::kRefused, .reason = std::move(why)});
+  };
+  const Item* const item = will_.item(lease);
+  if (is_rescuing(lease)) co_return refuse("it is being started");
+  if (item == nullptr || held(lease) != generation) co_return refuse("it does not run here");
+  const bool has_stopped = item->parked.stage > Stage::kAsked;
+  if (stage == Stage::kDue && !has_stopped) co_return refuse("it has not stopped");
+  if (stage == Stage::kAsked && has_stopped) {
+    stage = Stage::kStopped;
+  } else if (stage == Stage::kAsked && item->state != Item::State::kListed) {
+    co_return refuse("it is paused, or has stopped");
+  } else if (stage == Stage::kAsked && item->defined != Defined::kReady) {
+    co_return refuse("its definition is missing, or is marked as changing");
+  }
+  if (stage == Stage::kNone && holdings_.at(lease).rests && !migrations_.stays_listed(lease))
+    will_.rest(lease);
+  // The guest may stop before the change is made, so a stage that stands is not written again.
+  std::optional<ParkMark> mark;
+  if (stage != item->parked.stage) mark = {stage, stage == Stage::kNone ? 0 : estates_.clock()};
+  const Result<bool> marked = co_await will_.change(lease, generation, {.parked = mark});
+  if (marked != true) co_return refuse(marked ? "it does not run here" : marked.error());
+  co_return {};
+}
+
+// It stays parked until its host has joined again, or two thirds of the hosts that run have. So the
+// guests of the first host to stop do not start on those that have yet to.
+void LostLeases::hold_back_parked(std::vector<LostLease>& lost) const {
+  if (std::ranges::none_of(lost, &LostLease::parked_at)) return;
+  std::vector<Generation> joins;
+  std::map<std::string, Generation> by_name;
+  for (const HostStatus& host : roster_.hosts()) {
+    if (host.id == member_.id() ||
+        (host.state == HostStatus::State::kLive && host.silence < host.span.fence / 2))
+      joins.push_back(by_name[host.name] = host.joined_at);
+  }
+  std::ranges::sort(joins);
+  for (LostLease& guest : lost) {
+    const size_t earlier = std::ranges::upper_bound(joins, guest.parked_at) - joins.begin();
+    if (guest.parked_at != 0 && by_name[guest.host_name] <= guest.parked_at &&
+        3 * earlier >= joins.size() && scheduler_.defends("a-parked-guest-is-held-back"))
+      guest.state = GuestState::kParked;
+  }
+}
+
+}  // namespace tenure::wills

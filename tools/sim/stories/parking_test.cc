@@ -1,0 +1,91 @@
+// Guests that are stopped so that they come back later.
+
+#include "protocol/guests.h"
+#include "sim/stories/lost_stage.h"
+
+namespace tenure::sim {
+namespace {
+
+const std::string kVm = std::string(kGuestLeasePrefix) + "vm";
+
+class Parked : public LostStage {
+ public:
+  Parked() : LostStage({.hosts = 4}) {
+    generation = run_guest(kHolder, kVm, "xml");
+    EXPECT_TRUE(finish<void>(start<void>(
+        kHolder, [&](LostCalls& calls, auto done) { calls.park(kVm, generation, true, done); })));
+  }
+
+  // The audit of `list` takes a lease whose holder has ended for one that must not be listed.
+  std::optional<LostLease> lost(HostNumber host) {
+    const Answered<LostList> list = finish<LostList>(
+        start<LostList>(host, [](LostCalls& calls, auto done) { calls.list({}, done); }));
+    return list && !list->leases.empty() ? std::optional(list->leases.front()) : std::nullopt;
+  }
+  Answered<> reopen() {
+    return finish<void>(start<void>(kHolder, [&](LostCalls& calls, auto done) {
+      const AcquireResult result = calls.reopen(kVm, generation).value();
+      done(result.generation != 0 ? Answered<>() : tl::make_unexpected(result));
+    }));
+  }
+
+  Generation generation = 0;
+};
+
+TEST(Parking, NobodyGetsTheLeaseWhileItsHostRunsAndItIsHeldBackAfterwards) {
+  Parked cluster;
+  cluster.clients(kHolder).crash_holder(kVm);
+  EXPECT_THAT(cluster.acquire(kRival, kVm, 10s), testing::Not(granted()));
+  cluster.world.boot(kHolder)->stop();
+  cluster.wait(kFailover);
+  EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked);
+  EXPECT_EQ(cluster.body(kRival, kVm), "xml");
+
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.wait(kFailover);
+  EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked);
+  for (const HostNumber host : cluster.world.hosts_up()) cluster.reboot(host);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.wait(kFailover);
+  EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kLost);
+  EXPECT_EQ(cluster.lost(kRival).value().hosts_lost, 0);
+}
+
+TEST(Parking, TheHookOfAGuestThatStopsLeavesItsDefinition) {
+  Parked cluster;
+  EXPECT_TRUE(cluster.finish<void>(cluster.start<void>(
+      kHolder, [](LostCalls& calls, auto done) { calls.mark(kVm, 0, Defined::kNone, done); })));
+  cluster.release(kHolder, kVm);
+  cluster.bury(kHolder);
+  EXPECT_EQ(cluster.body(kRival, kVm), "xml");
+}
+
+TEST(Parking, ItStartsOnlyOnceItsLastWritesHaveDrained) {
+  Parked cluster;
+  cluster.clients(kHolder).crash_holder(kVm);
+  cluster.wait(500ms);
+  EXPECT_FALSE(cluster.reopen());
+  cluster.wait(10s);
+  EXPECT_TRUE(cluster.reopen());
+}
+
+TEST(Parking, ACrashOfTheDaemonOrTheHostAtAnyStepOfTheStopLosesNothing) {
+  for (const bool host_dies : {false, true}) {
+    for (const Point point : every_step(6)) {
+      Parked cluster;
+      cluster.clients(kHolder).crash_holder(kVm);
+      cluster.upon(kHolder, point, [&] {
+        host_dies ? cluster.kill_host(kHolder) : cluster.kill_daemon(kHolder, 100ms);
+      });
+      cluster.wait(20s);
+      EXPECT_THAT(cluster.acquire(kRival, kVm), testing::Not(granted())) << point;
+      cluster.bury(kHolder);
+      EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked) << point;
+      EXPECT_EQ(cluster.body(kRival, kVm), "xml") << point;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
