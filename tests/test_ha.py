@@ -273,6 +273,7 @@ def test_guests_come_back_once_in_the_lab(bin_dir, tmp_path, story):
                            tmp_path], env={**os.environ, "TENURE_BUILD": str(bin_dir.parent)},
                           stdout=subprocess.PIPE, text=True, timeout=600)
     assert done.returncode == 0 and ": 0 starts" not in done.stdout, done.stdout
+    assert " 0 parked" not in done.stdout
 
 
 @pytest.mark.parametrize("steps, wrong", [
@@ -282,6 +283,9 @@ def test_guests_come_back_once_in_the_lab(bin_dir, tmp_path, story):
     ("0 down, 1 start, 1 ended", "lost"),
     ("0 changing, 0 changed, 0 down", None),
     ("0 changing, 0 changed, 0 down, 1 start", "version 0, not 1"),
+    ("0 park, 0 halted, 0 ended, 1 start", "though it is parked"),
+    ("0 park, 0 halted, 0 ended, 0 unpark, 1 start", None),
+    ("0 park, 0 halted, 0 ended", "lost"),
     ("0 stopping, 0 ended, 0 stopped, 1 start", "stopped on purpose")])
 def test_the_labs_check_sees_each_wrong(steps, wrong):
     history = [{"t": 0, "ev": event, "host": int(host), "boot": 0, "guest": "vm",

@@ -131,8 +131,7 @@ def test_a_guest_of_a_host_that_is_down_waits_while_its_neighbour_comes_back(sit
 
 
 @pytest.mark.parametrize("stop", ["maintenance", "power cut"])
-def test_guests_come_back_after_the_cluster_has_stopped_even_if_their_host_does_not(site, bin_dir,
-                                                                                  tmp_path, stop):
+def test_guests_come_back_after_a_stop_even_if_their_host_does_not(site, bin_dir, tmp_path, stop):
     for host in 0, 1:
         site.fleet.run(host, f"vm-{host}")
         assert site.tenure(host, "park", "--all").returncode == 0

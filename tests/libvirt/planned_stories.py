@@ -168,10 +168,9 @@ def await_one_copy(site, hosts, name="vm"):
 
 
 @pytest.mark.parametrize("moment", ["begun", "switching", "taken"])
-@pytest.mark.parametrize("victim, end", [
-    ("command", 0), *((victim, end) for victim in ("daemon", "libvirtd", "host") for end in (0, 1))])
-def test_a_drain_that_is_interrupted_leaves_the_guest_running_once(either_site, victim,
-                                                                  end, moment):
+@pytest.mark.parametrize("victim, end", [(victim, end) for victim in CRASHES for end in (0, 1)
+                                         if (victim, end) != ("command", 1)])
+def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim, end, moment):
     """The destination is held up in a hook, before it takes the leases, or just after."""
     site = either_site
     alpha, beta, gamma = site.hosts

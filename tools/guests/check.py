@@ -1,5 +1,6 @@
 """Judges a history of guests by what tenure-ha promises."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,6 +18,8 @@ class Guest:
     stopped: bool = False
     # It has a good definition, and nobody has begun to stop it, move it or change it.
     must_run: bool = False
+    # No host has joined since `tenure park` was run for it, and nobody has run `tenure unpark`.
+    must_wait: bool = False
 
 
 @dataclass
@@ -24,6 +27,8 @@ class Verdict:
     breaches: list[str] = field(default_factory=list)
     lost: list[str] = field(default_factory=list)  # Those that should run in the end, and do not.
     starts: int = 0
+    drained: int = 0
+    parked: int = 0
 
 
 def judge(history: list[Json], room: Callable[[int], int],
@@ -33,6 +38,7 @@ def judge(history: list[Json], room: Callable[[int], int],
     guests: dict[str, Guest] = defaultdict(Guest)
     running: dict[Place, set[str]] = defaultdict(set)
     by_hand: Counter[Place] = Counter()
+    joined_at = parked_at = -math.inf
     for record in history:
         event, place = record["ev"], (record["host"], record["boot"])
         if event == "down":
@@ -40,15 +46,24 @@ def judge(history: list[Json], room: Callable[[int], int],
                 if guests[name].place == place:
                     guests[name].place = None
             continue
+        if event in ("joined", "park", "unpark"):
+            joined_at = record["t"] if event == "joined" else joined_at
+            parked_at = record["t"] if event == "park" else parked_at
+            for guest in guests.values():
+                guest.must_wait &= event == "park"
+            continue
         name = record["guest"]
         guest = guests[name]
         wrongs = []
-        if event in ("create", "start", "arrive"):
+        if event in ("create", "start", "arrive", "land"):
             if guest.place:
                 wrongs.append(f"runs twice: it is on host {guest.place[0]} too")
             guest.place = place
             running[place].add(name)
-            by_hand[place] += shape_of(name).gib if event == "arrive" else 0
+            by_hand[place] += shape_of(name).gib if event in ("arrive", "land") else 0
+        if event in ("start", "land") and shape_of(name).needs not in ["", *labels(place[0])]:
+            wrongs.append("goes to a host that lacks its label")
+        verdict.drained += event == "land"
         if event == "start":
             verdict.starts += 1
             guest.must_run = True
@@ -59,8 +74,11 @@ def judge(history: list[Json], room: Callable[[int], int],
             used = sum(shape_of(other).gib for other in running[place])
             if used > room(place[0]) + by_hand[place]:
                 wrongs.append("is started where there is no room")
-            if shape_of(name).needs not in ["", *labels(place[0])]:
-                wrongs.append("is started on a host that lacks its label")
+            if guest.must_wait:
+                wrongs.append("is started, though it is parked")
+        elif event == "halted":
+            verdict.parked += 1
+            guest.must_wait = joined_at < parked_at
         elif event == "ended":
             guest.place = None
             running[place].discard(name)

@@ -20,9 +20,9 @@ START_SECONDS = 1
 # A guest that ends after its start command has succeeded was stopped, and is rightly left alone.
 # So where starts can fail, the command outlasts the guest's attempt, for up to 4 s.
 FALLIBLE_START = f"""read -r version
-echo "start $TENURE_LEASE $TENURE_RESCUE $version" >"$0"
+echo "start $TENURE_GUEST $TENURE_RESCUE $version" >"$0"
 for _ in $(seq 40); do
-  grep -q "\\"$TENURE_LEASE\\".*:$TENURE_RESCUE" "${{0%/*}}/tenure-lab-guests.out" && break
+  grep -q "\\"$TENURE_GUEST\\".*:$TENURE_RESCUE" "${{0%/*}}/tenure-lab-guests.out" && break
   sleep 0.1
 done
 exec sleep {START_SECONDS}"""
@@ -44,17 +44,26 @@ class Boot:
         settings = {**settings, "start": start}
         (self._folder / "tenure.toml").write_text(
             "[ha]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
+        (self._folder / "usr/bin").mkdir(parents=True)
+        (self._folder / "usr/bin/virsh").symlink_to(Path(__file__).with_name("virsh.py"))
         self._read = 0
         self.processes: list[subprocess.Popen[bytes]] = []
         self._run("tenure-lab-guests", str(orders), f"--fail-one-in={fail_one_in}")
         self.start_service()
 
-    def _run(self, program: str, *words: str) -> None:
+    def _spawn(self, program: str, *words: str) -> subprocess.Popen[bytes]:
         with (open(self._folder / f"{program}.out", "a") as out,
               open(self._folder / f"{program}.log", "a") as log):
-            self.processes.append(subprocess.Popen(
+            return subprocess.Popen(
                 [BIN / "tenure-lab", "exec", self._out, str(self.host), "--", BIN / program,
-                 *words], stdout=out, stderr=log, process_group=0))
+                 *words], stdout=out, stderr=log, process_group=0,
+                env={**os.environ, "TENURE_LIBVIRT_ROOT": str(self._folder)})
+
+    def _run(self, program: str, *words: str) -> None:
+        self.processes.append(self._spawn(program, *words))
+
+    def tenure(self, *words: str) -> subprocess.Popen[bytes]:
+        return self._spawn("tenure", *words)
 
     def start_service(self) -> None:
         self._run("tenure-ha", "--config", str(self._folder / "tenure.toml"))
@@ -63,8 +72,12 @@ class Boot:
         return self.processes[-1].poll() is None
 
     def kill_service(self) -> None:
-        if self.service_runs():
-            keeper = self.processes[-1].pid
+        self.kill(self.processes[-1])
+
+    @staticmethod
+    def kill(process: subprocess.Popen[bytes]) -> None:
+        if process.poll() is None:
+            keeper = process.pid
             for child in Path(f"/proc/{keeper}/task/{keeper}/children").read_text().split():
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(int(child), signal.SIGKILL)
@@ -166,9 +179,10 @@ class Fleet:
         return left
 
     def history(self) -> list[Json]:
-        """The guests' records, and the lab's of hosts that went down, in order."""
+        """The guests' records, and the lab's of hosts that went down or joined, in order."""
         text = subprocess.check_output([BIN / "tenure-lab", "history", self.out], text=True)
         downs = [{**record, "t": record["t"] + self.time_zero}
-                 for record in map(json.loads, text.splitlines()) if record["ev"] == "down"]
+                 for record in map(json.loads, text.splitlines())
+                 if record["ev"] in ("down", "joined")]
         self.tend()
         return sorted(self.records + downs, key=lambda record: float(record["t"]))

@@ -12,8 +12,9 @@ class Shape(NamedTuple):
     needs: str = ""
     apart: str = ""
 
-    def name(self, host: int, number: int) -> str:
-        plain = f"guest-{host}-{number}"
+    def name(self, host: int, number: int, kind: str = "guest") -> str:
+        """One of the kind "vm" has the lease of a libvirt guest."""
+        plain = f"{kind}-{host}-{number}"
         return plain if self == Shape() else "_".join([*map(str, self), plain])
 
 

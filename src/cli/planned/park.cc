@@ -59,6 +59,11 @@ Expected<Guests> choose(Guests all, const Wishes& wishes, std::string_view where
   return chosen;
 }
 
+// A signal stops every guest that the process runs.
+bool shares_its_fate(const LostLease& other, const LostLease& guest) {
+  return other.pid == guest.pid && !is_guest_lease(guest.name);
+}
+
 std::string obstacle_to_parking(const LostLease& guest, const Guests& here, const Guests& chosen) {
   if (guest.parked_at != 0) return "";
   if (guest.state == GuestState::kPaused) return kIsPaused;
@@ -68,7 +73,8 @@ std::string obstacle_to_parking(const LostLease& guest, const Guests& here, cons
            (guest.guest.caveat.empty() ? "it has no definition" : guest.guest.caveat);
   }
   const auto would_end_too = [&](const LostLease& other) {
-    return other.pid == guest.pid && other.state == GuestState::kRunning && !find(chosen, other);
+    return shares_its_fate(other, guest) && other.state == GuestState::kRunning &&
+           !find(chosen, other);
   };
   return std::ranges::any_of(here, would_end_too) ? "its process runs other guests too" : "";
 }
@@ -122,7 +128,7 @@ class Parker {
 
   void stop(const LostLease& guest, const Guests& here, Note& note, bool forces) {
     const auto is_unmarked = [&](const LostLease& other) {
-      return other.pid == guest.pid && other.state != GuestState::kParked &&
+      return shares_its_fate(other, guest) && other.state != GuestState::kParked &&
              (!notes_[other.name].is_marked || other.parked_at == 0);
     };
     if (std::ranges::any_of(here, is_unmarked)) {

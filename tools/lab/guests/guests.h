@@ -21,6 +21,10 @@ class Guests {
   //   start NAME GENERATION VERSION     for tenure-ha, which has rescued that generation
   //   arrive NAME GENERATION VERSION    by migration, once the other host has had an `offer`
   //   offer NAME, change NAME, stop NAME
+  //   send NAME, land NAME GENERATION VERSION    a migration of `tenure drain`, which can go back
+  //   halt NAME                                  a shutdown by `tenure park`
+  //
+  // A guest with "vm-" in its name has the lease of a libvirt guest, and does what the hook would.
   void obey(const std::string& order);
   void note_shutdown() const;
 
@@ -36,7 +40,8 @@ class Guests {
   Task<> run(std::string verb, std::string name, Guest given);
   Task<> define(std::string name);
   Task<> change(std::string name);
-  Task<> offer(std::string name);
+  Task<> offer(std::string name, bool can_go_back);
+  Task<> halt(std::string name);
   Task<> stop(std::string name);
   Task<Expected<>> release(std::string name, Guest guest);
   Guest end(const std::string& name);
