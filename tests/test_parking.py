@@ -130,6 +130,13 @@ def test_a_guest_of_a_host_that_is_down_waits_while_its_neighbour_comes_back(sit
         assert site.ask(2, "unpark", "--all") == {"vm": ("running", "host-2")}
 
 
+def test_an_unpark_waits_for_the_verdict_of_a_host_that_has_just_left(site):
+    site.fleet.run(0, "vm")
+    site.tenure(0, "park", "vm")
+    wait_until(lambda: site.tenure(0, "leave").returncode == 0, "the host to leave")
+    assert site.ask(1, "unpark", "vm")["vm"][0] == "running"
+
+
 @pytest.mark.parametrize("stop", ["maintenance", "power cut"])
 def test_guests_come_back_after_a_stop_even_if_their_host_does_not(site, bin_dir, tmp_path, stop):
     for host in 0, 1:

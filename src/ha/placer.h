@@ -160,7 +160,17 @@ class Placer {
     std::unordered_map<std::string, Share> shares;  // By lease.
   };
   class KeptRoom;
-  enum class Obstacle : uint8_t { kNone, kStale, kKiller, kCordon, kKind, kLabel, kArray, kRoom };
+  enum class Obstacle : uint8_t {
+    kNone,
+    kParked,
+    kStale,
+    kKiller,
+    kCordon,
+    kKind,
+    kLabel,
+    kArray,
+    kRoom
+  };
 
   bool needs_a_packing(const Watched& watched) const;
   // The host that the packing gives it to, or 0.

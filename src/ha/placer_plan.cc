@@ -119,11 +119,6 @@ Plan Placer::plan(Means means, Time now) {
     const GuestFacts& facts = guest.lost.guest;
     guest.patience.stop(now);
     if (claimed_.contains(guest.lost.name)) continue;
-    if (guest.lost.state == GuestState::kParked) {
-      // Only a check shows that `tenure unpark` has let it go.
-      if (guest.checked == kLongAgo) ask_about(guest.lost, plan.check);
-      continue;
-    }
     if (const Obstacle obstacle = obstacle_to(guest, means); obstacle != Obstacle::kNone) {
       report(obstacle, guest, means, now, plan);
       continue;
@@ -194,6 +189,7 @@ bool Placer::is_given_up(const LostLease& guest) const {
 }
 
 Placer::Obstacle Placer::obstacle_to(const Guest& guest, const Means& means) const {
+  if (guest.lost.state == GuestState::kParked) return Obstacle::kParked;
   if (guest.lost.defined != Defined::kReady) return Obstacle::kStale;
   if (is_given_up(guest.lost)) return Obstacle::kKiller;
   if (view_.cordoned) return Obstacle::kCordon;
@@ -205,6 +201,11 @@ Placer::Obstacle Placer::obstacle_to(const Guest& guest, const Means& means) con
 
 void Placer::report(Obstacle obstacle, Guest& guest, const Means& means, Time now,
                     Plan& plan) const {
+  if (obstacle == Obstacle::kParked) {
+    // Only a check shows that `tenure unpark` has let it go.
+    if (guest.checked == kLongAgo) ask_about(guest.lost, plan.check);
+    return;
+  }
   if (obstacle == Obstacle::kRoom) plan.next = std::min(plan.next, now + kLookForRoomEvery);
   if (obstacle == Obstacle::kCordon || obstacle == Obstacle::kArray)
     plan.view_lasts = std::min<Duration>(plan.view_lasts, kViewLastsPerPlace * (guest.place + 1));

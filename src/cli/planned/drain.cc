@@ -223,6 +223,7 @@ class Drain {
   std::vector<Route> plan(const Survey& survey, std::vector<ha::Wants>& guests) {
     const std::map<HostId, ha::Berth> berths = berths_in(survey);
     std::vector<const ha::Berth*> team;
+    team.reserve(berths.size());
     for (const auto& [id, berth] : berths) team.push_back(&berth);
     // A spread begins at the first, so hosts that drain together begin at different ones.
     const auto is_later = [&](const ha::Berth* berth) { return berth->id > site_.status.host_id; };

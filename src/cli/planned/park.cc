@@ -170,8 +170,16 @@ int park(Site& site, const Wishes& wishes) {
 
 // A guest of a host that is down is lost, but for its mark. Any try to start it ends that, so a
 // rescue that is given back leaves it to tenure-ha's usual placement.
-Expected<> let_go(Site& site, const LostLease& guest, bool is_here) {
+Expected<> let_go(Site& site, const LostLease& guest, bool is_here, Time deadline) {
   if (is_here) return tell(site.client, Action::kUnpark, guest);
+  // A host that has just left keeps its leases until its verdict.
+  for (;; std::this_thread::sleep_for(4 * kLookEvery)) {
+    const auto held = site.client.who_holds({guest.name});
+    if (!held || !held->front().holder || held->front().holder->generation != guest.generation)
+      break;
+    if (host_now() > deadline)
+      return tl::unexpected(Error{ErrorCode::kTimeout, "its host has no verdict yet"});
+  }
   return site.client.rescue(guest, kPatienceWithRescue).and_then([&](uint64_t generation) {
     return site.client.give_back(guest.name, generation);
   });
@@ -209,19 +217,19 @@ int unpark(Site& site, const Wishes& wishes) {
     return guest.parked_at == 0 ||
            (!find(*here, guest) && obstacle_to_unparking(site, guest, *fleet).starts_with("it "));
   });
+  const Time deadline = host_now() + wishes.timeout;
   Progress progress;
   for (const LostLease& guest : *chosen) progress.expect(guest);
   for (const LostLease& guest : *chosen) {
     std::string why = obstacle_to_unparking(site, guest, *fleet);
     if (why.empty() && guest.state == GuestState::kParked && !wishes.is_dry) {
-      const Expected<> asked = let_go(site, guest, find(*here, guest) != nullptr);
+      const Expected<> asked = let_go(site, guest, find(*here, guest) != nullptr, deadline);
       asked ? progress.step(guest, "starting", "is starting") : void(why = asked.error().message);
     }
     if (!why.empty()) progress.fail(guest, why);
     if (why.empty() && wishes.is_dry) progress.done(guest, "planned", "would be started");
   }
 
-  const Time deadline = host_now() + wishes.timeout;
   const auto has_ended = std::bind_front(&Progress::has_ended, &progress);
   for (; std::erase_if(*chosen, has_ended), !chosen->empty();
        std::this_thread::sleep_for(2 * kLookEvery)) {

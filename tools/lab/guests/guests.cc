@@ -86,11 +86,9 @@ Task<> Guests::run(std::string verb, std::string name, Guest given) {
   if (!generation) co_return note("refused", name, given);
   running_[name] = {*generation, given.version, verb == "start"};
   note(verb, name, given);
-  if (verb != "start") {
-    co_await define(name);
-  } else if (fail_one_in_ != 0 && scheduler_.random() % fail_one_in_ == 0) {
+  if (verb == "start" && fail_one_in_ != 0 && scheduler_.random() % fail_one_in_ == 0) {
     std::ignore = co_await release(name, end(name));
-  } else if (lease_of(name) != name) {
+  } else if (verb != "start" || lease_of(name) != name) {
     co_await define(name);
   }
 }
