@@ -984,3 +984,8 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | `test_the_package_for_libvirt_names_the_oldest_release` | It no longer demands an upper limit on libvirt's version. | A newer libvirt is now [qualified](qualifying-libvirt.md). |
 | `test_an_untested_release_of_libvirt_is_refused…`, `test_no_pool_is_mounted_without_its_lease` | They expect "is not qualified". | The refusal was reworded. |
 | `test_a_dump_keeps_no_guest_from_coming_back` | From libvirt 12.9 on, it makes no live dump. | That libvirt refuses the flag itself: "unsupported flags (0x2)". |
+## The guests' chaos gains planned work
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `scripts/guests chaos`, and its case in `tests/test_ha.py` | Workload | It now also drains, parks, cordons, reloads and votes on a disk, and half its guests have the leases of libvirt's. A guest that has been named in a park is no longer stopped on purpose, since that stop could park it. No limit or seed changed, and the check gains two rules. |
