@@ -58,14 +58,14 @@ Simulated, on the default timers, from the command to its answer:
 | 200 | 6.6 s | 38.2 s | 0.02 s |
 | 800 | 6.5 s | 38.2 s | 0.02 s |
 
-On real processes and `fast` timers, from the fault to the first write elsewhere. These are single runs on a busy 32-core machine.
+On real processes and `fast` timers, from the fault to the first write elsewhere. These are five runs each, on a busy 32-core machine.
 
 | Fault | Pacemaker | Kubernetes |
 | --- | --: | --: |
-| Killed | 23.4 s | 34.6 s |
-| Frozen | 23.4 s | 33.5 s |
-| No network | 19.9 s | 34.4 s |
-| No network and no disks | 23.7 s | 34.6 s |
+| Killed | 23.8 to 25.4 s | 34.1 to 35.1 s |
+| Frozen | 24.0 to 25.7 s | 33.2 to 36.2 s |
+| No network | 20.3 to 21.7 s | 32.5 to 36.0 s |
+| No network and no disks | 23.3 to 24.3 s | 33.7 to 52.8 s |
 
 Kubernetes took 15 s to miss a node, and deletes its pods in a sweep every 20 s, which hides the differences. If the node that runs Pacemaker's agent dies, Pacemaker waits out its timeout of 120 s.
 Under systemd in QEMU, on an emulated i6300esb and the default timers, a fence took 18.5 s for a host that obeyed, and 43.8 s for one whose daemon was frozen. Both include the guest agent's calls, on a machine with a load of 70.
