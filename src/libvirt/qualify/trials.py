@@ -7,6 +7,7 @@ lease is free, which shows that the lease was what stopped it.
 import contextlib
 import itertools
 import json
+import os
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -290,13 +291,15 @@ def pools(on: Stage) -> None:
 def run_all(alpha: Host, beta: Host) -> list[Result]:
     def attempt(name: str, play: Callable[[Stage], None], calls: list[str]) -> Result:
         try:
-            play(Stage(alpha, beta))
+            play(stage := Stage(alpha, beta))
+            alpha.virsh("destroy", stage.name)
         except (Breach, Unproven) as why:
             return Result(name, "breached" if isinstance(why, Breach) else "unproven", str(why),
                           calls)
         return Result(name, "guarded", "", calls)
 
-    with ThreadPoolExecutor(len(TRIALS)) as pool:
+    # They mostly wait for leases.
+    with ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool:
         results = list(pool.map(attempt, *zip(*TRIALS)))
     return [*results, attempt("libvirtd's survival", lambda _: survive(alpha, beta), [])]
 
