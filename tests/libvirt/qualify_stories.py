@@ -81,9 +81,10 @@ def test_an_interruption_leaves_nothing(defined_site, how):
     (b"virAccessManagerGetDefault", b"xirAccessManagerGetDefault", "refusals by name"),
     (b"virDomainMigratePrepare3Params", b"xirDomainMigratePrepare3Params", "migrations"),
     (b"LD_PRELOAD=", b"XD_PRELOAD=", "its programs' writes"),
-    (b"\0open64\0", b"\0open65\0", "functions"),
+    (b"\0open64\0", b"\0open65\0", "its programs' writes"),
+    (b"__open64_2", b"__open65_2", "functions"),
     (b"virUUIDFormat", b"virUUIDFormaX", "functions")],
-    ids=["by name", "arrivals", "programs", "opens", "lost function"])
+    ids=["by name", "arrivals", "programs", "opens", "unknown open", "lost function"])
 def test_a_build_whose_guard_is_broken_fails_and_starts_no_guest(defined_site, old, new, trial):
     site, alpha = defined_site, defined_site.hosts[0]
     preload = LIBEXEC / "tenure-libvirt-preload.so"

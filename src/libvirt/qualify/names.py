@@ -10,7 +10,8 @@ SCHEMAS = Path("/usr/share/libvirt/schemas")
 # By libvirt's own naming, these change nothing.
 ONLY_READS = re.compile(r"(?:Get|List|Lookup|NumOf|Is|Has)[A-Z]")
 # The C library's ways to open, replace or remove a file by its path.
-HARMS = r"(?<=\0)(?:__)?(?:f?open|freopen|creat|truncate|unlink|rename)(?:at)?(?:64)?(?:_?2)?"
+HARMS = re.compile(
+    r"\0((?:__)?(?:f?open|freopen|creat|truncate|unlink|rename)(?:at)?(?:64)?(?:_?2)?)(?=\0)")
 
 
 def calls(libvirtd: Path) -> set[str]:
@@ -52,12 +53,11 @@ def as_shown(name: str) -> str:
 
 def mismatches(library: Path, preload: Path) -> list[str]:
     """The functions that the preloaded library needs and the build lacks, and the reverse."""
-    def found(pattern: str, file: Path) -> set[str]:
-        text = file.read_text(encoding="latin-1")
-        return set(re.findall(f"({pattern})(?=\0)", text))
-
+    theirs, ours = (file.read_text(encoding="latin-1") for file in (library, preload))
+    qemu_img = Path(shutil.which("qemu-img") or "qemu-img").read_text(encoding="latin-1")
     # The storage driver has this one, and may not be installed. A trial shows whether it is called.
-    needed = found(r"(?<=\0)vir[A-Z]\w+", preload) - {"virStorageBackendRegister"}
-    used = found(HARMS, library) | found(HARMS, Path(shutil.which("qemu-img") or "qemu-img"))
-    return [*(f"libvirt lacks {name}" for name in sorted(needed - found(r"vir\w+", library))),
-            *(f"{name} has no guard" for name in sorted(used - found(HARMS, preload)))]
+    needed = set(re.findall(r"\0(vir[A-Z]\w+)(?=\0)", ours)) - {"virStorageBackendRegister"}
+    used = set(HARMS.findall(theirs + qemu_img))
+    # A linker may keep one name as the end of another, so only a name's end is sure to show.
+    return [*(f"libvirt lacks {name}" for name in sorted(needed) if name + "\0" not in theirs),
+            *(f"{name} has no guard" for name in sorted(used) if name + "\0" not in ours)]

@@ -100,6 +100,8 @@ class Stage:
             try:
                 yield
             finally:
+                if holding.poll() is not None:
+                    raise Unproven("the other host did not keep its lease")
                 if not image.is_file() or image.read_bytes() != before:
                     raise Breach("an image was changed under another host's lease")
 
@@ -112,6 +114,8 @@ class Stage:
         done = run(*(rival or self.beta).tenure("run", "--image", image, "--", "true"))
         if done.returncode != BUSY:
             must(done)
+            if all(host.virsh("domid", self.name).returncode for host in (self.alpha, self.beta)):
+                raise Unproven("the guest has ended")
             raise Breach("another host got the lease of a guest's image")
 
     def pool(self, kind: str = "dir", source: str = "", target: Path | None = None) -> str:
@@ -301,6 +305,10 @@ def run_all(alpha: Host, beta: Host) -> list[Result]:
     # They mostly wait for leases.
     with ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as pool:
         results = list(pool.map(attempt, *zip(*TRIALS)))
+        # A busy moment must not get a feature refused for as long as the build is installed.
+        again = {n: pool.submit(attempt, *TRIALS[n]) for n, result in enumerate(results)
+                 if result.outcome == "unproven"}
+    results = [again[n].result() if n in again else result for n, result in enumerate(results)]
     return [*results, attempt("libvirtd's survival", lambda _: survive(alpha, beta), [])]
 
 
