@@ -160,6 +160,55 @@ def test_and_a_program_that_has(cluster, unusual_port, python, before, after):
 
 
 @needs_root
+@pytest.mark.parametrize("disks, ending", [(None, "release"), ([2], "offer"), (None, "offer")])
+def test_even_if_its_lease_is_unmapped_or_it_offers_that(cluster, unusual_port, python, disks,
+                                                         ending):
+    """R103."""
+    [alpha] = cluster.join("alpha")
+    holder = python(alpha, f"""
+        import socket
+        lease = client.acquire("vm", image_disks={disks}, wait=60)
+        link = socket.create_connection(("127.0.0.1", {unusual_port}))
+        print(); input()
+        lease.{ending}()
+        print(); input()
+        """)
+    assert holder.stdout.readline()
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        states = eventually(lambda: [word for word in ("drain", "free", "offer")
+                                     if word in alpha.tenure("who", "vm").stdout])
+        assert states[0] == "drain"
+    assert holder.stdout.readline()
+
+
+@needs_root
+def test_and_one_whose_server_the_host_has_only_now_logged_in_to(cluster, python):
+    """R102. The daemon has a /sys/class of its own, where an iSCSI session appears."""
+    cluster.format()
+    alpha, classes = Host(cluster, "alpha"), cluster.folder / "class"
+    classes.mkdir()
+    (classes / "block").symlink_to("/sys/block")
+    alpha.start_daemon(under=["unshare", "--mount", "sh", "-c",
+                              f'mount --bind {classes} /sys/class; exec "$@"', "-"])
+    alpha.await_event()
+    (session := classes / "iscsi_connection/connection1:0").mkdir(parents=True)
+    (session / "persistent_port").write_text("901\n")
+    holder = python(alpha, """
+        import subprocess
+        with client.acquire("vm", image_disks=[2], wait=60):
+            subprocess.run(["unshare", "--net", "bash", "-c", ": </dev/tcp/127.0.0.1/901"])
+            print(); input()
+        input()
+        """)
+    assert holder.stdout.readline()
+    with paused(cluster.servers[cluster.disks[2]]):
+        print(file=holder.stdin, flush=True)
+        eventually(lambda: alpha.status("vm")["leases"][0]["state"] in ("draining", "free"))
+        assert alpha.status("vm")["leases"][0]["state"] == "draining"
+
+
+@needs_root
 def test_but_not_one_that_has_connected_to_the_next_port(cluster, unusual_port, python):
     alpha, beta = cluster.join("alpha", "beta")
     holder = python(alpha, f"""

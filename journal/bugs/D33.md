@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`
 - **Found by:** the work on D14
-- **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
+- **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants or closed before the boot's first daemon, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
 
 ## How it showed
 
@@ -51,7 +51,8 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 ## Checked
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
-A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes missed it in three cases. Those are fixed, and await a second reading.
+A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes missed it in three cases. Those are fixed.
+A fourth keeps it open for a socket that was closed before the first daemon since the boot. One listing as the tracer starts would date it, though only for that daemon. That is not built.
 
 ## Cost
 

@@ -7,6 +7,7 @@
 
 #include "daemon/holders/peer.h"
 #include "daemon/holders/procfs.h"
+#include "daemon/holders/storage_ports.h"
 #include "platform/io_rings.h"
 
 namespace tenure {
@@ -64,6 +65,18 @@ TEST(Peers, DoNotTakeALaterProcessWithTheSameNumberForTheHolder) {
 }
 
 // A session that takes over from an absent one asks again, at any point of the first search.
+TEST(Peers, MayEachHaveConnectedToALockDiskThatIsBehindAUnixSocket) {
+  EventLoop loop("test");
+  Turns turns(loop.io());
+  Users users({});
+  Peers peers(loop, turns, users);
+  peers.demand_a_record_of_forks();
+  const auto self = peers.of_process(getpid());
+  EXPECT_FALSE((*self)->has_connected_to_storage());
+  note_ports_of_servers({"nbd+unix:///?socket=/run/array"});
+  EXPECT_TRUE((*self)->has_connected_to_storage());
+}
+
 TEST(Peers, ASecondSearchForSurvivorsDoesNotEndTheFirst) {
   const pid_t survivor = fork();
   if (survivor == 0) {

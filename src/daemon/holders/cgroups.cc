@@ -134,6 +134,8 @@ bool Cgroups::Enclosure::has_opened_devices() const try {
 
 bool Cgroups::Enclosure::has_connected_to_storage() const try {
   const ledger::Entries own = ledger::read(ledger_);
+  // The host may have logged in to an array, or mounted a share, since the last look.
+  if (!own.ports.empty()) note_ports_of_servers({});
   return own.may_have_connected_anywhere || std::ranges::any_of(own.ports, marks_a_storage_client);
 } catch (const std::system_error&) {
   return true;

@@ -80,7 +80,7 @@ class Peer {
   MountWaits::Claim claim_mounts(own_mounts::Claim claim);
   void on_unmounted(const MountWaits::Claim& claim, std::function<void()> ended, Delay delay);
   bool has_opened_devices() const { return enclosure_.has_opened_devices(); }
-  bool has_connected_to_storage() const { return enclosure_.has_connected_to_storage(); }
+  bool has_connected_to_storage() const;  // Or may have.
 
   // Runs when the process has exited, but never from inside this call.
   void on_exit(std::function<void()> exited);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <charconv>
 #include <mutex>
 #include <regex>
 
@@ -15,6 +17,7 @@ struct Known {
   // The usual ones of iSCSI, NVMe, NBD, NFS, and SMB twice. Ceph's are kept apart.
   std::vector<StoragePorts> ports{{3260, 3260, true},   {4420, 4420, true}, {10809, 10809, true},
                                   {kNfsPort, kNfsPort}, {139, 139},         {445, 445}};
+  std::atomic<bool> has_a_unix_socket = false;
 };
 
 Known& known() {
@@ -29,31 +32,36 @@ bool is_known(uint16_t port, bool only_blocks = false) {
   });
 }
 
-// The pattern's one group is the port. Linux shows 0 for the usual one.
-void note_match(const std::string& text, const char* pattern, bool serve_blocks) {
-  std::smatch parts;
-  if (!std::regex_search(text, parts, std::regex(pattern))) return;
-  const auto port = static_cast<uint16_t>(std::stoi(parts[1]));
+// The port follows `label`. Linux shows 0 for the usual one.
+void note_port(std::string_view text, std::string_view label, bool serve_blocks) {
+  const size_t place = label.empty() ? 0 : text.rfind(label);
+  uint16_t port = 0;
+  if (place != std::string_view::npos)
+    std::from_chars(text.begin() + place + label.size(), text.end(), port);
+  if (port == 0 || is_known(port, serve_blocks)) return;
   const std::scoped_lock lock(known().mutex);
-  if (port != 0) known().ports.push_back({port, port, serve_blocks});
+  known().ports.push_back({port, port, serve_blocks});
 }
 
 }  // namespace
 
 void note_ports_of_servers(const std::vector<std::string>& lock_disks,
                            const std::filesystem::path& root) {
-  for (const std::string& address : lock_disks)
-    note_match(address, R"(^nbd://[^/]*:(\d{1,5})(?:/|$))", true);
-  for (const auto& session : entries_of(root / "sys/class/iscsi_connection"))
-    note_match(first_line(session / "persistent_port"), R"(^(\d{1,5})$)", true);
-  for (const auto& controller : entries_of(root / "sys/class/nvme"))
-    note_match(first_line(controller / "address"), R"(trsvcid=(\d{1,5}))", true);
-  std::ifstream mounts(root / "proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (const size_t option = line.rfind(",port="); option != std::string::npos)
-      note_match(line.substr(option), R"(^,port=(\d{1,5}))", false);
+  for (const std::string& address : lock_disks) {
+    std::smatch parts;
+    if (std::regex_search(address, parts, std::regex(R"(^nbd://[^/]*:(\d+)(/|$))")))
+      note_port(parts[1].str(), "", true);
+    if (address.starts_with("nbd+unix:")) known().has_a_unix_socket = true;
   }
+  for (const auto& session : entries_of(root / "sys/class/iscsi_connection"))
+    note_port(first_line(session / "persistent_port"), "", true);
+  for (const auto& controller : entries_of(root / "sys/class/nvme"))
+    note_port(first_line(controller / "address"), "trsvcid=", true);
+  std::ifstream mounts(root / "proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) note_port(line, ",port=", false);
 }
+
+bool is_a_lock_disk_behind_a_unix_socket() { return known().has_a_unix_socket; }
 
 bool serves_storage(uint16_t port) { return is_among(port, kCephPorts) || is_known(port); }
 bool serves_blocks(uint16_t port) { return is_among(port, kCephPorts) || is_known(port, true); }

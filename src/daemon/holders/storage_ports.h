@@ -23,9 +23,13 @@ inline bool is_among(uint16_t port, StoragePorts ports) {
 }
 
 // Adds those of the NBD servers among `lock_disks`, and of the host's iSCSI sessions, NVMe
-// controllers and mounts of NFS and SMB. /proc and /sys are looked for under `root`.
+// controllers and mounts of NFS and SMB. None is ever forgotten. /proc and /sys are looked for
+// under `root`.
 void note_ports_of_servers(const std::vector<std::string>& lock_disks,
                            const std::filesystem::path& root = "/");
+
+// Of those that have been noted. No ledger shows who connects to such a socket.
+bool is_a_lock_disk_behind_a_unix_socket();
 
 bool serves_storage(uint16_t port);
 bool serves_blocks(uint16_t port);

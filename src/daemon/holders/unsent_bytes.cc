@@ -155,6 +155,7 @@ class Lister {
                      std::strerror(errno));
     };
     return networks::visit_each(add_network).map([&] {
+      if (!sockets.empty()) note_ports_of_servers({});
       const std::scoped_lock lock(mutex_);
       last_ = std::move(sockets);
     });

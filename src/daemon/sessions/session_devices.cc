@@ -71,7 +71,9 @@ Task<> Session::end_with_device(Numbered which, Letting letting) {
 
   if (outlived) letting.writes = ImageWrites::kAborted;
   letting.done = peer_->image_flags().clear_before(std::move(closed.flag), letting.done);
-  if (!letting.is_abandoned && closed.may_have_failed && !failed)
+  const bool drains =
+      closed.may_have_failed || (grant.offering && may_have_unanswered_writes(grant));
+  if (!letting.is_abandoned && drains && !failed)
     co_return co_await finish_after_a_drain(which, std::move(letting));
   if (!letting.is_abandoned)
     co_return finish_ending(which, letting.writes, failed, *letting.reply, letting.done);

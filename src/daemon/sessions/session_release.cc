@@ -218,11 +218,14 @@ void Session::end_after_kernel(const std::string& lease, Grant& grant, std::opti
                [this, which = Numbered(lease, grant.number), writes, reply, done](bool failed) {
                  const auto held = find_grant(which.first, which.second);
                  // An aborted release drains by itself.
-                 if (failed || writes == ImageWrites::kAborted || held == held_.end() ||
-                     !may_have_failed_writes(held->second))
+                 if (failed || writes == ImageWrites::kAborted || held == held_.end())
                    return finish_ending(which, writes, failed, *reply, done);
-                 tasks_.spawn(finish_after_failures(
-                     which, {.writes = writes, .reply = reply, .done = done}));
+                 const Letting letting{.writes = writes, .reply = reply, .done = done};
+                 if (held->second.offering && may_have_unanswered_writes(held->second))
+                   return tasks_.spawn(finish_after_a_drain(which, letting));
+                 if (may_have_failed_writes(held->second))
+                   return tasks_.spawn(finish_after_failures(which, letting));
+                 finish_ending(which, writes, failed, *reply, done);
                });
 }
 

@@ -6,11 +6,11 @@
 
 namespace tenure {
 
-// A program that is its own client of a server may let go without its answers. It keeps its
-// connections from one grant to the next, so to drain an unmapped lease too would stop all its
-// releases while any array is away.
+// A program that is its own client of a server may let go without its answers. Nothing shows which
+// array that is, so an unmapped lease drains them all.
 bool Session::may_have_unanswered_writes(const Grant& grant) const {
-  return !has_run_a_command_ && grant.writes_named_disks() && peer_->has_connected_to_storage();
+  return !has_run_a_command_ && !grant.shared && grant.has_image &&
+         peer_->has_connected_to_storage();
 }
 
 // So may such a command. The writer of a network disk is one, whatever its port.
