@@ -70,6 +70,7 @@ def test_a_parked_guest_is_kept_and_shown_until_it_is_unparked(site):
     assert other.poll() is None
     site.await_state(1, "vm", "parked")
     assert not site.guests(1)["vm"]["problem"]
+    assert "vm: parked by host-0" in site.tenure(1, "who", "vm").stdout
     assert ", parked" in site.tenure(1, "status", "vm").stdout
     assert site.tenure(1, "capacity").returncode == 0
     assert site.tenure(1, "run", "vm", "--", "true").returncode == 75

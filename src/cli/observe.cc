@@ -31,7 +31,10 @@ std::string lease_as_text(const Status::Lease& lease) {
   const std::string name = printable(lease.name);
   std::string text;
   if (lease.holder) {
-    text = fmt::format("{}: {} by {}{}{}{}\n", name, lease.offered ? "offered" : "held",
+    text = fmt::format("{}: {} by {}{}{}{}\n", name,
+                       lease.offered             ? "offered"
+                       : lease.state == "parked" ? "parked"
+                                                 : "held",
                        describe(*lease.holder), describe_process(*lease.holder),
                        describe_value(*lease.holder) + describe_image(lease),
                        describe_silence(*lease.holder));

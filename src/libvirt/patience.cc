@@ -31,6 +31,7 @@ bool is_on_its_way_out(const Status& status) {
   if (status.leases.empty())
     return std::ranges::count(status.disks, "unverified", &Status::Disk::state) > 0;
   const Status::Lease& seen = status.leases.front();
+  if (seen.state == "parked") return false;
   const bool here = seen.holder && seen.holder->host_id == status.host_id;
   // The offer of a process that has ended is taken back for none, and then drains.
   const auto pid = static_cast<pid_t>(here ? seen.holder->pid : 0);

@@ -21,6 +21,9 @@ Expected<Site> Site::open(const Config& config) {
   Expected<Client> client = Client::connect(config.socket);
   if (!client) return tl::unexpected(client.error());
   if (const auto allowed = client->open_rescues(); !allowed) return tl::unexpected(allowed.error());
+  // A daemon of release 0.4.1 would list the lost leases in place of this host's guests.
+  if (const auto known = ask_for_guests(config.socket, LostQuery::Scope::kGuestsHere, 30); !known)
+    return tl::unexpected(known.error());
   return Site{config, std::move(*status), std::move(*client)};
 }
 

@@ -87,5 +87,36 @@ TEST(Parking, ACrashOfTheDaemonOrTheHostAtAnyStepOfTheStopLosesNothing) {
   }
 }
 
+TEST(Parking, NorDoesOneAtAnyStepOfTheNextStart) {
+  std::set<GuestState> ends;
+  for (const bool host_dies : {false, true}) {
+    for (const Point point : every_step(12)) {
+      Parked cluster;
+      cluster.clients(kHolder).crash_holder(kVm);
+      cluster.wait(10s);
+      ASSERT_TRUE(cluster.reopen());
+      cluster.ask(kHolder, {.lease = kVm, .wait = 10s, .done = [&](const AcquireResult&) {
+                              cluster.world.context().timeline.after(1ms, [&] {
+                                if (cluster.world.boot(kHolder)) cluster.start_settle(kHolder, kVm);
+                              });
+                            }});
+      cluster.upon(kHolder, point, [&] {
+        host_dies ? cluster.kill_host(kHolder) : cluster.kill_daemon(kHolder, 100ms);
+      });
+      cluster.wait(20s);
+      cluster.bury(kHolder);
+      EXPECT_EQ(cluster.body(kRival, kVm), "xml") << point;
+      ends.insert(cluster.lost(kRival).value().state);
+
+      // Once it has run elsewhere and been stopped, no item of it may be left.
+      ASSERT_THAT(cluster.acquire(kRival, kVm, 1min), granted()) << point;
+      cluster.release(kRival, kVm);
+      cluster.wait(10s);
+      EXPECT_EQ(cluster.lost(kWitness), std::nullopt) << point;
+    }
+  }
+  EXPECT_THAT(ends, testing::ElementsAre(GuestState::kLost, GuestState::kParked));
+}
+
 }  // namespace
 }  // namespace tenure::sim
