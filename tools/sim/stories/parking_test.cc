@@ -87,32 +87,40 @@ TEST(Parking, ACrashOfTheDaemonOrTheHostAtAnyStepOfTheStopLosesNothing) {
   }
 }
 
+// Returns how the guest is listed once its host has died.
+GuestState interrupt_a_start(bool as_it_settles, bool host_dies, Point point) {
+  SCOPED_TRACE(testing::Message() << as_it_settles << host_dies << point);
+  Parked cluster;
+  cluster.clients(kHolder).crash_holder(kVm);
+  cluster.wait(10s);
+  EXPECT_TRUE(cluster.reopen());
+  const auto& start = cluster.ask(kHolder, kVm, 10s);
+  if (as_it_settles) {
+    EXPECT_THAT(cluster.await(start), granted());
+    cluster.start_settle(kHolder, kVm);
+  }
+  cluster.upon(kHolder, point, [&] {
+    host_dies ? cluster.kill_host(kHolder) : cluster.kill_daemon(kHolder, 100ms);
+  });
+  cluster.wait(5s);
+  cluster.bury(kHolder);
+  EXPECT_EQ(cluster.body(kRival, kVm), "xml");
+  const GuestState state = cluster.lost(kRival).value().state;
+
+  // Once it has run elsewhere and been stopped, no item of it may be left.
+  EXPECT_THAT(cluster.acquire(kRival, kVm, 1min), granted());
+  cluster.release(kRival, kVm);
+  cluster.wait(5s);
+  EXPECT_EQ(cluster.lost(kWitness), std::nullopt);
+  return state;
+}
+
 TEST(Parking, NorDoesOneAtAnyStepOfTheNextStart) {
   std::set<GuestState> ends;
-  for (const bool host_dies : {false, true}) {
-    for (const Point point : every_step(12)) {
-      Parked cluster;
-      cluster.clients(kHolder).crash_holder(kVm);
-      cluster.wait(10s);
-      ASSERT_TRUE(cluster.reopen());
-      cluster.ask(kHolder, {.lease = kVm, .wait = 10s, .done = [&](const AcquireResult&) {
-                              cluster.world.context().timeline.after(1ms, [&] {
-                                if (cluster.world.boot(kHolder)) cluster.start_settle(kHolder, kVm);
-                              });
-                            }});
-      cluster.upon(kHolder, point, [&] {
-        host_dies ? cluster.kill_host(kHolder) : cluster.kill_daemon(kHolder, 100ms);
-      });
-      cluster.wait(20s);
-      cluster.bury(kHolder);
-      EXPECT_EQ(cluster.body(kRival, kVm), "xml") << point;
-      ends.insert(cluster.lost(kRival).value().state);
-
-      // Once it has run elsewhere and been stopped, no item of it may be left.
-      ASSERT_THAT(cluster.acquire(kRival, kVm, 1min), granted()) << point;
-      cluster.release(kRival, kVm);
-      cluster.wait(10s);
-      EXPECT_EQ(cluster.lost(kWitness), std::nullopt) << point;
+  for (const bool as_it_settles : {false, true}) {
+    for (const bool host_dies : {false, true}) {
+      for (const Point point : every_step(6))
+        ends.insert(interrupt_a_start(as_it_settles, host_dies, point));
     }
   }
   EXPECT_THAT(ends, testing::ElementsAre(GuestState::kLost, GuestState::kParked));
