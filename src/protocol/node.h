@@ -22,6 +22,7 @@
 namespace tenure {
 
 class LostCalls;
+class Places;
 
 struct NodeConfig {
   std::string host_name;
@@ -45,6 +46,8 @@ struct NodeConfig {
   TakeHeadStart take_head_start = [](ClusterId) { return std::nullopt; };
   // It votes out a disk that no host has used for this long.
   std::optional<Duration> vote_out_after;
+  // If the node's disks are these, it finds those that have moved, and can replace one.
+  Places* places = nullptr;
 };
 
 struct NodeEvents {
@@ -178,6 +181,9 @@ class Node {
   // These vote a disk out and back in: see StepLeader.
   void remove_disk(size_t disk, bool keep_out, Wanted wanted, std::function<void(Chore<>)> done);
   void add_disk(size_t disk, Wanted wanted, std::function<void(Chore<>)> done);
+  // Gives that place the blank disk at that address: see Replacer. `vacated` is as for a repair.
+  void replace_disk(size_t disk, std::string address, bool vacated, Wanted wanted,
+                    std::function<void(Chore<>)> done);
   // Has every host ride that out. It succeeds once each live one does. Once posted, the change goes
   // on, even if it is no longer wanted.
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);

@@ -1,5 +1,6 @@
 #include "protocol/admin/repair.h"
 
+#include "protocol/admin/addresses.h"
 #include "protocol/admin/dependants.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/vacancy.h"
@@ -18,7 +19,7 @@ constexpr Duration kQuickBatch = 1s;
 bool holds_other_data(const Bytes& start, ClusterId cluster) {
   for (SectorNo address = 0; address < start.size() / kSectorBytes; ++address) {
     const SectorView sector = sector_at(start, address);
-    if (!Layout::scratch().contains(address) && !Layout::kCordons.contains(address) &&
+    if (!Range::between(Layout::scratch().first, Layout::kCordons.end()).contains(address) &&
         !is_signpost(start, address) && !is_unused(sector) &&
         !is_intact(sector, cluster, address) && !Porch::is_trace(sector, address))
       return true;
@@ -108,26 +109,42 @@ Task<Chore<>> write_fresh(RawDisk& disk, const Label& label, Marks marks) {
   co_return as(Setback::kUnavailable, co_await disk.write_all(std::move(extents)));
 }
 
+Label next_label(const Disks& disks, const Roster& roster, size_t place) {
+  return {Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
+          roster.board().marks().next_copy(place)};
+}
+
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, RawDisk& disk) {
+  const Label label = next_label(disks, roster, place);
+  const uint32_t newest = roster.board().marks().copies[place];
+  Chore<> fit = as(Setback::kRefused, co_await disk.connect());
+  if (fit) fit = co_await examine(disk, label, newest);
+  if (fit && disk.wwid().empty() && disks[0].demands_identity() && !label.cluster.allows_no_wwid)
+    fit = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
+  co_return fit;
+}
+
 }  // namespace
 
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
-                         Wanted wanted) {
-  Label label{Label::Kind::kTenure, disks.cluster(), static_cast<uint8_t>(place),
-              roster.board().marks().next_copy(place)};
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh) {
+  RawDisk disk(disks.scheduler(), fresh, place);
+  co_return co_await check_fresh(disks, roster, place, disk);
+}
+
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, Disk& fresh,
+                         bool vacated, Wanted wanted) {
+  Label label = next_label(disks, roster, place);
   const uint32_t newest = roster.board().marks().copies[place];
-  RawDisk disk(disks.scheduler(), disks[place].disk(), place);
+  const bool moves = &fresh != &disks[place].disk();
+  RawDisk disk(disks.scheduler(), fresh, place);
   const auto prepare = [&]() -> Task<Chore<>> {
-    Chore<> done = as(Setback::kRefused, co_await disk.connect());
-    if (done) done = co_await examine(disk, label, newest);
-    if (done && disk.wwid().empty() && disks[place].demands_identity() &&
-        !label.cluster.allows_no_wwid)
-      done = as(Setback::kRefused, disk.fault("{}", kHasNoWwid));
-    if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place);
+    Chore<> done = co_await check_fresh(disks, roster, place, disk);
+    if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place, moves);
     Dependants dependants(disks, roster, place);
     if (done && !disks[place].is_where_it_was() &&
         disks.scheduler().defends("repair-spares-dependants"))
       co_await dependants.look();
-    if (done && disks[place].disk().is_numbered()) done = co_await mark(disk, label, newest);
+    if (done && fresh.is_numbered()) done = co_await mark(disk, label, newest);
     // An earlier repair may have writes on their way, its headers among them.
     if (done)
       done =
@@ -145,6 +162,8 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
   label.wwid = disk.wwid();
+  if (done && moves && !co_await publish_address(disks, roster, disk, place))
+    done = setback(Setback::kUnavailable, "the disks did not take the new address");
   if (done) done = co_await post_marks(disks, roster, label);
   if (done) done = co_await write_fresh(disk, label, roster.board().marks());
   disks[place].ping();

@@ -11,7 +11,10 @@ namespace tenure {
 //
 // `vacated` is the operator's word that no image is left on the old array: see check_vacated.
 // It stops if it is not wanted any more, unless the old disk has been dropped already.
-Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, bool vacated,
-                         Wanted wanted);
+// If `fresh` is not the disk that this host has in that place, every host is told its address.
+Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, Disk& fresh,
+                         bool vacated, Wanted wanted);
+// Whether that would take the disk. It writes nothing.
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh);
 
 }  // namespace tenure

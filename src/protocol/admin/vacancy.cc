@@ -94,12 +94,15 @@ Task<std::optional<std::string>> find_user(Disks& disks, Roster& roster, size_t 
 }
 
 // The hosts are waited for only if there is an image to lose.
-Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place) {
+Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place,
+                              bool moves) {
   co_await prove_records(disks, roster, disks.layout().table());
   std::optional<std::string> doubt = find_doubt(disks, roster, place, std::nullopt);
   const auto image = co_await find_image(disks, roster, areas, place);
   if (image && !*image) co_return {};
-  if (doubt) {
+  if (moves && disks.scheduler().defends("a-new-address-may-be-another-array")) {
+    doubt = "the new disk is at another address";
+  } else if (doubt) {
     const std::optional<std::string> user = co_await find_user(disks, roster, place);
     doubt = find_doubt(disks, roster, place, user).value_or(*doubt);
   } else {
@@ -125,11 +128,11 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
 
 }  // namespace
 
-Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place) {
+Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place, bool moves) {
   // A fence time for the reads, and as long again for the hosts' word.
   const Time deadline = disks.scheduler().now() + 2 * disks.timers().fence;
   const auto found = co_await with_deadline(disks.scheduler(), deadline,
-                                            look_for_images(disks, roster, areas, place));
+                                            look_for_images(disks, roster, areas, place, moves));
   if (!found) co_return setback(Setback::kUnavailable, "no word from the other disks or hosts");
   co_return *found;
 }

@@ -7,7 +7,7 @@ namespace tenure {
 
 // Once a disk is replaced, drain checks go to the new array, and say nothing of writes that are
 // queued in the old one. So this refuses while some lease's image may be there, unless the new
-// disk is known to be on the same array.
-Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place);
+// disk is known to be on the same array. That is never known if it `moves` to another address.
+Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place, bool moves);
 
 }  // namespace tenure

@@ -30,6 +30,7 @@ class RawDisk {
 
   // Requests fail once this connection is gone.
   Task<Result<>> connect();
+  std::string address() const { return disk_.address(); }
   SectorNo size() const { return disk_.size(); }
   std::string wwid() const { return disk_.wwid(); }
   Result<> check_size(const Layout& layout) const;

@@ -50,8 +50,8 @@ struct Grouping {
 
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
-//   signpost | porch | scratch | cordons | header x2 | nonces | doors | notices | marks | head |
-//   records | pulses | pages | cells | calls | areas | bells | wills | events | margin
+//   signpost | porch | scratch | addresses | cordons | header x2 | nonces | doors | notices |
+//   marks | head | records | pulses | pages | cells | calls | areas | bells | wills | events | margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.
@@ -60,8 +60,10 @@ struct Layout {
   static constexpr Range kSignpost{0, 2};
   // Where runs of `format` find out about each other.
   static constexpr Range kPorch{2, 254};
-  static constexpr uint32_t kScratchSectors = 4032;
-  static constexpr Range kCordons{kPorch.first + kPorch.count + kScratchSectors, 64};
+  static constexpr uint32_t kScratchSectors = 4024;
+  // See address_book.h. Release 0.4.1 uses these as scratch.
+  static constexpr Range kAddresses{kPorch.first + kPorch.count + kScratchSectors, 8};
+  static constexpr Range kCordons{kAddresses.first + kAddresses.count, 64};
   static constexpr Range kHeaders{kCordons.first + kCordons.count, 2};
   static_assert(kHeaders.first >= kMargin);
   static constexpr size_t kPulseSlots = 6;
@@ -108,7 +110,7 @@ struct Layout {
   Layout without_wills() const { return {host_ids, 0, gated_ids, grouping, opened_ids}; }
 
   // Anybody may write here, and nobody reads. It never moves, so such a write may land at any time.
-  static constexpr Range scratch() { return {kCordons.first - kScratchSectors, kScratchSectors}; }
+  static constexpr Range scratch() { return {kAddresses.first - kScratchSectors, kScratchSectors}; }
   SectorNo nonce(HostId id) const { return kHeaders.end() + id - 1; }
   // One for even epochs and one for odd, so that a late write cannot reopen the next epoch's door.
   Range doors(HostId id) const { return {nonce(host_ids) + 1 + 2 * (id - 1), 2}; }

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/core/roster.h"
+#include "protocol/io/places.h"
+#include "protocol/io/raw_disk.h"
+
+namespace tenure {
+
+// From a majority, and any other disk that keeps up.
+Task<AddressBook> read_addresses(Disks& disks);
+// To every disk that this host uses, even one that is out: a host with an old list may reach no
+// other. Returns whether a majority has it. Only the holder of a lease on the disks may call it.
+Task<bool> write_addresses(Disks& disks, AddressBook book);
+// Above every version in the book.
+Generation next_version(Roster& roster, const AddressBook& book);
+
+// Tells every host where that place's next disk is. Call it before any host can miss that disk.
+// `fresh` gets the book too, and need not have its header yet.
+Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t place);
+
+// Has `places` follow the book for as long as this host lacks a disk that may have moved. It reads
+// nothing in a cluster that has never had a disk replaced. `roster` is unset until the host
+// has found its cluster.
+Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, Places& places,
+                      std::function<bool()> has_joined);
+
+}  // namespace tenure

@@ -1,0 +1,235 @@
+#include "protocol/admin/replacer.h"
+
+#include "protocol/admin/addresses.h"
+#include "protocol/admin/host_names.h"
+#include "protocol/admin/repair.h"
+#include "protocol/admin/vacancy.h"
+#include "protocol/admin/vote_checks.h"
+#include "protocol/requests/patience.h"
+
+namespace tenure {
+namespace {
+
+// Held for the whole of a replacement, whose parts each take kDiskLease.
+constexpr std::string_view kLease = "tenure: disk replacement";
+// The host with the lowest ID looks this often while there may be work, the next half as often.
+constexpr Duration kLookEvery = 3s;
+constexpr Duration kWaitForAnother = 2s;
+constexpr Duration kRest = 1s;
+constexpr Duration kPatience = 15s;
+constexpr size_t kNamedInProgress = 3;
+
+bool always() { return true; }
+
+}  // namespace
+
+Replacer::Replacer(Parts parts) : parts_(std::move(parts)) { tasks_.spawn(keep_watch()); }
+
+Task<Chore<>> Replacer::replace(size_t place, std::string address, bool vacated, Wanted wanted) {
+  Plan plan{{0, std::move(address)}, static_cast<uint8_t>(place)};
+  plan.vacated = vacated;
+  return alone(kWaitForAnother, begin(std::move(plan), std::move(wanted)));
+}
+
+void Replacer::stop() {
+  stopped_ = true;
+  let_go();
+  disks_.changed().notify();
+}
+
+// A term's first step moves nothing, and its others keep the old disk out. Once that has ended, by
+// a vote or an operator's `disk add`, the plan must not come back to life.
+bool Replacer::is_under_way(const Plan& plan) const {
+  const Step step = marks().step;
+  return !plan.address.empty() &&
+         (step.kept_out[plan.place] || (step.term == plan.term && step.count == 1));
+}
+
+Task<> Replacer::keep_watch() {
+  const auto rank = [this] {
+    return std::ranges::count_if(roster_.live_ids(), [&](HostId id) { return id < parts_.own_id; });
+  };
+  // While this is the newest step, and keeps no disk out, there is nothing to finish.
+  Step idle;
+  const auto may_be_work = [&] { return marks().step != idle || idle.kept_out.any(); };
+  while (!stopped_) {
+    co_await disks_.changed().until(may_be_work);
+    for (int64_t looks = 0; looks <= rank(); ++looks) co_await scheduler_.sleep(kLookEvery);
+    if (leads_ || !scheduler_.defends("hosts-finish-a-replacement")) continue;
+    const Step step = marks().step;
+    const Plan plan = (co_await read_addresses(disks_)).plan;
+    if (plan.address.empty()) {
+      idle = step;
+      continue;
+    }
+    // A host that cannot reach the new disk leaves the work to one that can.
+    const Places::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
+    if (!fresh) continue;
+    if (is_under_way(plan) && !co_await RawDisk(scheduler_, **fresh, plan.place).connect()) continue;
+    const Chore<> done = co_await alone(0s, finish(**fresh, plan.address));
+    if (!done && done.error().kind != Setback::kBusy)
+      scheduler_.log(LogLevel::kWarning, "replacing disk {}: {}", plan.place, done.error().reason);
+  }
+}
+
+Task<Chore<>> Replacer::alone(Duration wait, Task<Chore<>> work) {
+  const AcquireRequest request{.lease = std::string(kLease),
+                               .wait = wait,
+                               .image_disks = DiskSet(),
+                               .gives_up_at = time_to_give_up(scheduler_.now() + wait, 0s)};
+  const AcquireResult turn = co_await await_callback<AcquireResult>(
+      scheduler_, [&](auto done) { parts_.leases.acquire(request, done); });
+  if (turn.outcome != AcquireResult::Outcome::kGranted) {
+    co_return setback(turn.holder ? Setback::kBusy : Setback::kUnavailable,
+                      "the replacement cannot start: " + turn.reason);
+  }
+  leads_ = true;
+  Chore<> outcome = setback(Setback::kUnavailable,
+                            "this host is leaving or has expired. Another finishes what it began");
+  const auto run = [&]() -> Task<> { outcome = co_await work; };
+  if (!stopped_) co_await unless(disks_.changed(), [this] { return stopped_; }, run());
+  let_go();
+  co_return outcome;
+}
+
+void Replacer::let_go() {
+  progress_.clear();
+  if (std::exchange(leads_, false))
+    std::ignore = parts_.leases.release(std::string(kLease), ImageWrites::kEnded, [] {});
+}
+
+Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
+  place_ = plan.place;
+  progress_ = "looking at " + plan.address;
+  const Plan last = (co_await read_addresses(disks_)).plan;
+  const bool goes_on = is_under_way(last) && last.place == plan.place;
+  const Places::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
+  if (!fresh) co_return setback(Setback::kRefused, fresh.error());
+  plan.address = (*fresh)->address();
+  plan.old_copy = goes_on ? last.old_copy : marks().copies[plan.place];
+  plan.old_voted = goes_on ? last.old_voted : !marks().step.kept_out[plan.place];
+
+  // What would stop it halfway is refused now, while the old disk still votes.
+  const auto check = [&]() -> Task<Chore<>> {
+    if (goes_on && co_await has_the_place(**fresh, plan.place)) co_return {};
+    Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
+    if (fit && !plan.vacated)
+      fit = co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true);
+    co_return fit;
+  };
+  if (Chore<> fit = co_await while_wanted(scheduler_, wanted, check()); !fit) co_return fit;
+  co_return co_await carry_out(plan, **fresh, wanted);
+}
+
+Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
+  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+  const Plan plan = (co_await read_addresses(disks_)).plan;
+  if (plan.address != address) co_return {};
+  if (!is_under_way(plan) && scheduler_.defends("a-plan-ends-with-its-vote")) {
+    co_await post({});
+    co_return {};
+  }
+  scheduler_.reached("replace: went on with another host's plan");
+  place_ = plan.place;
+  co_return co_await carry_out(plan, fresh, always);
+}
+
+Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, Wanted wanted) {
+  if (!co_await has_the_place(fresh, plan.place)) {
+    Chore<> done = co_await vote_out(plan, std::move(wanted));
+    progress_ = "formatting " + plan.address;
+    if (done) done = co_await parts_.adopt(plan.place, fresh, plan.vacated);
+    if (!done) co_return co_await give_up(plan, done.error());
+  }
+  co_return co_await vote_in(plan);
+}
+
+Task<bool> Replacer::has_the_place(Disk& fresh, size_t place) {
+  RawDisk disk(scheduler_, fresh, place);
+  if (!co_await disk.connect()) co_return false;
+  const Result<Label> label = co_await disk.read_label();
+  co_return label && label->cluster == disks_.cluster() && label->place == place &&
+      label->copy >= marks().copies[place];
+}
+
+// The plan is posted once there is a step, since that is what makes other hosts look for it.
+Task<Chore<>> Replacer::vote_out(Plan plan, Wanted wanted) {
+  const Step before = marks().step;
+  bool posted = false;
+  std::optional<Chore<>> voted;
+  const auto vote = [&]() -> Task<> {
+    const bool is_out = before.out[plan.place] && before.kept_out[plan.place];
+    voted = Chore<>();
+    if (!is_out && scheduler_.defends("the-old-disk-is-voted-out-first")) {
+      voted.reset();
+      voted = co_await parts_.votes.remove(plan.place, /*keep_out=*/true, wanted);
+    }
+    disks_.changed().notify();
+  };
+  const auto tell = [&]() -> Task<> {
+    co_await disks_.changed().until(
+        [&] { return voted || (parts_.votes.leads() && marks().step != before); });
+    plan.term = marks().step.term;
+    posted = (voted && !*voted) || co_await post(plan);
+  };
+  std::vector<Task<>> both;
+  both.push_back(vote());
+  both.push_back(tell());
+  co_await run_together(scheduler_, std::move(both));
+  if (*voted && !posted)
+    co_return setback(Setback::kUnavailable, "the disks did not take the news of it");
+  co_return *voted;
+}
+
+Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
+  const size_t place = plan.place;
+  // A disk that was declared gone has the next number.
+  if (marks().copies[place] > (plan.old_copy | 1)) {
+    co_return setback(why.kind, why.reason +
+                                    ". The old disk is retired. The hosts will try again, or run "
+                                    "this with another disk");
+  }
+  if (is_under_way((co_await read_addresses(disks_)).plan)) co_await post({});
+  if (!marks().step.kept_out[place] || !plan.old_voted) co_return tl::unexpected(why);
+  scheduler_.reached("replace: went back to the old disk");
+  const bool votes = (co_await parts_.votes.add(place, always)).has_value();
+  co_return setback(
+      why.kind,
+      why.reason + (votes ? ". The old disk votes again"
+                          : fmt::format(". The old disk is out until `tenure disk add {}`", place)));
+}
+
+// A host that lacks the new disk had a majority without the old one, and has it still. So the vote
+// goes ahead, which gives all the others their spare disk back.
+Task<Chore<>> Replacer::vote_in(Plan plan) {
+  const size_t place = plan.place;
+  // A new disk is stale for a fence time in any case.
+  const Time end = scheduler_.now() + disks_.time_to_settle() + kPatience;
+  std::vector<HostId> lacking;
+  for (; scheduler_.now() < end; co_await scheduler_.sleep(kRest)) {
+    co_await hear_every_host(disks_, roster_, Lane::kHint);
+    lacking = hosts_that_lack(disks_, roster_, place);
+    if (lacking.empty() && disks_.taking_writes()[place]) break;
+    progress_ = fmt::format("waiting for these hosts to find {}: {}", plan.address,
+                            names_of(roster_, lacking, kNamedInProgress));
+  }
+  progress_ = "voting it in";
+  if (Chore<> voted = co_await parts_.votes.add(place, always); !voted) co_return voted;
+  co_await post({});
+  if (!lacking.empty()) co_await hear_every_host(disks_, roster_, Lane::kHint);
+  if (!lacking.empty()) lacking = hosts_that_lack(disks_, roster_, place);
+  if (lacking.empty()) co_return {};
+  co_return setback(Setback::kUnavailable,
+                    fmt::format("disk {} is now {}, and votes. But these hosts cannot use it, and "
+                                "need every other disk until they can: {}",
+                                place, plan.address, names_of(roster_, lacking)));
+}
+
+Task<bool> Replacer::post(Plan plan) {
+  AddressBook book = co_await read_addresses(disks_);
+  plan.version = next_version(roster_, book);
+  book.plan = std::move(plan);
+  co_return co_await write_addresses(disks_, std::move(book));
+}
+
+}  // namespace tenure
