@@ -172,6 +172,8 @@ class AsyncClient {
   Expected<> declare_disk_gone(uint32_t disk, OnDone done);
   Expected<> remove_disk(uint32_t disk, bool keep_out, OnDone done);
   Expected<> add_disk(uint32_t disk, OnDone done);
+  Expected<> change_disks(std::vector<uint32_t> leaving, std::vector<std::string> joining,
+                          bool vacated, OnDone done);
   Expected<> fence(std::string host, OnDone done);
   Expected<> fence_for_certain(std::string host, bool gives_order, OnDone done);
   Expected<> set_timers(std::chrono::milliseconds ride_out, OnDone done);

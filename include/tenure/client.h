@@ -130,6 +130,10 @@ class Client {
   // host uses returns by itself once all can, unless it is kept out.
   Expected<> remove_disk(uint32_t disk, bool keep_out = false);
   Expected<> add_disk(uint32_t disk);
+  // Takes away the disks in those places, and adds the blank ones at those addresses, with guests
+  // running. One of each is a replacement. `vacated` says that no image is on an array that leaves.
+  Expected<> change_disks(const std::vector<uint32_t>& leaving,
+                          const std::vector<std::string>& joining, bool vacated = false);
   // Orders another host, by name or ID, to reset itself. It returns once that is sure to have
   // happened, or with kBusy if the host does not obey.
   Expected<> fence(const std::string& host);

@@ -6,23 +6,11 @@
 #include "cli/can_stop.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
-#include "cli/votes.h"
+#include "cli/disk_changes.h"
 #include "config/option.h"
 
 namespace tenure::cli {
 namespace {
-
-// Makes the subcommand carry out `chore`, which returns what to say if it succeeds.
-void with_chore(CLI::App& command, Invocation& invocation,
-                std::function<Expected<std::string>(const std::string&)> chore) {
-  add_json_flag(command);
-  with_socket(command, invocation,
-              [&invocation, chore = std::move(chore)](const std::string& socket) {
-                refuse_dashes(invocation);
-                const Expected<std::string> done = chore(socket);
-                return done ? conclude(*done) : report(done.error());
-              });
-}
 
 std::shared_ptr<uint32_t> add_disk_number(CLI::App& command) {
   auto number = std::make_shared<uint32_t>();
@@ -78,35 +66,6 @@ void add_gone(CLI::App& disk, Invocation& invocation) {
   });
 }
 
-void add_removal(CLI::App& disk, Invocation& invocation) {
-  CLI::App& command = *disk.add_subcommand("remove", "Vote a disk out, with guests running");
-  const auto number = add_disk_number(command);
-  const auto keep_out = std::make_shared<bool>();
-  command.add_flag("--keep-out", *keep_out, "Do not vote it back in when its array returns");
-  command.footer(
-      "A restart of another array then holds up no grant. Leases with images on its array still\n"
-      "wait for that to drain. A disk that some host still uses stays out until `tenure disk "
-      "add`.\n"
-      "With three disks, every host is reset if another fails while this one is out.\n\n"
-      "Example:\n  tenure disk remove 2\n\n"
-      "Exit status: 0 done, 2 some host needs the disk or another is out, 69 it failed or there\n"
-      "is no majority, 75 another command is changing the disks.");
-  with_chore(command, invocation, [number, keep_out](const std::string& socket) {
-    return remove_disk(socket, *number, *keep_out);
-  });
-}
-
-void add_return(CLI::App& disk, Invocation& invocation) {
-  CLI::App& command = *disk.add_subcommand("add", "Vote a disk back in, with guests running");
-  const auto number = add_disk_number(command);
-  command.footer(
-      "Example:\n  tenure disk add 2\n\n"
-      "Exit status: 0 done, 2 the disk does not work here, 69 it failed or there is no majority,\n"
-      "75 another command is changing the disks.");
-  with_chore(command, invocation,
-             [number](const std::string& socket) { return add_disk(socket, *number); });
-}
-
 void add_can_stop(CLI::App& disk, Invocation& invocation) {
   CLI::App& command = *disk.add_subcommand("can-stop", "Say whether an array can be stopped now");
   const auto number = add_disk_number(command);
@@ -125,8 +84,7 @@ void add_disk_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& disk = *app.add_subcommand("disk", "Look after the cluster's disks");
   disk.require_subcommand(1);
   add_can_stop(disk, invocation);
-  add_removal(disk, invocation);
-  add_return(disk, invocation);
+  add_disk_changes(disk, invocation);
   add_repair(disk, invocation);
   add_gone(disk, invocation);
 }

@@ -28,6 +28,17 @@ void with_socket(CLI::App& command, Invocation& invocation,
               [action = std::move(action)](const Config& config) { return action(config.socket); });
 }
 
+void with_chore(CLI::App& command, Invocation& invocation,
+                std::function<Expected<std::string>(const std::string&)> chore) {
+  add_json_flag(command);
+  with_socket(command, invocation,
+              [&invocation, chore = std::move(chore)](const std::string& socket) {
+                refuse_dashes(invocation);
+                const Expected<std::string> done = chore(socket);
+                return done ? conclude(*done) : report(done.error());
+              });
+}
+
 void with_config(CLI::App& command, Invocation& invocation,
                  std::function<int(const Config&)> action) {
   const auto config = std::make_shared<Config>();

@@ -52,6 +52,9 @@ void with_socket(CLI::App& command, Invocation& invocation,
 // The same, for an action that needs the other settings too.
 void with_config(CLI::App& command, Invocation& invocation,
                  std::function<int(const Config&)> action);
+// The same with --json, for a `chore` that returns what to say if it succeeds.
+void with_chore(CLI::App& command, Invocation& invocation,
+                std::function<Expected<std::string>(const std::string&)> chore);
 // It turns the messages on stderr into JSON too.
 void add_json_flag(CLI::App& command, const std::string& description = "Print JSON lines");
 // For a subcommand that takes nothing after "--".

@@ -1,3 +1,4 @@
+#include "config/moved_disks.h"
 #include "cli/doctor/doctor.h"
 
 #include <CLI/CLI.hpp>
@@ -90,9 +91,12 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
       "Example:\n"
       "  sudo tenure doctor\n\n"
       "Exit status: 0 if there are only warnings, 1 if there is a problem.");
-  command.callback([&invocation, arguments] {
+  command.callback([&command, &invocation, arguments] {
     refuse_dashes(invocation);
     Cluster cluster;
+    if (command.count("disk") > 0) arguments->listed_disks = arguments->disks;
+    arguments->disks = follow_disks(
+        MovedDisks(arguments->socket, arguments->state_dir).apply_to(arguments->disks));
     doctor::Findings findings =
         doctor::examine(doctor::Machine::real(), *arguments,
                         arguments->state_dir.value_or(kPackagedStateDir), &cluster);

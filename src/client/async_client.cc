@@ -212,6 +212,12 @@ Expected<> AsyncClient::add_disk(uint32_t disk, OnDone done) {
   return impl_->call(wire::ChangeVote{.disk = disk, .votes = true}, std::move(done));
 }
 
+Expected<> AsyncClient::change_disks(std::vector<uint32_t> leaving,
+                                     std::vector<std::string> joining, bool vacated, OnDone done) {
+  return impl_->call(wire::ChangeDisks{0, std::move(leaving), std::move(joining), vacated},
+                     std::move(done));
+}
+
 Expected<> AsyncClient::repair_disk(uint32_t disk, OnDone done) {
   return impl_->call(wire::RepairDisk{0, disk}, std::move(done));
 }

@@ -1,3 +1,4 @@
+#include "config/moved_disks.h"
 #include "config/config.h"
 
 #include <fmt/format.h>
@@ -53,25 +54,15 @@ Result<> path_into(const toml::node& node, Config& config) {
   return {};
 }
 
-// An error can follow "which".
-Result<> check_address(const std::string& disk, const std::vector<std::string>& all) {
-  if (!disk.starts_with('/') && disk.find("://") == std::string::npos)
-    return failure("is neither an NBD URI nor a path that starts with /");
-  if (has_outer_blank(disk)) return failure("begins or ends with a blank");
-  if (has_several_paths(disk) || has_choices(disk) || disk.find('*') != std::string::npos)
-    return failure(R"(is several disks: give each its own quotes, as in ["/a", "/b", "/c"])");
-  if (Result<> visible = check_visible(disk); !visible) return visible;
-  if (disk.starts_with('/') && disk.ends_with('/')) return failure("is a folder");
-  if (std::ranges::count(all, disk) > 1) return failure("is listed twice");
-  return {};
-}
-
 Result<> read_disks(const toml::node& node, Config& config) {
   if (Result<> read = read_value(node, config.disks); !read) return read;
   for (const std::string& disk : config.disks) {
-    if (const Result<> sound = check_address(disk, config.disks); !sound)
-      return failure(R"(has "{}", which {})", disk, sound.error());
+    if (disk == kNoDisk) continue;
+    Result<> sound = check_disk_address(disk);
+    if (sound && std::ranges::count(config.disks, disk) > 1) sound = failure("is listed twice");
+    if (!sound) return failure(R"(has "{}", which {})", disk, sound.error());
   }
+  config.listed_disks = config.disks;
   return {};
 }
 
@@ -339,6 +330,17 @@ Result<> check_image_name(const std::string& path, const std::string& name) {
   return check_letters(name).map_error([](const auto& why) { return "has a name that " + why; });
 }
 
+Result<> check_disk_address(const std::string& disk) {
+  if (!disk.starts_with('/') && disk.find("://") == std::string::npos)
+    return failure("is neither an NBD URI nor a path that starts with /");
+  if (has_outer_blank(disk)) return failure("begins or ends with a blank");
+  if (has_several_paths(disk) || has_choices(disk) || disk.find('*') != std::string::npos)
+    return failure(R"(is several disks: give each its own quotes, as in ["/a", "/b", "/c"])");
+  if (Result<> visible = check_visible(disk); !visible) return visible;
+  if (disk.starts_with('/') && disk.ends_with('/')) return failure("is a folder");
+  return {};
+}
+
 // A build folder has an empty file beside its programs, which hides the machine's from tests.
 std::string machine_config_file() {
   std::error_code ignored;
@@ -372,7 +374,10 @@ Result<Config> load_config(const std::optional<std::string>& path, BadKeys bad_k
   if (!file.eof()) return failure("cannot read {}: {}", chosen, std::strerror(errno));
   text.resize(file.gcount());
   if (source != nullptr) *source = text;
-  return parse_config(text, chosen, bad_keys);
+  return parse_config(text, chosen, bad_keys).map([](Config config) {
+    config.disks = MovedDisks(config.socket, kPackagedStateDir).apply_to(config.disks);
+    return config;
+  });
 }
 
 // By itself, CLI11 would read 010 as octal, and -1 as the largest size.

@@ -39,7 +39,8 @@ struct HaConfig {
 };
 
 struct Config {
-  std::vector<std::string> disks;
+  std::vector<std::string> disks;         // Where they are now: see MovedDisks.
+  std::vector<std::string> listed_disks;  // As the file has them.
   std::optional<std::string> name;
   std::optional<uint32_t> host_id;
   std::string socket = "/run/tenure/tenured.sock";
@@ -71,6 +72,9 @@ enum class BadKeys { kRefuse, kSkip };
 
 // For a line of [image_names]. The reason can follow "which".
 Result<> check_image_name(const std::string& path, const std::string& name);
+
+// The same for a disk's address.
+Result<> check_disk_address(const std::string& disk);
 
 // Errors start with `path` and the line.
 Result<Config> parse_config(std::string_view text, std::string_view path,

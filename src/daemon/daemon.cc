@@ -8,19 +8,23 @@
 
 namespace tenure {
 
-Daemon::Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
+Daemon::Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeConfig& config,
                const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
     : loop_(loop),
+      disks_(disks),
       events_(events),
       restarting_(std::move(restarting)),
       listener_(acceptor.native_handle()),
       host_(
-          loop, disks.pointers(), watchdog, config, events,
+          loop, disks.addresses(), watchdog, config, events,
           {.expired = [this] { server_.stop_holders(); },
            .ended = [this](Result<> outcome) { end(std::move(outcome)); },
            .restart = std::bind_front(&Daemon::restart, this),
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
-      server_(loop, host_, std::move(acceptor), addresses_of(disks.pointers())) {
+      server_(loop, host_, std::move(acceptor), disks.addresses().addresses()) {
+  disks_.on_move([this] {
+    if (protector_) protector_->set_lock_disks(disks_.routes().addresses);
+  });
   host_.rescuers().set_socket(restarting_.heritage.socket);
   const Uncarried rule =
       config.demands_identities ? Uncarried::kRefused : Uncarried::kTrustedInALab;
@@ -84,6 +88,7 @@ void Daemon::restart(std::string request, Host::Refused refused) {
 void Daemon::begin_restart() {
   restart_askers_.swap(late_askers_);
   loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
+  restarting_.heritage.routes = disks_.routes();
   restarting_.heritage.take_from(host_.vitals());
   restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
     if (!fit) return refuse_restart(fit.error());

@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "daemon/images/protector.h"
+#include "daemon/own_disks.h"
 #include "daemon/pulse_noter.h"
 #include "daemon/restart/notebook_file.h"
 #include "daemon/restart/successor.h"
 #include "daemon/sessions/server.h"
-#include "platform/disks/disk_list.h"
 #include "watchdog/feeder/feeder_client.h"
 #include "watchdog/resets/witness.h"
 
@@ -26,7 +26,7 @@ class Daemon {
     const FeederClient& feeder;
   };
 
-  Daemon(EventLoop& loop, const DiskList& disks, Watchdog& watchdog, const NodeConfig& config,
+  Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeConfig& config,
          const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
 
   void set_unapplied(std::vector<std::string> settings) {
@@ -63,6 +63,7 @@ class Daemon {
   void end(Result<> outcome);
 
   EventLoop& loop_;
+  OwnDisks& disks_;
   const EventFile& events_;
   Restarting restarting_;
   std::vector<Asker> restart_askers_;

@@ -10,14 +10,7 @@
 
 namespace tenure {
 
-std::vector<std::string> addresses_of(const std::vector<Disk*>& disks) {
-  std::vector<std::string> addresses;
-  addresses.reserve(disks.size());
-  for (const Disk* disk : disks) addresses.push_back(disk->address());
-  return addresses;
-}
-
-Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+Host::Host(EventLoop& loop, LockDisks addresses, Watchdog& watchdog, const NodeConfig& config,
            const EventFile& events, Handlers handlers)
     : loop_(loop),
       events_(events),
@@ -25,9 +18,9 @@ Host::Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog,
       name_(config.host_name),
       succeeds_(config.succeeds),
       notebook_(*config.notebook),
-      node_(loop.scheduler(), disks, watchdog, std::move(config), node_events()),
-      monitor_(loop.scheduler(), node_, disks),
-      image_finder_(loop.io(), addresses_of(disks)) {}
+      node_(loop.scheduler(), config.places->pointers(), watchdog, config, node_events()),
+      monitor_(loop.scheduler(), node_, *config.places),
+      image_finder_(loop.io(), std::move(addresses)) {}
 
 NodeEvents Host::node_events() {
   const auto expire = [this] {

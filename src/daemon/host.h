@@ -26,8 +26,6 @@ inline bool has_image(const std::optional<DiskSet>& image_disks) {
   return image_disks != DiskSet();
 }
 
-std::vector<std::string> addresses_of(const std::vector<Disk*>& disks);
-
 // This host's life in the cluster, from joining to leaving or expiry.
 class Host {
  public:
@@ -47,8 +45,8 @@ class Host {
   static constexpr size_t kMaxOpenReports = 64;
   static constexpr size_t kMaxOpenLeases = 65536;
 
-  // `config` must have a notebook.
-  Host(EventLoop& loop, const std::vector<Disk*>& disks, Watchdog& watchdog, NodeConfig config,
+  // `config` must have a notebook and places.
+  Host(EventLoop& loop, LockDisks addresses, Watchdog& watchdog, const NodeConfig& config,
        const EventFile& events, Handlers handlers);
 
   void set_image_map(ImageMap map);

@@ -10,7 +10,6 @@
 #include "base/in_quotes.h"
 #include "config/option.h"
 #include "daemon/daemon.h"
-#include "daemon/holders/array_sessions.h"
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
 #include "daemon/restart/unapplied_settings.h"
@@ -82,7 +81,9 @@ void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
       "SIGTERM leaves the cluster, unless leases are held. SIGUSR2 is `tenure restart`.\n"
       "Started soon after a crash, it resumes with the same host ID and leases.\n"
       "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
-  app.callback([&options] {
+  app.callback([&app, &options] {
+    if (app.count("disk") > 0) options.listed_disks = options.disks;
+    options.disks = MovedDisks(options.socket, options.state_dir).apply_to(options.listed_disks);
     if (options.disks.empty()) throw CLI::RequiredError("A list of disks, here or in tenure.toml,");
     if (const Result<> fits = options.image_disks.check(options.disks.size()); !fits)
       throw CLI::ValidationError(printable(fits.error()));
@@ -152,28 +153,6 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
   });
 }
 
-Result<DiskList> open_disks(EventLoop& loop, const std::vector<std::string>& addresses,
-                            const std::vector<Route>& routes, const NotebookFile& notes,
-                            const FeederClient& feeder, std::optional<uint32_t> uncounted_queue) {
-  // Hundreds of a lab's hosts share one machine, and none of its connections is theirs.
-  const bool in_a_lab = feeder.is_stand_in() && std::ranges::all_of(routes, is_nbd);
-  const auto queues = in_a_lab && !uncounted_queue
-                          ? nullptr
-                          : std::make_shared<QueueWatch>(addresses, uncounted_queue);
-  return DiskList::open(addresses, [&](size_t place) {
-    return WriteToken::make(notes.fd(), place).and_then([&](const auto& token) {
-      if (token->has_orphans()) {
-        loop.scheduler().log(LogLevel::kWarning,
-                             "a write of the last daemon's is still in the kernel, so disk {} "
-                             "cannot drain until it ends, or the disk is replaced",
-                             place);
-      }
-      return open_disk(loop, addresses[place], routes[place],
-                       {.tend_paths = true, .token = token, .queues = queues});
-    });
-  });
-}
-
 // Returns those that a daemon which takes over has had to do without.
 Result<std::vector<std::string>> apply_settings(EventLoop& loop, const Options& options,
                                                 NodeConfig& node, EventFile& events,
@@ -231,11 +210,13 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   const auto routes =
       find_and_keep_routes(loop, options.disks, notebook, Successor::vetted_words());
   if (!routes) return failure("{}", routes.error());
-  const auto disks = open_disks(loop, routes->addresses, routes->targets, **notes, **watchdog,
-                                options.uncounted_queue);
-  if (!disks) return failure("{}", disks.error());
-  ArraySessions sessions(loop, routes->addresses, routes->targets);
-  node.check_sessions = std::bind_front(&ArraySessions::check, &sessions);
+  OwnDisks disks(loop,
+                 {options.listed_disks, options.socket, options.state_dir, options.uncounted_queue,
+                  (*watchdog)->is_stand_in()},
+                 *routes, notebook, (*notes)->fd());
+  if (Result<> opened = disks.open(/*look=*/!node.succeeds); !opened) return opened;
+  node.places = &disks.places();
+  node.check_sessions = std::bind_front(&OwnDisks::check_sessions, &disks);
 
   auto acceptor = Successor::listen(loop, options.socket);
   if (!acceptor) return failure("{}", acceptor.error());
@@ -247,14 +228,14 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (const Result<> kept = keep_settings(options.source); !kept)
     loop.log(LogLevel::kWarning, kept.error());
   Successor successor(loop, argv);
-  Daemon daemon(loop, *disks, **watchdog, node, events, std::move(*acceptor),
+  Daemon daemon(loop, disks, **watchdog, node, events, std::move(*acceptor),
                 {successor,
-                 {options.socket, options.watchdog_socket, *routes, node.demands_identities},
+                 {options.socket, options.watchdog_socket, {}, node.demands_identities},
                  **notes,
                  **watchdog});
   if (!(*watchdog)->is_stand_in()) daemon.demand_a_record_of_forks();
   daemon.set_image_map(images);
-  daemon.protect({options.protected_devices, options.disks});
+  daemon.protect({options.protected_devices, disks.routes().addresses});
   daemon.set_unapplied(std::move(*unapplied));
   if (options.state_dir) {
     daemon.explain_resets(*options.state_dir);

@@ -17,9 +17,10 @@ Duration rest_between_scrapes_checks(const Vitals& vitals) {
 
 }  // namespace
 
-Monitor::Monitor(Scheduler& scheduler, Node& node, const std::vector<Disk*>& disks)
+Monitor::Monitor(Scheduler& scheduler, Node& node, DiskPlaces& disks)
     : scheduler_(scheduler), node_(node) {
-  for (Disk* disk : disks) checks_.emplace_back(scheduler, node, *disk, checks_.size());
+  for (size_t place = 0; place < kMaxDisks; ++place)
+    checks_.emplace_back(scheduler, node, disks[place], place);
   tasks_.spawn(keep_looking());
 }
 
@@ -31,7 +32,7 @@ Task<> Monitor::keep_looking() {
     tallies_.loop_delay.add(overslept);
     const Vitals vitals = node_.vitals();
     health_.look(vitals, overslept);
-    for (size_t place = 0; place < checks_.size(); ++place) {
+    for (size_t place = 0; place < vitals.disks.size(); ++place) {
       const DiskStatus::State state = vitals.disks[place].status.state;
       if (state == DiskStatus::State::kEmpty || state == DiskStatus::State::kForeign)
         checks_[place].forget();
@@ -52,7 +53,7 @@ void Monitor::decided(std::optional<ErrorCode> refusal, Duration waited, size_t 
 void Monitor::check_sectors() { check_sectors(node_.vitals(), kRestAfterCheck); }
 
 void Monitor::check_sectors(const Vitals& vitals, Duration rest) {
-  for (size_t place = 0; place < checks_.size(); ++place) {
+  for (size_t place = 0; place < vitals.disks.size(); ++place) {
     if (vitals.disks[place].status.is_usable()) checks_[place].start(*vitals.cluster, rest);
   }
 }
@@ -63,7 +64,7 @@ void Monitor::complete(Status status, std::function<void(Status)> done) {
 
 Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) {
   for (SectorCheck& check : checks_) co_await check.await_end_within(kCheckPatience);
-  for (size_t place = 0; place < checks_.size(); ++place) {
+  for (size_t place = 0; place < status.disks.size(); ++place) {
     Status::Disk& disk = status.disks[place];
     if (disk.state != name_of(DiskStatus::State::kEmpty)) continue;
     if (co_await with_deadline(scheduler_, scheduler_.now() + kCheckPatience,
@@ -80,7 +81,7 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
                          std::ranges::any_of(status.hosts, [](const Status::Host& host) {
                            return host.state != "live" || host.epoch > 1;
                          });
-  for (size_t place = 0; place < checks_.size(); ++place) {
+  for (size_t place = 0; place < std::min(vitals.disks.size(), status.disks.size()); ++place) {
     // The check's own reads may have failed since the status was made.
     if (const DiskStatus& now = vitals.disks[place].status;
         status.disks[place].state == name_of(DiskStatus::State::kOk)) {

@@ -8,6 +8,7 @@
 #include "monitor/lease_log.h"
 #include "monitor/metrics.h"
 #include "monitor/sector_check.h"
+#include "protocol/io/disk_places.h"
 #include "protocol/node.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
@@ -17,7 +18,7 @@ namespace tenure::monitor {
 // Watches this host's node, for its log, its metrics and its status. It changes nothing.
 class Monitor {
  public:
-  Monitor(Scheduler& scheduler, Node& node, const std::vector<Disk*>& disks);
+  Monitor(Scheduler& scheduler, Node& node, DiskPlaces& disks);
 
   LeaseLog& leases() { return leases_; }
   void renewed(const Renewal& renewal);

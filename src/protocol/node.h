@@ -22,7 +22,7 @@
 namespace tenure {
 
 class LostCalls;
-class Places;
+class DiskPlaces;
 
 struct NodeConfig {
   std::string host_name;
@@ -47,7 +47,7 @@ struct NodeConfig {
   // It votes out a disk that no host has used for this long.
   std::optional<Duration> vote_out_after;
   // If the node's disks are these, it finds those that have moved, and can replace one.
-  Places* places = nullptr;
+  DiskPlaces* places = nullptr;
 };
 
 struct NodeEvents {

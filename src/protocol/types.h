@@ -29,6 +29,9 @@ inline constexpr Duration kWatchLinger = 10s;
 // Disks by their place in the list given at format time, from 0.
 using DiskSet = std::bitset<kMaxDisks>;
 
+// In a list of addresses, a place that has no disk.
+inline constexpr std::string_view kNoDisk = "-";
+
 std::vector<uint32_t> places_in(DiskSet disks);
 constexpr size_t majority_of(size_t disks) { return disks / 2 + 1; }
 

@@ -90,6 +90,7 @@ auto fields(OneOf<Fence> auto& v) { return std::tie(v.id, v.host); }
 auto fields(OneOf<FenceForCertain> auto& v) { return std::tie(v.id, v.host, v.gives_order); }
 auto fields(OneOf<SetTimers, LimitTimers> auto& v) { return std::tie(v.id, v.ride_out_ms); }
 auto fields(OneOf<ChangeVote> auto& v) { return std::tie(v.id, v.disk, v.votes, v.keep_out); }
+auto fields(OneOf<ChangeDisks> auto& v) { return std::tie(v.id, v.leaving, v.joining, v.vacated); }
 auto fields(OneOf<DeclareDiskGone> auto& v) { return std::tie(v.id, v.disk); }
 auto fields(OneOf<Abandon> auto& v) { return std::tie(v.kept, v.id, v.decided); }
 auto fields(OneOf<Publish> auto& v) { return std::tie(v.id, v.lease, v.value); }

@@ -15,6 +15,7 @@ inline bool runs_at_most_once(const Request& request) {
          std::holds_alternative<LimitTimers>(request) ||
          std::holds_alternative<RepairDisk>(request) ||
          std::holds_alternative<ChangeVote>(request) ||
+         std::holds_alternative<ChangeDisks>(request) ||
          std::holds_alternative<DeclareDiskGone>(request);
 }
 

@@ -177,6 +177,13 @@ struct ChangeVote {
   bool votes = false;
   bool keep_out = false;
 };
+// One of each is a replacement.
+struct ChangeDisks {
+  Id id = 0;
+  std::vector<uint32_t> leaving;
+  std::vector<std::string> joining;
+  bool vacated = false;
+};
 struct DeclareDiskGone {
   Id id = 0;
   uint32_t disk = 0;
@@ -343,7 +350,7 @@ struct Goodbye {
 using Request = std::variant<Hello, Acquire, Cancel, Confirm, Release, AskStatus, Leave, RepairDisk,
                              Abandon, Offer, ForProcess, AskMetrics, Restart, Publish, Watch, Flush,
                              DeclareDiskGone, Cordon, AboutLost, SetTimers, Fence, AskEvents,
-                             RecordRescue, LimitTimers, ChangeVote, FenceForCertain>;
+                             RecordRescue, LimitTimers, ChangeVote, FenceForCertain, ChangeDisks>;
 using Reply = std::variant<Goodbye, Decisions, Confirmed, Done, StatusReply, ProcessHoldings,
                            MetricsReply, LeaderReply, LostReply, EventBatch>;
 

@@ -1,3 +1,4 @@
+#include <fmt/ranges.h>
 #include <grp.h>
 
 #include "base/in_quotes.h"
@@ -41,6 +42,11 @@ void check_settings(const Config& config, HostId host_ids, Findings& findings) {
   if (config.socket_group && getgrnam(config.socket_group->c_str()) == nullptr) {
     check.fail("there is no group " + in_quotes(*config.socket_group),
                "Add the group, or change socket_group in tenure.toml");
+  }
+  if (!config.listed_disks.empty() && config.listed_disks != config.disks) {
+    check.warn("the disks have changed since their list was written, and this host follows them",
+               fmt::format(R"(For new hosts, put in tenure.toml: disks = ["{}"])",
+                           fmt::join(config.disks, R"(", ")")));
   }
   check_socket(config.socket, check);
   if (findings.size() == before) check.ok("the map, the host ID and the socket are sound");

@@ -107,7 +107,7 @@ Expected<EventHistory> find_events(const EventArguments& arguments, const EventQ
     say(fmt::format("reading the disks instead: {}", history.error().message));
   }
   DiskSource source;
-  return source.open(config.disks).and_then([&] {
+  return source.open(follow_disks(config.disks)).and_then([&] {
     return collect_events(query, std::bind_front(&DiskSource::ask, &source));
   });
 }

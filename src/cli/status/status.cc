@@ -91,7 +91,7 @@ class Source {
 
   Result<> open() {
     if (observer_) return {};
-    return disks_.emplace().open(arguments_.config.disks).map([this] {
+    return disks_.emplace().open_present(arguments_.config.disks).map([this] {
       observer_.emplace(disks_->loop().scheduler(), disks_->pointers());
     });
   }

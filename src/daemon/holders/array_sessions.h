@@ -26,14 +26,11 @@ bool has_dropped_every_path(const std::filesystem::path& device);
 // Asks that without blocking the loop: see SessionCheck.
 class ArraySessions {
  public:
-  ArraySessions(EventLoop& loop, std::vector<std::string> addresses, std::vector<Route> routes)
-      : addresses_(std::move(addresses)), routes_(std::move(routes)), threads_(loop.io()) {}
+  explicit ArraySessions(EventLoop& loop) : threads_(loop.io()) {}
 
-  void check(size_t disk, std::function<void(bool)> done);
+  void check(const std::string& address, const Route& route, std::function<void(bool)> done);
 
  private:
-  std::vector<std::string> addresses_;
-  std::vector<Route> routes_;
   uint64_t checks_ = 0;
   std::map<uint64_t, std::function<void(bool)>> waiting_;
   IoThreads threads_;

@@ -71,7 +71,7 @@ std::function<void()> ImageFinder::find(std::vector<Location> locations, bool pr
                                         std::function<void(std::vector<Found>)> done) {
   return run_on(
       threads_, privileged,
-      [locations = std::move(locations), disks = lock_disks_, names = names_] {
+      [locations = std::move(locations), disks = lock_disks_.addresses(), names = names_] {
         return find_each(locations, disks, names);
       },
       std::move(done));

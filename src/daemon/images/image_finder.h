@@ -8,6 +8,7 @@
 #include "base/name_set.h"
 #include "images/carried_names.h"
 #include "images/storage.h"
+#include "platform/disks/lock_disks.h"
 #include "platform/io_threads.h"
 #include "protocol/types.h"
 
@@ -24,7 +25,7 @@ class ImageFinder {
     NameSet names;            // Empty unless it goes by one of them.
   };
 
-  ImageFinder(asio::io_context& io, std::vector<std::string> lock_disks)
+  ImageFinder(asio::io_context& io, LockDisks lock_disks)
       : lock_disks_(std::move(lock_disks)),
         threads_(io, {.threads = 4, .later = 2}),
         readers_(io, {.threads = 64, .later = 32}) {}
@@ -45,7 +46,7 @@ class ImageFinder {
                               std::function<void(std::vector<Result<>>)> done);
 
  private:
-  std::vector<std::string> lock_disks_;
+  LockDisks lock_disks_;
   ImageNames names_;
   Uncarried uncarried_ = Uncarried::kRefused;
   IoThreads threads_;

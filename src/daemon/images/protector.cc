@@ -56,6 +56,11 @@ void Protector::start() {
   settle({});
 }
 
+void Protector::set_lock_disks(std::vector<std::string> addresses) {
+  rules_.lock_disks = std::move(addresses);
+  if (!rules_.patterns.empty() && notes_.set_rules(rules_)) settle({});
+}
+
 // The permits come first: a new rule may list the device of a guest that runs.
 Result<> Protector::take_over() {
   const std::set<BlockDevice> in_use = flags_.devices_of_grants();

@@ -20,6 +20,7 @@ class Protector {
 
   // Call it once `flags` has the last daemon's grants, and before the loop runs.
   void start();
+  void set_lock_disks(std::vector<std::string> addresses);
 
  private:
   Result<> take_over();

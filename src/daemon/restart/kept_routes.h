@@ -19,6 +19,8 @@ struct Routes {
 
   // A line for each address that had to be looked up.
   std::string as_text() const;
+  // For a disk that has moved while this daemon runs.
+  void keep(size_t place, const std::string& address, const Route& route, Notebook& notebook);
 };
 
 // After a reload, `vetted` has the routes that were vetted, as text. After a crash it is unset, and

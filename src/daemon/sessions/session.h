@@ -160,6 +160,7 @@ class Session {
   void handle(wire::RecordRescue& request);
   void handle(wire::DeclareDiskGone& request);
   void handle(wire::ChangeVote& request);
+  void handle(wire::ChangeDisks& request);
   void run_errand(wire::Id id, const Host::Errand& errand);
   void handle(wire::Abandon& request);
   void handle(wire::Publish& request);

@@ -157,6 +157,13 @@ void Session::handle(wire::ChangeVote& request) {
                              : errand(&Node::remove_disk, request.disk, request.keep_out));
 }
 
+void Session::handle(wire::ChangeDisks& request) {
+  if (request.leaving.size() != 1 || request.joining.size() != 1)
+    return refuse_if_failed(request.id, failure("disks are replaced one at a time"));
+  run_errand(request.id,
+             errand(&Node::replace_disk, request.leaving[0], request.joining[0], request.vacated));
+}
+
 void Session::run_errand(wire::Id id, const Host::Errand& errand) {
   if (refuse_if_expired(id)) return;
   const auto done = lifetime_.guard([this, id](const Chore<>& result) {

@@ -19,6 +19,7 @@ class DiskList {
   static Result<DiskList> open(const std::vector<std::string>& addresses, const Opener& opener);
 
   std::vector<Disk*> pointers() const;
+  std::vector<std::unique_ptr<Disk>> release() && { return std::move(disks_); }
 
  private:
   std::vector<std::unique_ptr<Disk>> disks_;

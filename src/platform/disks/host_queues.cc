@@ -197,10 +197,9 @@ Result<size_t> HostQueues::deepest(std::optional<uint32_t> uncounted) const {
   return most + uncounted.value_or(0);
 }
 
-QueueWatch::QueueWatch(const std::vector<std::string>& addresses, std::optional<uint32_t> uncounted,
+QueueWatch::QueueWatch(LockDisks addresses, std::optional<uint32_t> uncounted,
                        fs::path root, Duration period)
-    : uncounted_(uncounted), root_(std::move(root)) {
-  for (const std::string& address : addresses) disks_.push_back({address});
+    : addresses_(std::move(addresses)), uncounted_(uncounted), root_(std::move(root)) {
   look();
   looker_ = repeat_every(period, [this] { look(); });
 }
@@ -212,7 +211,12 @@ Result<size_t> QueueWatch::depth() const {
 
 // A session outlasts a path that is removed, and still leads to the same array.
 void QueueWatch::look() {
-  for (HostQueues::LockDisk& disk : disks_) disk.device = device_at(disk.address, root_);
+  const std::vector<std::string> addresses = addresses_.addresses();
+  disks_.resize(addresses.size());
+  for (size_t place = 0; place < addresses.size(); ++place) {
+    if (disks_[place].address != addresses[place]) disks_[place] = {addresses[place]};
+    disks_[place].device = device_at(addresses[place], root_);
+  }
   const HostQueues queues(root_, disks_);
   for (size_t disk = 0; disk < disks_.size(); ++disk) disks_[disk].known = queues.portals(disk);
   const std::scoped_lock lock(mutex_);

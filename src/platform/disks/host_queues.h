@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "platform/disks/lock_disks.h"
 
 namespace tenure {
 
@@ -59,7 +60,7 @@ class HostQueues {
 // Keeps HostQueues::deepest up to date.
 class QueueWatch {
  public:
-  explicit QueueWatch(const std::vector<std::string>& addresses,
+  explicit QueueWatch(LockDisks addresses,
                       std::optional<uint32_t> uncounted = {}, std::filesystem::path root = "/",
                       Duration period = 500ms);
 
@@ -68,6 +69,7 @@ class QueueWatch {
  private:
   void look();
 
+  const LockDisks addresses_;
   std::vector<HostQueues::LockDisk> disks_;
   const std::optional<uint32_t> uncounted_;
   const std::filesystem::path root_;

@@ -14,6 +14,7 @@ class SeenClusters {
 
   // That revision, or a newer one that is on file. A file that is damaged counts as none.
   Cluster newest(const Cluster& seen) const;
+  bool knows(const Cluster& cluster) const { return recall(cluster).disks != 0; }
   // Puts it on file, unless one as new is there.
   Result<> remember(const Cluster& seen) const;
 

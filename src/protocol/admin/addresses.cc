@@ -62,7 +62,7 @@ Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t 
   co_return co_await write_addresses(disks, std::move(book));
 }
 
-Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, Places& places,
+Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, DiskPlaces& places,
                       std::function<bool()> has_joined) {
   Scheduler& scheduler = disks.scheduler();
   // The newest copy in each place that this host has used. A disk that is merely down stays put.

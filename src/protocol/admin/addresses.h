@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/core/roster.h"
-#include "protocol/io/places.h"
+#include "protocol/io/disk_places.h"
 #include "protocol/io/raw_disk.h"
 
 namespace tenure {
@@ -21,7 +21,7 @@ Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t 
 // Has `places` follow the book for as long as this host lacks a disk that may have moved. It reads
 // nothing in a cluster that has never had a disk replaced. `roster` is unset until the host
 // has found its cluster.
-Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, Places& places,
+Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, DiskPlaces& places,
                       std::function<bool()> has_joined);
 
 }  // namespace tenure

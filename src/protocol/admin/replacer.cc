@@ -63,7 +63,7 @@ Task<> Replacer::keep_watch() {
       continue;
     }
     // A host that cannot reach the new disk leaves the work to one that can.
-    const Places::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
+    const DiskPlaces::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
     if (!fresh) continue;
     if (is_under_way(plan) && !co_await RawDisk(scheduler_, **fresh, plan.place).connect()) continue;
     const Chore<> done = co_await alone(0s, finish(**fresh, plan.address));
@@ -101,9 +101,17 @@ void Replacer::let_go() {
 Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   place_ = plan.place;
   progress_ = "looking at " + plan.address;
+  if (plan.address.size() > AddressBook::kLongestAddress)
+    co_return setback(Setback::kRefused, "an address has at most 255 bytes");
+  if (plan.address == disks_[plan.place].disk().address() && !marks().step.kept_out[plan.place]) {
+    co_return setback(Setback::kRefused,
+                      fmt::format("that is disk {0}'s address already. If it now leads to a blank "
+                                  "disk, run `tenure disk repair {0}`",
+                                  plan.place));
+  }
   const Plan last = (co_await read_addresses(disks_)).plan;
   const bool goes_on = is_under_way(last) && last.place == plan.place;
-  const Places::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
+  const DiskPlaces::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
   if (!fresh) co_return setback(Setback::kRefused, fresh.error());
   plan.address = (*fresh)->address();
   plan.old_copy = goes_on ? last.old_copy : marks().copies[plan.place];

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/admin/step_leader.h"
-#include "protocol/io/places.h"
+#include "protocol/io/disk_places.h"
 
 namespace tenure {
 
@@ -19,7 +19,7 @@ class Replacer {
     Areas& areas;
     Leases& leases;
     StepLeader& votes;
-    Places& places;
+    DiskPlaces& places;
     HostId own_id;
     // Runs adopt_disk under the lease on the disks, if the place is out.
     std::function<Task<Chore<>>(size_t place, Disk& fresh, bool vacated)> adopt;

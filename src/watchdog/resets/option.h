@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-namespace tenure {
+#include "config/moved_disks.h"
 
-inline constexpr const char* kPackagedStateDir = "/var/lib/tenure";
+namespace tenure {
 
 // The variable is the one that systemd sets for a unit's StateDirectory.
 inline void add_state_dir_option(CLI::App& command, std::optional<std::string>& folder) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "base/scheduler.h"
@@ -13,7 +14,7 @@ namespace tenure {
 // This host's disks, and how it finds those that have been added or replaced since its list was
 // written. It reads the AddressBook on the disks that it has, and on those that the book leads to.
 // It writes nothing.
-class Places {
+class DiskPlaces {
  public:
   // A disk is opened first to look at it, and then again for the host's own use.
   enum class Use { kLook, kOwn };
@@ -27,8 +28,7 @@ class Places {
     std::function<void(size_t place)> moved = [](size_t) {};
   };
 
-  // `listed` has a null for a vacant place.
-  Places(Scheduler& scheduler, std::vector<std::unique_ptr<Disk>> listed, Host host);
+  DiskPlaces(Scheduler& scheduler, std::vector<std::unique_ptr<Disk>> listed, Host host);
 
   Disk& operator[](size_t place) { return places_.at(place).disk; }
   // Up to the last place that has a disk.
@@ -48,6 +48,8 @@ class Places {
 
  private:
   struct Place {
+    explicit Place(Scheduler& scheduler) : disk(scheduler) {}
+
     MovableDisk disk;
     // A stalled disk gets no second read until the first has ended.
     std::shared_ptr<bool> is_asked = std::make_shared<bool>();
@@ -78,7 +80,7 @@ class Places {
 
   Scheduler& scheduler_;
   Host host_;
-  std::array<Place, kMaxDisks> places_;
+  std::deque<Place> places_;
 };
 
 }  // namespace tenure

@@ -1,4 +1,4 @@
-#include "protocol/io/places.h"
+#include "protocol/io/disk_places.h"
 
 #include "protocol/layout/notices.h"
 
@@ -26,13 +26,14 @@ Task<Result<Buffer>> read_once(Scheduler& scheduler, Disk& disk, Range range,
 
 }  // namespace
 
-Places::Places(Scheduler& scheduler, std::vector<std::unique_ptr<Disk>> listed, Host host)
+DiskPlaces::DiskPlaces(Scheduler& scheduler, std::vector<std::unique_ptr<Disk>> listed, Host host)
     : scheduler_(scheduler), host_(std::move(host)) {
-  for (size_t place = 0; place < listed.size(); ++place)
-    places_.at(place).disk.move_to(std::move(listed[place]));
+  listed.resize(kMaxDisks);
+  for (std::unique_ptr<Disk>& disk : listed)
+    places_.emplace_back(scheduler).disk.move_to(std::move(disk));
 }
 
-std::vector<Disk*> Places::pointers() {
+std::vector<Disk*> DiskPlaces::pointers() {
   std::vector<Disk*> disks;
   for (size_t place = 0; place < kMaxDisks; ++place) {
     while (!places_[place].disk.is_vacant() && disks.size() <= place)
@@ -41,30 +42,30 @@ std::vector<Disk*> Places::pointers() {
   return disks;
 }
 
-std::vector<std::string> Places::addresses() {
+std::vector<std::string> DiskPlaces::addresses() {
   std::vector<std::string> addresses;
   for (const Disk* disk : pointers()) addresses.push_back(disk->address());
   return addresses;
 }
 
-void Places::vacate(size_t place) {
+void DiskPlaces::vacate(size_t place) {
   if (places_.at(place).disk.is_vacant()) return;
   places_[place].disk.move_to(nullptr);
   host_.moved(place);
 }
 
-void Places::Survey::add(const Sight& sight) {
+void DiskPlaces::Survey::add(const Sight& sight) {
   if (sight.label.cluster.origin != origin) return;
   book.absorb(*sight.book, origin);
   for (size_t place = 0; place < kMaxDisks; ++place)
     copies[place] = std::max(copies[place], sight.copies[place]);
 }
 
-bool Places::Survey::is_newest(const Label& label, size_t place) const {
+bool DiskPlaces::Survey::is_newest(const Label& label, size_t place) const {
   return label.cluster.origin == origin && label.place == place && label.copy >= copies[place];
 }
 
-Task<Result<Places::Sight>> Places::look_at(Disk& disk, std::shared_ptr<bool> is_asked) {
+Task<Result<DiskPlaces::Sight>> DiskPlaces::look_at(Disk& disk, std::shared_ptr<bool> is_asked) {
   for (const Time end = scheduler_.now() + kPatience; disk.connection() == 0;) {
     if (scheduler_.now() >= end) co_return failure("{}", disk.connection_error());
     co_await scheduler_.sleep(kLookEvery);
@@ -90,7 +91,7 @@ Task<Result<Places::Sight>> Places::look_at(Disk& disk, std::shared_ptr<bool> is
   });
 }
 
-Task<Places::Sights> Places::look_at_own(std::optional<ClusterId> origin) {
+Task<DiskPlaces::Sights> DiskPlaces::look_at_own(std::optional<ClusterId> origin) {
   Sights sights;
   size_t asked = 0;
   size_t pending = 0;
@@ -118,7 +119,7 @@ Task<Places::Sights> Places::look_at_own(std::optional<ClusterId> origin) {
 
 // A LUN that has left this cluster may since have been given to another. If one such disk could
 // lead the host to the rest of that cluster, it would guard the same images with other leases.
-std::optional<ClusterId> Places::origin_of(const Sights& sights) {
+std::optional<ClusterId> DiskPlaces::origin_of(const Sights& sights) {
   const size_t listed = std::ranges::count_if(places_, [](auto& p) { return !p.disk.is_vacant(); });
   std::optional<ClusterId> known;
   for (const std::optional<Sight>& sight : sights) {
@@ -134,13 +135,13 @@ std::optional<ClusterId> Places::origin_of(const Sights& sights) {
   return known;
 }
 
-Task<Result<Places::Sight>> Places::visit(size_t place, std::string address) {
+Task<Result<DiskPlaces::Sight>> DiskPlaces::visit(size_t place, std::string address) {
   const Opened disk = co_await open(place, std::move(address));
   if (!disk) co_return tl::unexpected(disk.error());
   co_return co_await look_at(**disk, std::make_shared<bool>());
 }
 
-Task<> Places::follow(std::optional<ClusterId> origin) {
+Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
   const Sights own = co_await look_at_own(origin);
   if (!origin) origin = origin_of(own);
   if (!origin) co_return;
@@ -179,7 +180,7 @@ Task<> Places::follow(std::optional<ClusterId> origin) {
   }
 }
 
-Task<Result<>> Places::move(size_t place, const Survey& survey, const Result<Sight>& there) {
+Task<Result<>> DiskPlaces::move(size_t place, const Survey& survey, const Result<Sight>& there) {
   if (!there) co_return tl::unexpected(there.error());
   if (!survey.is_newest(there->label, place) && scheduler_.defends("a-move-checks-the-header"))
     co_return failure("here that address leads to another disk");

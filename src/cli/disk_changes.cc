@@ -1,0 +1,170 @@
+#include "cli/disk_changes.h"
+
+#include <fmt/ranges.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <filesystem>
+#include <future>
+
+#include "base/in_quotes.h"
+#include "cli/ask_daemon.h"
+#include "tenure/client.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr std::chrono::seconds kLookEvery{1};
+constexpr const char* kVacatedHelp =
+    "No image is left on the old array, or the new LUN is on that same array";
+
+using Words = std::vector<std::string>;
+
+tl::unexpected<Error> refuse(std::string why) {
+  return tl::unexpected(Error{ErrorCode::kRefused, std::move(why)});
+}
+
+std::optional<uint32_t> number_in(const std::string& word) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), number);
+  return error == std::errc() && end == word.data() + word.size() ? std::optional(number)
+                                                                  : std::nullopt;
+}
+
+// A disk's number, or its address on this host.
+Expected<uint32_t> place_of(const std::string& socket, const std::string& word) {
+  if (const std::optional<uint32_t> number = number_in(word)) return *number;
+  if (!check_disk_address(word))
+    return refuse(in_quotes(word) + " is not a whole number in decimal digits, or an address");
+  return ask_for_hosts(socket).and_then([&](const Status& status) -> Expected<uint32_t> {
+    for (uint32_t place = 0; place < status.disks.size(); ++place) {
+      std::error_code ignored;
+      const std::string& address = status.disks[place].address;
+      if (address == word || std::filesystem::equivalent(address, word, ignored)) return place;
+    }
+    return refuse(in_quotes(word) + " is none of this host's disks: see `tenure status`");
+  });
+}
+
+// Every host opens it by these very words.
+Expected<> check_new(const std::string& address) {
+  const Result<> sound = check_disk_address(address);
+  return sound ? Expected<>() : refuse(fmt::format("{} {}", in_quotes(address), sound.error()));
+}
+
+Expected<> with_progress(const std::string& socket,
+                         const std::function<Expected<>(Client&&)>& command) {
+  std::future<Expected<>> outcome =
+      std::async(std::launch::async, [&] { return Client::connect(socket).and_then(command); });
+  std::map<size_t, std::string> last;
+  while (outcome.wait_for(kLookEvery) != std::future_status::ready) {
+    const std::vector<Status::Disk> disks = ask_for_hosts(socket).value_or(Status()).disks;
+    for (size_t place = 0; place < disks.size(); ++place) {
+      const std::string& progress = disks[place].progress;
+      if (!progress.empty() && std::exchange(last[place], progress) != progress)
+        say_progress(fmt::format("disk {}: {}", place, progress));
+    }
+  }
+  return outcome.get();
+}
+
+Expected<std::string> vote_out(const std::string& socket, uint32_t disk, bool keep_out) {
+  const auto remove = [&](Client&& client) { return client.remove_disk(disk, keep_out); };
+  return with_progress(socket, remove).map([&] {
+    const std::vector<Status::Disk> seen = ask_for_hosts(socket).value_or(Status()).disks;
+    return disk < seen.size() && !votes(seen[disk]) ? describe_vote(seen[disk], disk)
+                                                    : fmt::format("Disk {} is voted out", disk);
+  });
+}
+
+Expected<std::string> vote_in(const std::string& socket, uint32_t disk) {
+  const auto add = [&](Client&& client) { return client.add_disk(disk); };
+  return with_progress(socket, add).map([&] { return fmt::format("Disk {} votes", disk); });
+}
+
+Expected<> change(const std::string& socket, const Words& leaving, const Words& joining,
+                  bool vacated) {
+  for (const std::string& address : joining) {
+    if (Expected<> sound = check_new(address); !sound) return sound;
+  }
+  std::vector<uint32_t> places;
+  for (const std::string& word : leaving) {
+    const Expected<uint32_t> place = place_of(socket, word);
+    if (!place) return tl::unexpected(place.error());
+    places.push_back(*place);
+  }
+  return with_progress(
+      socket, [&](Client&& client) { return client.change_disks(places, joining, vacated); });
+}
+
+void add_removal(CLI::App& disk, Invocation& invocation) {
+  CLI::App& command = *disk.add_subcommand("remove", "Vote a disk out, with guests running");
+  const auto word = std::make_shared<std::string>();
+  command.add_option("DISK", *word, "Its number or address")->required();
+  const auto keep_out = std::make_shared<bool>();
+  command.add_flag("--keep-out", *keep_out, "Do not vote it back in when its array returns");
+  command.footer(
+      "A restart of another array then holds up no grant. Leases with images on its array still\n"
+      "wait for that to drain. A disk that some host still uses stays out until `tenure disk "
+      "add`.\n"
+      "With three disks, every host is reset if another fails while this one is out.\n\n"
+      "Example:\n  tenure disk remove 2\n\n"
+      "Exit status: 0 done, 2 some host needs the disk or another is out, 69 it failed or there\n"
+      "is no majority, 75 another command is changing the disks.");
+  with_chore(command, invocation, [word, keep_out](const std::string& socket) {
+    return place_of(socket, *word).and_then([&](uint32_t place) {
+      return vote_out(socket, place, *keep_out);
+    });
+  });
+}
+
+void add_addition(CLI::App& disk, Invocation& invocation) {
+  CLI::App& command = *disk.add_subcommand("add", "Vote a disk back in, with guests running");
+  const auto word = std::make_shared<std::string>();
+  command.add_option("DISK", *word, "Its number or address")->required();
+  command.footer(
+      "Example:\n  tenure disk add 2\n\n"
+      "Exit status: 0 done, 2 the disk does not work here, 69 it failed or there is no majority,\n"
+      "75 another command is changing the disks.");
+  with_chore(command, invocation, [word](const std::string& socket) {
+    return place_of(socket, *word).and_then(std::bind_front(vote_in, socket));
+  });
+}
+
+void add_replacement(CLI::App& disk, Invocation& invocation) {
+  CLI::App& command =
+      *disk.add_subcommand("replace", "Move to a disk at another address, with guests running");
+  struct Arguments {
+    std::string old;
+    std::string fresh;
+    bool vacated = false;
+  };
+  const auto given = std::make_shared<Arguments>();
+  command.add_option("OLD", given->old, "The disk's number or address")->required();
+  command.add_option("NEW", given->fresh, "A blank disk, by an address that every host can use")
+      ->required();
+  // As for `disk repair`.
+  command.add_flag("--vacated", given->vacated, kVacatedHelp);
+  command.footer(
+      "The old disk may work or be dead, and never counts again. Hosts find the new one by\n"
+      "themselves. Takeovers then wait for the new array, and not for the old.\n"
+      "With three disks, every host is reset if another fails meanwhile.\n\n"
+      "Example:\n  tenure disk replace 2 /dev/mapper/array-d\n\n"
+      "Exit status: 0 done, 2 NEW has data, some host needs OLD or an image may be on its array,\n"
+      "69 it failed or some host cannot use NEW, 75 another command is changing the disks.");
+  with_chore(command, invocation, [given](const std::string& socket) {
+    return change(socket, {given->old}, {given->fresh}, given->vacated).map([&] {
+      return fmt::format("Every host now uses {}, and it votes. Unmap the old disk.", given->fresh);
+    });
+  });
+}
+
+}  // namespace
+
+void add_disk_changes(CLI::App& disk, Invocation& invocation) {
+  add_removal(disk, invocation);
+  add_addition(disk, invocation);
+  add_replacement(disk, invocation);
+}
+
+}  // namespace tenure::cli

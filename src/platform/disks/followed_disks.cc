@@ -1,0 +1,24 @@
+#include "platform/disks/followed_disks.h"
+
+#include "config/moved_disks.h"
+#include "platform/disks/disk_list.h"
+#include "platform/disks/seen_clusters.h"
+#include "protocol/io/disk_places.h"
+
+namespace tenure {
+
+std::vector<std::string> follow_disks(const std::vector<std::string>& listed) {
+  EventLoop loop("tenure", LogLevel::kWarning);
+  const DiskOptions options{.read_only = true};
+  Result<DiskList> list = DiskList::open(loop, listed, options);
+  if (!list) return listed;
+  const auto open = [&](size_t, std::string address, DiskPlaces::Use) -> Task<DiskPlaces::Opened> {
+    co_return open_disk(loop, address, options);
+  };
+  const auto knows = std::bind_front(&SeenClusters::knows, SeenClusters(kPackagedStateDir));
+  DiskPlaces places(loop.scheduler(), std::move(*list).release(), {open, knows});
+  loop.complete(places.follow(std::nullopt));
+  return places.addresses();
+}
+
+}  // namespace tenure
