@@ -214,7 +214,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
                  {options.listed_disks, options.socket, options.state_dir, options.uncounted_queue,
                   (*watchdog)->is_stand_in()},
                  *routes, notebook, (*notes)->fd());
-  if (Result<> opened = disks.open(/*look=*/!node.succeeds); !opened) return opened;
+  if (Result<> opened = disks.open(); !opened) return opened;
   node.places = &disks.places();
   node.check_sessions = std::bind_front(&OwnDisks::check_sessions, &disks);
 

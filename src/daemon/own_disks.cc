@@ -24,7 +24,7 @@ OwnDisks::OwnDisks(EventLoop& loop, Settings settings, Routes routes, Notebook& 
     queues_ = std::make_shared<QueueWatch>(addresses_, settings_.uncounted_queue);
 }
 
-Result<> OwnDisks::open(bool look) {
+Result<> OwnDisks::open() {
   Result<DiskList> list = DiskList::open(routes_.addresses, [this](size_t place) {
     return open_at(place, routes_.addresses[place], routes_.targets[place], Use::kOwn);
   });
@@ -36,7 +36,6 @@ Result<> OwnDisks::open(bool look) {
                   DiskPlaces::Host{std::bind_front(&OwnDisks::find_and_open, this), knows,
                                    std::bind_front(&OwnDisks::note_move, this)});
   write_notes();
-  if (look) loop_.complete(places_->follow(std::nullopt));
   return {};
 }
 

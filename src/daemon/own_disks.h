@@ -24,8 +24,8 @@ class OwnDisks {
 
   OwnDisks(EventLoop& loop, Settings settings, Routes routes, Notebook& notebook, int notes_file);
 
-  // Call it once, first. Only a daemon that has no ID to renew can `look` for moves before it starts.
-  Result<> open(bool look);
+  // Call it once, first.
+  Result<> open();
 
   DiskPlaces& places() { return *places_; }
   const LockDisks& addresses() const { return addresses_; }

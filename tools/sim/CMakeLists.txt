@@ -2,7 +2,7 @@ add_library(sim STATIC
   world/array.cc world/audit.cc world/boot.cc world/buffer_pool.cc
   world/clients.cc world/conduct.cc world/connection.cc
   world/context.cc world/daemon.cc world/endurance.cc world/faults.cc world/fence.cc world/image_writer.cc
-  world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
+  world/luns.cc world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
   seed/ambush.cc
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
@@ -54,6 +54,8 @@ add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dens
 # And from here on, disks are voted out and back in.
 math(EXPR voting "${slice} / 6")
 add_test(NAME Seeds.Voting COMMAND tenure-sim seeds --from 2000000 --count ${voting} --jobs 2)
+# And from here on, they also move to new addresses.
+add_test(NAME Seeds.Replacing COMMAND tenure-sim seeds --from 9000000 --count ${voting} --jobs 2)
 foreach(from 0 1500 12000)
   add_test(NAME Seeds.OnLunsFrom${from}
     COMMAND tenure-sim seeds --luns --from ${from} --count ${slice} --jobs 2)

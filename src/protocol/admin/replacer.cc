@@ -15,7 +15,6 @@ constexpr std::string_view kLease = "tenure: disk replacement";
 // The host with the lowest ID looks this often while there may be work, the next half as often.
 constexpr Duration kLookEvery = 3s;
 constexpr Duration kWaitForAnother = 2s;
-constexpr Duration kRest = 1s;
 constexpr Duration kPatience = 15s;
 constexpr size_t kNamedInProgress = 3;
 
@@ -211,21 +210,24 @@ Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
 // goes ahead, which gives all the others their spare disk back.
 Task<Chore<>> Replacer::vote_in(Plan plan) {
   const size_t place = plan.place;
-  // A new disk is stale for a fence time in any case.
+  // A new disk is stale for a fence time, so the hosts have that long to find it in any case.
   const Time end = scheduler_.now() + disks_.time_to_settle() + kPatience;
-  std::vector<HostId> lacking;
-  for (; scheduler_.now() < end; co_await scheduler_.sleep(kRest)) {
+  const auto has_caught_up = [&] { 
+    const bool is_new = disks_[place].label().copy > plan.old_copy;
+    return (is_new && disks_.trusted()[place]) || scheduler_.now() >= end;
+  };
+  do {
     co_await hear_every_host(disks_, roster_, Lane::kHint);
-    lacking = hosts_that_lack(disks_, roster_, place);
-    if (lacking.empty() && disks_.taking_writes()[place]) break;
-    progress_ = fmt::format("waiting for these hosts to find {}: {}", plan.address,
-                            names_of(roster_, lacking, kNamedInProgress));
-  }
+    const std::vector<HostId> lacking = hosts_that_lack(disks_, roster_, place);
+    progress_ = lacking.empty() ? "waiting for the new disk to catch up"
+                                : fmt::format("waiting for these hosts to find {}: {}", plan.address,
+                                              names_of(roster_, lacking, kNamedInProgress));
+  } while (!co_await disks_.changed().until(has_caught_up, scheduler_.now() + kLookEvery));
   progress_ = "voting it in";
   if (Chore<> voted = co_await parts_.votes.add(place, always); !voted) co_return voted;
   co_await post({});
-  if (!lacking.empty()) co_await hear_every_host(disks_, roster_, Lane::kHint);
-  if (!lacking.empty()) lacking = hosts_that_lack(disks_, roster_, place);
+  co_await hear_every_host(disks_, roster_, Lane::kHint);
+  const std::vector<HostId> lacking = hosts_that_lack(disks_, roster_, place);
   if (lacking.empty()) co_return {};
   co_return setback(Setback::kUnavailable,
                     fmt::format("disk {} is now {}, and votes. But these hosts cannot use it, and "

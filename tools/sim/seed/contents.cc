@@ -3,6 +3,7 @@
 #include "protocol/layout/layout.h"
 
 #include "protocol/admin/format.h"
+#include "sim/world/luns.h"
 
 namespace tenure::sim {
 namespace {
@@ -72,6 +73,33 @@ void ContentFaults::replace_disk(DiskNumber disk, const Hosts& laggards, Duratio
   context_.reach("sim: some hosts keep a disk that is replaced");
   faults_.divert(laggards, disk, world_.array(disk).storage(), length);
   empty_disk(disk);
+}
+
+void ContentFaults::move_disk(DiskNumber disk, bool is_lost) {
+  if (!may_forget(disk)) return;
+  context_.trace("FAULT disk {} is to move, and the old one {}", disk, is_lost ? "is lost" : "works");
+  context_.reach("sim: a disk moves");
+  faults_.crash_disk(disk, 1ms, 1ms);
+  add_lun(context_, world_.array(disk), world_.setup().hosts, world_.blank_disk());
+  if (is_lost) *context_.retired_luns[disk].back() = world_.blank_disk();
+  keep_moving(disk, context_.retired_luns[disk].size());
+  follow(disk, true);
+}
+
+// The operator gives the command again and again, until some host uses the new disk.
+void ContentFaults::keep_moving(DiskNumber disk, size_t lun) {
+  context_.timeline.after(context_.random.any_scale(1s, world_.setup().timers.fence), [=, this] {
+    if (returned_ || !watch_ || context_.retired_luns[disk].size() != lun) return;
+    returned_ = !members_with_the_right(disk).empty() && !world_.array(disk).storage().blank();
+    if (returned_) return;
+    keep_moving(disk, lun);
+    if (has_no_header(disk)) return wipe(disk);
+    if (world_.members().empty()) return;
+    Clients& clients = world_.boot(context_.random.pick(world_.members()))->clients();
+    // A host that the operator's own hand has led to the new address needs a repair instead.
+    if (!members_with_the_right(disk).empty()) return operate(disk);
+    clients.replace_disk(disk, newest_address(context_, disk), true, [](Result<>) {});
+  });
 }
 
 bool ContentFaults::may_forget(DiskNumber disk) {

@@ -29,6 +29,9 @@ class ContentFaults {
   void empty_disk(DiskNumber disk);
   // The same at a new address, while the `laggards` go on using the old disk for a while.
   void replace_disk(DiskNumber disk, const Hosts& laggards, Duration length);
+  // An operator replaces it with a disk at a new address, which the hosts must find. The old one
+  // may have been lost already.
+  void move_disk(DiskNumber disk, bool is_lost);
   void corrupt_sector(DiskNumber disk);
 
   bool idle() const { return !busy_; }
@@ -47,6 +50,7 @@ class ContentFaults {
   void replace(DiskNumber disk, Storage contents, Step returned);
   void follow(DiskNumber disk, bool lost_writes);
   void operate(DiskNumber disk);
+  void keep_moving(DiskNumber disk, size_t lun);
   Hosts members_with_the_right(DiskNumber disk);
   bool has_no_header(DiskNumber disk);
   void wipe(DiskNumber disk);

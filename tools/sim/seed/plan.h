@@ -37,6 +37,7 @@ struct Plan {
 
 inline constexpr uint64_t kFirstDenseSeed = 1'000'000;
 inline constexpr uint64_t kFirstVotingSeed = 2'000'000;
+inline constexpr uint64_t kFirstReplacingSeed = 9'000'000;
 
 Plan make_plan(uint64_t seed, Tracing tracing);
 // Makes the disks block devices: hosts look before they write, and cannot abort a write.

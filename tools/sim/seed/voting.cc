@@ -36,6 +36,9 @@ void Voting::give_a_command() {
     return;
   }
   disk_ = random_.below(world_.setup().disks);
+  // Only one of a host's first addresses is ever lost, so that it can always follow the others.
+  if (world_.setup().hostility.moves_disks && random_.chance(0.8))
+    return contents_.move_disk(disk_, disk_ == 0 && random_.chance(0.5));
   for (const DiskNumber disk : contents_.idle() ? world_.all_disks() : Disks())
     backups_.insert_or_assign(disk, world_.array(disk).storage());
   if (contents_.idle() && random_.chance(0.25)) return ambush_the_dead();

@@ -289,6 +289,14 @@ void Clients::add_disk(DiskNumber disk, std::function<void(Result<>)> done) {
   });
 }
 
+void Clients::replace_disk(DiskNumber disk, std::string address, bool vacated,
+                           std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to replace disk {} with {}", name_.host, disk, address);
+  ask([=, this, address = std::move(address), done = std::move(done)](Call call) {
+    daemon_->node().replace_disk(disk, address, vacated, wanted(call), reply_to(call, done));
+  });
+}
+
 void Clients::fence(std::string host, std::function<void(Result<>)> done) {
   context_.trace("host {} is told to fence {}", name_.host, host);
   context_.ordered_to_reset.insert(host);

@@ -125,6 +125,8 @@ class Clients {
   void repair_disk(DiskNumber disk, std::function<void(Result<>)> done, bool vacated = false);
   // Gives the operator's word that no image is elsewhere, if the repair asks for it.
   void repair_disk_of_same_array(DiskNumber disk, std::function<void(Result<>)> done);
+  void replace_disk(DiskNumber disk, std::string address, bool vacated,
+                    std::function<void(Result<>)> done);
   void fence(std::string host, std::function<void(Result<>)> done);
   void fence_for_certain(std::string host, bool gives_order, std::function<void(Result<>)> done);
   void set_timers(Duration ride_out, std::function<void(Result<>)> done);

@@ -117,6 +117,7 @@ bool Connection::fits(const Request& request) {
 void Connection::check_for_overlap(const Request& write, const std::vector<RequestPtr>& earlier) {
   for (const RequestPtr& old : earlier) {
     const std::optional<SectorNo> conflict = first_conflict(*old, write);
+    if (context_.hostility.moves_disks && old->diversion != write.diversion) continue;
     if (!conflict || array_.may_be_to_the_cache(write)) continue;
     // A frozen process has run ahead, and the old write may end before this one is sent.
     process_.emit([this, old, sector = *conflict] {
@@ -250,7 +251,7 @@ void Connection::open() {
   ++connections_;
   session_ = array_.session();
   label_ = array_.storage().label();
-  diversion_ = array_.diversion(host_);
+  diversion_ = pinned_.value_or(array_.diversion(host_));
   prove();
   listener_();
 }
@@ -268,6 +269,10 @@ void Connection::notice_break() {
   abort();
   process_.after(context_.random.between(100us, 100ms), [this] { open(); });
   listener_();
+}
+
+void Connection::hang_up() {
+  if (!closed_) process_.emit([this] { close(); });
 }
 
 void Connection::close() {

@@ -49,6 +49,11 @@ class Connection final : public Disk {
   void succeed(const Connection& old);
   // For good. No more callbacks run.
   void close();
+  // The same by its process's own choice, which takes effect when that process has got so far.
+  void hang_up();
+  // It leads to that LUN whatever its host's path does. Null is the array's own.
+  void pin(std::shared_ptr<Storage> lun) { pinned_ = std::move(lun); }
+  Array& array() { return array_; }
   // Breaks the connection. The process notices after `delay`, and connects again.
   void sever(Duration delay);
 
@@ -115,6 +120,7 @@ class Connection final : public Disk {
   uint32_t session_ = 0;
   uint32_t label_ = 0;
   std::shared_ptr<Storage> diversion_;
+  std::optional<std::shared_ptr<Storage>> pinned_;
 
   bool proving_ = false;
   uint64_t proofs_ = 0;

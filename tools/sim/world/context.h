@@ -4,6 +4,7 @@
 
 #include <iosfwd>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@
 namespace tenure::sim {
 
 class InstantRival;
+class Storage;
 
 struct Tracing {
   std::ostream* out = nullptr;  // Null for no trace.
@@ -50,6 +52,8 @@ struct Hostility {
   bool wrong_wall_clocks = false;
   // What each sector takes of an array's bandwidth.
   size_t slot_bytes = kSectorBytes;
+  // Disks may move to new addresses, which hosts follow: see luns.h.
+  bool moves_disks = false;
 };
 
 // What every part of the world shares.
@@ -84,6 +88,10 @@ struct Context {
   DiskSet destroyed;                           // Arrays that will never write again.
   std::set<std::string> ordered_to_reset;      // By host name.
   std::map<uint64_t, Instant> head_starts;     // By cluster ID. The first host to ask gets one.
+  // These three are for luns.h. At a wrong LUN's address a host finds that, or nothing if it is null.
+  std::array<std::vector<std::shared_ptr<Storage>>, kMaxDisks> retired_luns;
+  std::map<std::pair<HostNumber, std::string>, std::shared_ptr<Storage>> wrong_luns;
+  std::set<std::pair<HostNumber, uint64_t>> clusters_joined;
   std::set<std::string_view> defences_off;
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;

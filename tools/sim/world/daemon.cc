@@ -43,8 +43,11 @@ void Daemon::make_node() {
     const bool dropped = !context_.sessions.lingers(name_.host, disk);
     process().after(1ms, [dropped, done = std::move(done)] { done(dropped); });
   };
+  if (context_.hostility.moves_disks)
+    places_ = make_places(context_, name_.host, runtime_, runtime_.connections().size());
+  config_.places = places_.get();
   node_ =
-      std::make_unique<Node>(runtime_.scheduler(), runtime_.disks(), watchdog, config_, events());
+      std::make_unique<Node>(runtime_.scheduler(), places_ ? places_->pointers() : runtime_.disks(), watchdog, config_, events());
   together_.emplace(runtime_.scheduler(), watched_calls());
 }
 
@@ -70,6 +73,7 @@ void Daemon::note_join(HostId id) {
   context_.trace("host {} joins with ID {}", name_.host, id);
   if (fence_.deadline() == kForever) context_.fail("host {} joined unarmed", name_.host);
   conduct_->joins(id);
+  if (places_) context_.clusters_joined.emplace(name_.host, node_->vitals().cluster->origin);
   id_ = id;
   joined_at_ = context_.now();
   context_.history.add(judge::JoinedRecord{joined_at_, name_.host, name_.boot, id});

@@ -7,6 +7,7 @@
 #include "protocol/together.h"
 #include "sim/world/conduct.h"
 #include "sim/world/fence.h"
+#include "sim/world/luns.h"
 #include "sim/world/runtime.h"
 
 namespace tenure::sim {
@@ -90,6 +91,7 @@ class Daemon final : private Watchdog, private Notebook::Keeper {
   const Daemon* last_member_ = this;  // The newest of this boot that could have had the notebook.
   Fence::NotebookFile file_ = std::make_shared<std::string>();
   std::optional<Notebook> notebook_;
+  std::unique_ptr<DiskPlaces> places_;
   std::unique_ptr<Node> node_;
   std::optional<Together> together_;
 

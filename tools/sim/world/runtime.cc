@@ -99,6 +99,7 @@ std::vector<Disk*> Runtime::disks() {
 void Runtime::kill() {
   process_.kill();
   for (Connection& connection : connections_) connection.close();
+  for (Connection& connection : more_) connection.close();
 }
 
 }  // namespace tenure::sim

@@ -28,6 +28,10 @@ class Runtime final : public Env {
   Scheduler& scheduler() { return scheduler_; }
   std::deque<Connection>& connections() { return connections_; }
   std::vector<Disk*> disks();
+  // Beside those, and not yet opened.
+  Connection& add_connection(Array& array) {
+    return more_.emplace_back(context_, process_, host_, array);
+  }
 
   // Runs the step, and returns the true time at which it first read its clock.
   Instant first_clock_read_of(const Step& step);
@@ -43,6 +47,7 @@ class Runtime final : public Env {
   Scheduler scheduler_;
   Alarm wake_;
   std::deque<Connection> connections_;
+  std::deque<Connection> more_;
   Instant first_clock_read_ = kForever;
   uint64_t turns_ = 0;
   Instant counted_from_ = context_.now();

@@ -1,0 +1,235 @@
+// `tenure disk replace`, and how hosts find a disk that has moved.
+
+#include "protocol/layout/address_book.h"
+#include "sim/stories/stage.h"
+#include "sim/world/luns.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr HostNumber kLeader = 3;
+
+class Replacing : public Stage {
+ public:
+  explicit Replacing(uint32_t disks = 3, uint32_t hosts = 4)
+      : Stage({.hosts = hosts, .disks = disks, .hostility = {.moves_disks = true}}) {
+    wait(1min);  // A round waits for the verdict on any claim that was lost at the start.
+  }
+
+  std::string plug_in(DiskNumber disk) {
+    crash_disk(disk, 1ms, 1ms);
+    std::string address =
+        add_lun(world.context(), world.array(disk), world.setup().hosts, world.blank_disk());
+    wait(5s);
+    return address;
+  }
+  Storage& old(DiskNumber disk) { return *world.context().retired_luns[disk].back(); }
+  // With no contents, the host cannot connect there.
+  void mislead(HostNumber host, const std::string& address, std::shared_ptr<Storage> to = {}) {
+    world.context().wrong_luns[{host, address}] = std::move(to);
+  }
+
+  void begin(DiskNumber disk, const std::string& address, bool vacated = true) {
+    outcome.reset();
+    clients(kLeader).replace_disk(disk, address, vacated, [this](Result<> done) {
+      outcome = done ? "done" : done.error();
+    });
+  }
+  std::string await_outcome() {
+    world.run_until([this] { return outcome.has_value(); }, 10min);
+    return outcome.value_or("the command did not return");
+  }
+  std::string replace(DiskNumber disk, const std::string& address, bool vacated = true) {
+    begin(disk, address, vacated);
+    return await_outcome();
+  }
+  std::string replace(DiskNumber disk) { return replace(disk, plug_in(disk)); }
+
+  tenure::Step step_of(HostNumber host) { return world.boot(host)->step(); }
+  bool leader_comes_to(DiskNumber disk, Vote vote) {
+    return world.run_until([&] { return step_of(kLeader).vote(disk) == vote; }, 2min, 1ms);
+  }
+  bool has_the_newest(HostNumber host) {
+    const ClusterStatus seen = view(host);
+    return std::ranges::all_of(world.all_disks(), [&](DiskNumber disk) {
+      const DiskStatus& status = seen.disks[disk];
+      return status.address == newest_address(world.context(), disk) &&
+             status.state == DiskStatus::State::kOk && status.vote == Vote::kVoting;
+    });
+  }
+  bool all_come_to_the_newest(Duration limit = 4min) {
+    for (const Instant end = now() + limit; now() < end; wait(5s)) {
+      if (std::ranges::all_of(world.members(), [this](auto h) { return has_the_newest(h); }))
+        return !world.members().empty();
+    }
+    return false;
+  }
+
+  std::optional<std::string> outcome;
+};
+
+TEST(Replacing, EveryDiskInTurnWhileALeaseIsHeld) {
+  for (const uint32_t disks : {3, 5}) {
+    Replacing cluster(disks);
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    for (const DiskNumber disk : cluster.world.all_disks()) {
+      const std::string address = cluster.plug_in(disk);
+      if (disk == kB) cluster.old(disk) = cluster.world.blank_disk();
+      const Instant began = cluster.now();
+      ASSERT_EQ(cluster.replace(disk, address), "done");
+      EXPECT_LT(cluster.now() - began, 90s);
+      EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
+    }
+    EXPECT_TRUE(cluster.all_come_to_the_newest(10s));
+    cluster.kill_host(kHolder);
+    EXPECT_THAT(cluster.acquire(kRival, "vm", kFailover), granted());
+    EXPECT_EQ(cluster.resets(), 0U);
+  }
+}
+
+TEST(Replacing, AHostThatWasOffFollowsFromTheOnlyOldDiskThatIsLeft) {
+  Replacing cluster;
+  cluster.kill_host(kWitness);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  // C names the second A, which alone names the third.
+  for (const DiskNumber disk : {kB, kA, kC, kA}) ASSERT_EQ(cluster.replace(disk), "done");
+  for (const DiskNumber disk : {kA, kB})
+    *cluster.world.context().retired_luns[disk].front() = cluster.world.blank_disk();
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_TRUE(cluster.all_come_to_the_newest());
+  EXPECT_THAT(cluster.acquire(kWitness, "vm"), busy());
+}
+
+TEST(Replacing, TheOldDisksNeverCountAgain) {
+  Replacing cluster;
+  cluster.kill_host(kWitness);
+  for (const DiskNumber disk : {kA, kB, kC}) {
+    const std::string address = cluster.plug_in(disk);
+    cluster.mislead(kWitness, address);
+    ASSERT_EQ(cluster.replace(disk, address), "done");
+  }
+  EXPECT_FALSE(cluster.start_all(10min));
+  EXPECT_THAT(cluster.view(kWitness).disks[kA].detail, HasSubstr("it has moved to disk-0/1"));
+  cluster.world.context().wrong_luns.clear();
+  EXPECT_TRUE(cluster.start_all(3min));
+}
+
+TEST(Replacing, OneOldDiskLeadsNoNewHostIntoItsCluster) {
+  Replacing cluster;
+  cluster.kill_host(kWitness);
+  for (const DiskNumber disk : {kA, kB}) {
+    ASSERT_EQ(cluster.replace(disk), "done");
+    cluster.old(disk) = cluster.world.blank_disk();
+  }
+  // To this host, it is as if its own cluster's disk C had been given to another.
+  cluster.world.context().clusters_joined.clear();
+  EXPECT_FALSE(cluster.start_all(3min));
+}
+
+TEST(Replacing, AHostGoesToNoAddressThatHasAnotherDiskForIt) {
+  Replacing cluster;
+  const std::string address = cluster.plug_in(kA);
+  cluster.mislead(kWitness, address, std::make_shared<Storage>(cluster.old(kA)));
+  EXPECT_THAT(cluster.replace(kA, address), HasSubstr("these hosts cannot use it"));
+  const DiskStatus status = cluster.view(kWitness).disks[kA];
+  EXPECT_EQ(status.address, "disk-0/0");
+  EXPECT_THAT(status.detail, HasSubstr("here that address leads to another disk"));
+}
+
+TEST(Replacing, AHostThatLacksTheNewDiskIsNamedAndNeverStranded) {
+  Replacing cluster;
+  const std::string name = cluster.world.boot(kWitness)->options().name;
+  const std::string address = cluster.plug_in(kA);
+  cluster.mislead(kWitness, address);
+  EXPECT_THAT(cluster.replace(kA, address), HasSubstr(name));
+  EXPECT_TRUE(cluster.has_the_newest(kRival));
+
+  const std::string next = cluster.plug_in(kB);
+  cluster.mislead(kWitness, next);
+  EXPECT_THAT(cluster.replace(kB, next), HasSubstr("without a majority of working disks"));
+  cluster.wait(2min);
+  EXPECT_EQ(cluster.resets(), 0U);
+}
+
+// It loses the path just after the last look at who needs the old disk, as the new one is filled.
+TEST(Replacing, AHostThatLosesAnotherDiskKeepsTheOldOneUntilItHasPromised) {
+  Replacing cluster;
+  const std::string address = cluster.plug_in(kA);
+  cluster.mislead(kWitness, address);
+  cluster.begin(kA, address);
+  cluster.wait(1500ms);
+  cluster.cut({kWitness}, {kB}, Cut::kLoseRequests, 5min);
+  EXPECT_NE(cluster.await_outcome(), "done");
+  cluster.wait(3min);
+  EXPECT_EQ(cluster.resets(), 0U);
+}
+
+TEST(Replacing, ItIsRefusedWhileAnImageMayBeOnTheOldArray) {
+  Replacing cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+  const std::string address = cluster.plug_in(kA);
+  // Every host finds the old address blank, which would pass for a new LUN on the same array.
+  cluster.old(kA) = cluster.world.blank_disk();
+  cluster.crash_disk(kA, 1ms, 1ms);
+  cluster.wait(10s);
+  EXPECT_THAT(cluster.replace(kA, address, /*vacated=*/false), HasSubstr("add --vacated"));
+  EXPECT_TRUE(cluster.contents(kA).blank());
+  ASSERT_TRUE(cluster.release(kHolder, image_on(kA)));
+  cluster.wait(10s);
+  EXPECT_EQ(cluster.replace(kA, address, /*vacated=*/false), "done");
+}
+
+TEST(Replacing, OthersFinishWheneverItsHostDies) {
+  for (Duration life = 1s; life < 70s; life += life < 20s ? 700ms : 7s) {
+    Replacing cluster;
+    ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+    cluster.begin(kA, cluster.plug_in(kA));
+    cluster.wait(life);
+    cluster.kill_host(kLeader);
+    EXPECT_TRUE(cluster.all_come_to_the_newest()) << to_seconds(life);
+    EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
+    EXPECT_EQ(cluster.resets(), 0U);
+  }
+}
+
+TEST(Replacing, ItGoesOnAfterAPowerLoss) {
+  Replacing cluster;
+  cluster.begin(kA, cluster.plug_in(kA));
+  ASSERT_TRUE(cluster.leader_comes_to(kA, Vote::kOut));
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.wait(1h);
+  ASSERT_TRUE(cluster.start_all());
+  EXPECT_TRUE(cluster.all_come_to_the_newest());
+}
+
+TEST(Replacing, TheOldDiskVotesAgainIfTheNewOneCannotBeFormatted) {
+  Replacing cluster;
+  cluster.begin(kA, cluster.plug_in(kA));
+  ASSERT_TRUE(cluster.leader_comes_to(kA, Vote::kStandby));
+  cluster.contents(kA).write(0, Bytes(8 * kSectorBytes, 'x'));
+  EXPECT_THAT(cluster.await_outcome(), HasSubstr("holds other data. The old disk votes again"));
+  cluster.contents(kA) = cluster.world.blank_disk();
+  ASSERT_TRUE(cluster.remove_disk(kRival, kA));
+  cluster.wait(3min);
+  EXPECT_TRUE(cluster.contents(kA).blank());
+}
+
+TEST(Replacing, AnOperatorWhoVotesTheOldDiskBackInEndsThePlan) {
+  Replacing cluster;
+  const std::string address = cluster.plug_in(kA);
+  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.mislead(host, address);
+  cluster.begin(kA, address);
+  ASSERT_TRUE(cluster.leader_comes_to(kA, Vote::kStandby));
+  cluster.wait(1s);
+  cluster.kill_host(kLeader);
+  cluster.wait(2min);
+  ASSERT_TRUE(cluster.add_disk(kRival, kA));
+  cluster.world.context().wrong_luns.clear();
+  cluster.wait(3min);
+  EXPECT_TRUE(cluster.contents(kA).blank());
+}
+
+}  // namespace
+}  // namespace tenure::sim
