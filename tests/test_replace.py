@@ -87,7 +87,6 @@ def test_a_replacement_that_could_lose_data_is_refused_and_changes_nothing(clust
     for words, reason in [
             (["2", used, "--vacated"], "holds other data"),
             (["2", cluster.disks[1], "--vacated"], "is this cluster's disk 1"),
-            (["2", cluster.disks[2], "--vacated"], "tenure disk repair 2"),
             (["2", cluster.add_disk("small", size=4 << 20), "--vacated"], "and needs"),
             (["2", f"{cluster.folder}/nothing", "--vacated"], "cannot be reached"),
             (["2", "blank", "--vacated"], "neither an NBD URI nor a path"),

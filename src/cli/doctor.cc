@@ -1,4 +1,5 @@
 #include "config/moved_disks.h"
+#include "platform/disks/followed_disks.h"
 #include "cli/doctor/doctor.h"
 
 #include <CLI/CLI.hpp>
@@ -96,7 +97,7 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
     Cluster cluster;
     if (command.count("disk") > 0) arguments->listed_disks = arguments->disks;
     arguments->disks = follow_disks(
-        MovedDisks(arguments->socket, arguments->state_dir).apply_to(arguments->disks));
+        MovedDisks(arguments->socket, arguments->state_dir).apply_to(arguments->disks), arguments->name);
     doctor::Findings findings =
         doctor::examine(doctor::Machine::real(), *arguments,
                         arguments->state_dir.value_or(kPackagedStateDir), &cluster);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "cli/messages.h"
-#include "platform/disks/followed_disks.h"
 #include "platform/disks/open_disk.h"
 
 namespace tenure::cli {
@@ -24,11 +23,6 @@ class ReadOnlyDisks {
       disks_.push_back(std::move(*disk));
     }
     return {};
-  }
-
-  // The same for a cluster's list, which may be from before disks were added or replaced.
-  Result<> open_present(const std::vector<std::string>& listed) {
-    return open(follow_disks(listed));
   }
 
   EventLoop& loop() { return loop_; }

@@ -211,7 +211,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
       find_and_keep_routes(loop, options.disks, notebook, Successor::vetted_words());
   if (!routes) return failure("{}", routes.error());
   OwnDisks disks(loop,
-                 {options.listed_disks, options.socket, options.state_dir, options.uncounted_queue,
+                 {options.listed_disks, node.host_name, options.socket, options.state_dir, options.uncounted_queue,
                   (*watchdog)->is_stand_in()},
                  *routes, notebook, (*notes)->fd());
   if (Result<> opened = disks.open(); !opened) return opened;

@@ -33,7 +33,7 @@ Result<> OwnDisks::open() {
     return settings_.state_dir && SeenClusters(*settings_.state_dir).knows(cluster);
   };
   places_.emplace(loop_.scheduler(), std::move(*list).release(),
-                  DiskPlaces::Host{std::bind_front(&OwnDisks::find_and_open, this), knows,
+                  DiskPlaces::Host{std::bind_front(&OwnDisks::find_and_open, this), settings_.host_name, knows,
                                    std::bind_front(&OwnDisks::note_move, this)});
   write_notes();
   return {};

@@ -16,6 +16,7 @@ class OwnDisks {
  public:
   struct Settings {
     std::vector<std::string> listed;  // As in tenure.toml, before any move.
+    std::string host_name;
     std::string socket;
     std::optional<std::string> state_dir;
     std::optional<uint32_t> uncounted_queue;

@@ -4,7 +4,7 @@ add_library(lab_common STATIC client/order.cc image_area.cc machines/far_clock.c
 target_link_libraries(lab_common PUBLIC asio disk_client judge nlohmann_json::nlohmann_json)
 
 add_executable(tenure-lab
-  cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/cluster.cc cluster/host.cc
+  cluster/array.cc cluster/arrays.cc cluster/bench.cc cluster/changes.cc cluster/cluster.cc cluster/host.cc
   cluster/handovers.cc cluster/host_folder.cc cluster/stand_in_disk.cc cluster/stock_disk.cc
   cluster/stock_server.cc machines/admission.cc
   machines/hub.cc machines/messages.cc machines/part.cc machines/seats.cc main.cc out_folder.cc

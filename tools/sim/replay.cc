@@ -5,6 +5,7 @@
 
 #include "sim/world/faults.h"
 #include "sim/world/handover.h"
+#include "sim/world/luns.h"
 
 namespace tenure::sim {
 namespace {
@@ -39,13 +40,15 @@ constexpr Hostility kOnLuns{.keeps_writes = true, .kernel_patience = 5s, .number
 
 Setup setup_for(const judge::Workload& workload, Tracing tracing, bool luns) {
   const judge::Cluster& cluster = workload.cluster;
+  Hostility hostility = luns ? kOnLuns : Hostility{.proves_connections = true};
+  hostility.moves_disks = cluster.spare_luns;
   return {.seed = cluster.seed,
           .hosts = cluster.hosts,
           .disks = cluster.disks,
           .timers = cluster.timers,
           .speed = speed_of(cluster.disk),
           .queue = cluster.queue,
-          .hostility = luns ? kOnLuns : Hostility{.proves_connections = true},
+          .hostility = hostility,
           .tracing = tracing};
 }
 
@@ -81,6 +84,12 @@ class Replayer {
   }
 
  private:
+  struct Change {
+    HostNumber host = 0;
+    Boot* asked = nullptr;
+    bool is_done = false;
+  };
+
   Context& context() { return world_.context(); }
 
   Result<> start_cluster() {
@@ -128,6 +137,13 @@ class Replayer {
         return faults_.stall(event.disks, *event.length, event.traffic);
       case Action::kSlow:
         return faults_.slow(event.disks, speed_of(event.speed, event.traffic), *event.length);
+      case Action::kReplaceDisk:
+        for (const DiskNumber disk : event.disks) change_in_turn(event, disk);
+        return;
+      case Action::kGrow:
+      case Action::kShrink:
+      case Action::kRaiseLevel:
+        return change_in_turn(event, 0);
       default:
         for (const DiskNumber disk : event.disks) play_on_disk(event, disk);
         for (const HostNumber host : hosts) play_on_host(event, host);
@@ -143,6 +159,8 @@ class Replayer {
     switch (event.action) {
       case Action::kStartHost:
         return start_host(event, host);
+      case Action::kUpgradeHost:
+        return faults_.kill_daemon(host, 0s);
       case Action::kRelease:
         for (const std::string& lease : event.leases) boot->clients().release(lease);
         return;
@@ -266,6 +284,42 @@ class Replayer {
     clients.repair_disk_of_same_array(disk, done);
   }
 
+  // As in the lab, each change waits for the one before, and is given again if it fails.
+  void change_in_turn(const Event& event, DiskNumber disk) {
+    changes_.emplace_back(&event, disk);
+    if (changes_.size() == 1) begin_change();
+  }
+
+  void begin_change() {
+    const auto [event, disk] = changes_.front();
+    if (event->action == Action::kReplaceDisk) {
+      faults_.crash_disk(disk, 1ms, 1ms);
+      add_lun(context(), world_.array(disk), world_.setup().hosts, world_.blank_disk());
+    }
+    keep_changing(std::make_shared<Change>());
+  }
+
+  void keep_changing(const std::shared_ptr<Change>& change) {
+    const auto [event, disk] = changes_.front();
+    if (change->is_done) {
+      changes_.pop_front();
+      return changes_.empty() ? void() : begin_change();
+    }
+    context().timeline.after(1s, [=, this] { keep_changing(change); });
+    const Hosts members = world_.members();
+    if (members.empty() || (change->asked && change->asked == world_.boot(change->host))) return;
+    change->host = context().random.pick(members);
+    change->asked = world_.boot(change->host);
+    const auto done = [change](const Result<>& outcome) {
+      change->is_done = outcome.has_value();
+      change->asked = nullptr;
+    };
+    Clients& clients = change->asked->clients();
+    if (event->action == Action::kReplaceDisk)
+      return clients.replace_disk(disk, newest_address(context(), disk), true, done);
+    done({});  // The simulator has only this release.
+  }
+
   void skip(const Event& event, std::optional<HostNumber> host) {
     context().history.add(judge::SkippedRecord{world_.now(), event.line, host});
   }
@@ -273,6 +327,7 @@ class Replayer {
   const judge::Workload& workload_;
   World world_;
   Faults faults_;
+  std::deque<std::pair<const Event*, DiskNumber>> changes_;
   std::map<DiskNumber, Storage> snapshots_;
 };
 

@@ -33,6 +33,8 @@ def parse() -> argparse.Namespace:
     play.add_argument("--rounds", type=int, default=Plan.rounds, help="of 6.75 fence times each")
     play.add_argument("--seed", type=int, default=Plan.seed)
     play.add_argument("--timers", choices=PROFILES, default=Plan.profile)
+    play.add_argument("--changes", action="store_true",
+                      help="add, remove or replace disks after each storm")
     play.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build")
     arguments = parser.parse_args()
     if arguments.command == "run" and (arguments.hosts < LEAST_HOSTS or arguments.rounds < 1):
@@ -46,7 +48,8 @@ def verdicts(arguments: argparse.Namespace) -> dict[str, Verdict]:
         record = read_record(folder)
         return {"resets": judge_resets(record), "repairs": judge_repairs(record)}
     if arguments.command == "run":
-        run(Plan(arguments.hosts, arguments.rounds, arguments.seed, arguments.timers),
+        run(Plan(arguments.hosts, arguments.rounds, arguments.seed, arguments.timers,
+                 arguments.changes),
             arguments.build / "bin/tenure-lab", folder)
     with open(folder / "samples.jsonl") as lines:
         samples = [json.loads(line) for line in lines]

@@ -45,6 +45,16 @@ def add_disk_faults(script: Script, index: int) -> list[Span]:
     return []
 
 
+def add_change(script: Script, index: int) -> None:
+    """Hosts are still dying and booting then. Every storm has three disks, as its rules assume."""
+    at = script.plan.storms[index][1]
+    if index % 2 == 0:
+        script.add(at, "grow")
+        script.add(at, "shrink")
+    else:
+        script.add(at, "replace_disk", disks=[index // 2 % len(DISKS)])
+
+
 def _slow_spell(script: Script, start: float, end: float) -> None:
     length = script.random.uniform(0.1, 1) * script.plan.fence
     disks, speed = ((DISKS, A_TENTH) if script.chance(0.5) else

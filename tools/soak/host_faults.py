@@ -98,6 +98,8 @@ class Storm:
 
     def _start(self, at: float, host: int) -> None:
         state = self.random.choice(["intact", "intact", "empty", {"clone_of": self.script.host()}])
+        if self.plan.changes and isinstance(state, dict):
+            state = "empty"
         host_id = 1 + self.script.host() if self.script.chance(0.05) else None
         if host_id:
             self.stranded.add(host)

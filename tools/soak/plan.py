@@ -19,6 +19,8 @@ SET_UP = 0.5
 STORM = 3.75
 RECOVERY = 1.75
 CALM = 1.25
+# A change of disks waits for the verdicts on a storm's dead, and for a new disk to catch up.
+CHANGE = 2.75
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,7 @@ class Plan:
     rounds: int = 12
     seed: int = 1
     profile: str = "default"
+    changes: bool = False  # Whether the disks change as each storm ends.
 
     @property
     def fence(self) -> float:
@@ -35,7 +38,8 @@ class Plan:
     @property
     def calms(self) -> list[tuple[float, float]]:
         """One before the first storm, and one after each."""
-        starts = [SET_UP + (CALM + STORM + RECOVERY) * i for i in range(self.rounds + 1)]
+        length = CALM + STORM + RECOVERY + (CHANGE if self.changes else 0)
+        starts = [SET_UP + length * i for i in range(self.rounds + 1)]
         return [(start * self.fence, (start + CALM) * self.fence) for start in starts]
 
     @property
@@ -93,6 +97,8 @@ class Script:
         cluster = {"hosts": self.plan.hosts, "disks": len(DISKS), "seed": self.plan.seed,
                    "duration": self.plan.end + 3, "timers": self.plan.profile,
                    "disk": {"latency_ms": 0.5, "jitter_ms": 0.2, "iops": 50000, "mib_s": 1000}}
+        if self.plan.changes:
+            cluster |= {"spare_disks": 2, "spare_luns": True}
         with path.open("w") as out:
             for line in [cluster, *sorted(self.events, key=lambda event: float(event["at"]))]:
                 print(json.dumps(line, separators=(",", ":")), file=out)

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from typing import TextIO
 
-from .disk_faults import add_disk_faults
+from .disk_faults import add_change, add_disk_faults
 from .host_faults import Storm
 from .load import add_load
 from .plan import Json, Plan, Script
@@ -23,6 +23,8 @@ def write_workload(plan: Plan, path: Path) -> None:
     script = Script(plan)
     for index in range(plan.rounds):
         Storm(script, index, add_disk_faults(script, index)).add()
+        if plan.changes:
+            add_change(script, index)
     add_load(script)
     script.write(path)
 

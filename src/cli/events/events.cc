@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "platform/disks/followed_disks.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/events/history.h"
@@ -107,7 +108,7 @@ Expected<EventHistory> find_events(const EventArguments& arguments, const EventQ
     say(fmt::format("reading the disks instead: {}", history.error().message));
   }
   DiskSource source;
-  return source.open(follow_disks(config.disks)).and_then([&] {
+  return source.open(follow_disks(config.disks, config.name)).and_then([&] {
     return collect_events(query, std::bind_front(&DiskSource::ask, &source));
   });
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/printable.h"
+#include "platform/disks/followed_disks.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/messages.h"
@@ -91,7 +92,8 @@ class Source {
 
   Result<> open() {
     if (observer_) return {};
-    return disks_.emplace().open_present(arguments_.config.disks).map([this] {
+    const Config& config = arguments_.config;
+    return disks_.emplace().open(follow_disks(config.disks, config.name)).map([this] {
       observer_.emplace(disks_->loop().scheduler(), disks_->pointers());
     });
   }

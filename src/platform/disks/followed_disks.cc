@@ -1,5 +1,7 @@
 #include "platform/disks/followed_disks.h"
 
+#include <asio/ip/host_name.hpp>
+
 #include "config/moved_disks.h"
 #include "platform/disks/disk_list.h"
 #include "platform/disks/seen_clusters.h"
@@ -7,7 +9,7 @@
 
 namespace tenure {
 
-std::vector<std::string> follow_disks(const std::vector<std::string>& listed) {
+std::vector<std::string> follow_disks(const std::vector<std::string>& listed, const std::optional<std::string>& host_name) {
   EventLoop loop("tenure", LogLevel::kWarning);
   const DiskOptions options{.read_only = true};
   Result<DiskList> list = DiskList::open(loop, listed, options);
@@ -16,7 +18,7 @@ std::vector<std::string> follow_disks(const std::vector<std::string>& listed) {
     co_return open_disk(loop, address, options);
   };
   const auto knows = std::bind_front(&SeenClusters::knows, SeenClusters(kPackagedStateDir));
-  DiskPlaces places(loop.scheduler(), std::move(*list).release(), {open, knows});
+  DiskPlaces places(loop.scheduler(), std::move(*list).release(), {open, host_name.value_or(asio::ip::host_name()), knows});
   loop.complete(places.follow(std::nullopt));
   return places.addresses();
 }

@@ -102,23 +102,26 @@ Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   progress_ = "looking at " + plan.address;
   if (plan.address.size() > AddressBook::kLongestAddress)
     co_return setback(Setback::kRefused, "an address has at most 255 bytes");
-  if (plan.address == disks_[plan.place].disk().address() && !marks().step.kept_out[plan.place]) {
-    co_return setback(Setback::kRefused,
-                      fmt::format("that is disk {0}'s address already. If it now leads to a blank "
-                                  "disk, run `tenure disk repair {0}`",
-                                  plan.place));
-  }
   const Plan last = (co_await read_addresses(disks_)).plan;
-  const bool goes_on = is_under_way(last) && last.place == plan.place;
+  const bool goes_on = is_under_way(last);
+  if (goes_on && last.place != plan.place) {
+    co_return setback(Setback::kBusy, fmt::format("disk {} is still being replaced with {}",
+                                                  last.place, last.address));
+  }
   const DiskPlaces::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
   if (!fresh) co_return setback(Setback::kRefused, fresh.error());
-  plan.address = (*fresh)->address();
   plan.old_copy = goes_on ? last.old_copy : marks().copies[plan.place];
   plan.old_voted = goes_on ? last.old_voted : !marks().step.kept_out[plan.place];
 
   // What would stop it halfway is refused now, while the old disk still votes.
   const auto check = [&]() -> Task<Chore<>> {
-    if (goes_on && co_await has_the_place(**fresh, plan.place)) co_return {};
+    if (co_await has_the_place(**fresh, plan.place)) co_return {};
+    if (parts_.places.is_at(plan.place, plan.address)) {
+      co_return setback(Setback::kRefused,
+                        fmt::format("that is disk {0}'s address already. If it now leads to a blank "
+                                    "disk, run `tenure disk repair {0}`",
+                                    plan.place));
+    }
     Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
     if (fit && !plan.vacated)
       fit = co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true);
@@ -196,7 +199,10 @@ Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
                                     ". The old disk is retired. The hosts will try again, or run "
                                     "this with another disk");
   }
-  if (is_under_way((co_await read_addresses(disks_)).plan)) co_await post({});
+  const bool is_planned = is_under_way((co_await read_addresses(disks_)).plan);
+  if (is_planned && why.kind == Setback::kBusy)
+    co_return setback(why.kind, why.reason + ". The hosts will try again");
+  if (is_planned) co_await post({});
   if (!marks().step.kept_out[place] || !plan.old_voted) co_return tl::unexpected(why);
   scheduler_.reached("replace: went back to the old disk");
   const bool votes = (co_await parts_.votes.add(place, always)).has_value();
@@ -213,7 +219,7 @@ Task<Chore<>> Replacer::vote_in(Plan plan) {
   // A new disk is stale for a fence time, so the hosts have that long to find it in any case.
   const Time end = scheduler_.now() + disks_.time_to_settle() + kPatience;
   const auto has_caught_up = [&] { 
-    const bool is_new = disks_[place].label().copy > plan.old_copy;
+    const bool is_new = disks_[place].label().copy >= marks().copies[place];
     return (is_new && disks_.trusted()[place]) || scheduler_.now() >= end;
   };
   do {

@@ -48,6 +48,20 @@ std::vector<std::string> DiskPlaces::addresses() {
   return addresses;
 }
 
+std::string DiskPlaces::spell(std::string address) const {
+  constexpr std::string_view kName = "{name}";
+  const size_t at = address.find(kName);
+  return at == std::string::npos ? address : address.replace(at, kName.size(), host_.name);
+}
+
+Task<DiskPlaces::Opened> DiskPlaces::open(size_t place, std::string address) {
+  Opened opened = co_await host_.open(place, spell(address), Use::kLook);
+  if (!opened) co_return opened;
+  auto disk = std::make_unique<MovableDisk>(scheduler_, address);
+  disk->move_to(std::move(*opened));
+  co_return disk;
+}
+
 void DiskPlaces::vacate(size_t place) {
   if (places_.at(place).disk.is_vacant()) return;
   places_[place].disk.move_to(nullptr);
@@ -152,7 +166,7 @@ Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
   // A host may have an address of its own for the newest disk.
   const auto may_have_moved = [&](size_t place) {
     const std::string& address = survey.book.disks[place].address;
-    return !address.empty() && address != places_[place].disk.address() &&
+    return !address.empty() && !is_at(place, address) &&
            !(own[place] && survey.is_newest(own[place]->label, place));
   };
 
@@ -173,7 +187,7 @@ Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
     if (may_have_moved(place)) moved = co_await move(place, survey, visits.at({place, address}));
     const std::string trouble =
         moved ? ""
-              : fmt::format("it has moved to {}, which this host cannot use: {}", address,
+              : fmt::format("it has moved to {}, which this host cannot use: {}", spell(address),
                             moved.error());
     if (std::exchange(places_[place].trouble, trouble) != trouble && !moved)
       scheduler_.log(LogLevel::kWarning, "disk {}: {}", place, trouble);
@@ -184,7 +198,7 @@ Task<Result<>> DiskPlaces::move(size_t place, const Survey& survey, const Result
   if (!there) co_return tl::unexpected(there.error());
   if (!survey.is_newest(there->label, place) && scheduler_.defends("a-move-checks-the-header"))
     co_return failure("here that address leads to another disk");
-  const std::string& address = survey.book.disks[place].address;
+  const std::string address = spell(survey.book.disks[place].address);
   Opened disk = co_await host_.open(place, address, Use::kOwn);
   if (!disk) co_return tl::unexpected(disk.error());
   scheduler_.reached("places: followed a disk to its new address");

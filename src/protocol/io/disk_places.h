@@ -22,6 +22,8 @@ class DiskPlaces {
 
   struct Host {
     std::function<Task<Opened>(size_t place, std::string address, Use)> open;
+    // What takes the place of "{name}" in an address, for an array that has an export for each host.
+    std::string name;
     // Whether this host has been in that cluster before.
     std::function<bool(const Cluster&)> knows = [](const Cluster&) { return false; };
     // Runs as a place gets its new disk, or loses it, before any request can go there.
@@ -34,8 +36,10 @@ class DiskPlaces {
   // Up to the last place that has a disk.
   std::vector<Disk*> pointers();
   std::vector<std::string> addresses();
-  Task<Opened> open(size_t place, std::string address) {
-    return host_.open(place, std::move(address), Use::kLook);
+  // For a look, or to format it. Its address stays as it is given, as that is for every host.
+  Task<Opened> open(size_t place, std::string address);
+  bool is_at(size_t place, const std::string& address) const {
+    return places_.at(place).disk.address() == spell(address);
   }
 
   // Moves each place whose newest disk is found elsewhere. `origin` is the cluster's, if known.
@@ -72,6 +76,7 @@ class DiskPlaces {
   };
   using Sights = std::array<std::optional<Sight>, kMaxDisks>;
 
+  std::string spell(std::string address) const;
   Task<Result<Sight>> look_at(Disk& disk, std::shared_ptr<bool> is_asked);
   Task<Sights> look_at_own(std::optional<ClusterId> origin);
   std::optional<ClusterId> origin_of(const Sights& sights);

@@ -12,7 +12,9 @@ namespace tenure {
 // connection, after which the address leads to another device. A place with no disk never connects.
 class MovableDisk final : public Disk {
  public:
-  MovableDisk(Scheduler& scheduler) : scheduler_(scheduler) {}
+  // With an `alias`, it gives that as its address.
+  explicit MovableDisk(Scheduler& scheduler, std::string alias = "")
+      : scheduler_(scheduler), alias_(std::move(alias)) {}
 
   // Requests in flight fail at once, even those that the kernel keeps for a dead array. So the old
   // disk must be one that is never used again.
@@ -60,7 +62,10 @@ class MovableDisk final : public Disk {
   }
   Time last_path_break() override { return disk_ ? disk_->last_path_break() : kLongAgo; }
   Result<size_t> queue_depth() const override { return disk_ ? disk_->queue_depth() : 0; }
-  std::string address() const override { return disk_ ? disk_->address() : std::string(kNoDisk); }
+  std::string address() const override { 
+    if (!alias_.empty()) return alias_;
+    return disk_ ? disk_->address() : std::string(kNoDisk);
+ }
   std::string connection_error() const override {
     return disk_ ? disk_->connection_error() : "this host has no address for it";
   }
@@ -90,6 +95,7 @@ class MovableDisk final : public Disk {
   }
 
   Scheduler& scheduler_;
+  const std::string alias_;
   std::function<void()> listener_ = [] {};
   uint64_t moves_ = 0;
   uint64_t requests_ = 0;

@@ -6,6 +6,8 @@
     scripts/bench lone/100           a row on 100 hosts
     scripts/bench --sim fleet-starts 2,000 hosts with 300,000 leases
     scripts/bench --profile storm    also where the time goes
+    scripts/bench --from OLD/bin upgrade
+                                     hosts start on that release, and reload into this one
     scripts/bench sick               the rows on sick arrays, each against its targets
     scripts/bench --sim --queue all --jobs 8 sick
 
@@ -21,13 +23,14 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import crowds, faults, fleet, outages, sick, usual
+from . import changes, crowds, faults, fleet, outages, sick, usual
 from .daemons import measure_daemons
 from .profile import profile
 from .row import SETTLE, Json, Row, Run
 
 BIN = Path(os.environ.get("TENURE_BUILD", Path(__file__).resolve().parents[3] / "build")) / "bin"
-ROWS = usual.ROWS | outages.ROWS | sick.ROWS | fleet.ROWS | crowds.ROWS | faults.ROWS
+ROWS = (usual.ROWS | outages.ROWS | sick.ROWS | fleet.ROWS | crowds.ROWS | faults.ROWS
+        | changes.ROWS)
 QUEUES = ["fifo", "fair", "random", "two-lane"]
 USUAL_HOSTS = 800
 
@@ -96,7 +99,7 @@ def measure(program: Path, options: list[str], name: str, queue: str, seed: int,
     if failed := [line for line in said.splitlines() if line.startswith("FAILED ")]:
         print(f"{label}: {failed[0]}", flush=True)
         return False
-    run = Run(json.loads((folder / "report.json").read_text()), workload, SETTLE, daemons)
+    run = Run(json.loads((folder / "report.json").read_text()), workload, SETTLE, daemons, said)
     parts = [row.show(run), resets(run)]
     misses = row.misses(run) if row.misses else []
     if row.misses:
@@ -122,6 +125,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--luns", action="store_true", help="on block devices, with --sim")
     parser.add_argument("--profile", action="store_true",
                         help="say where the time goes, on real processes")
+    parser.add_argument("--from", dest="first", type=Path, metavar="FOLDER",
+                        help="the programs of the release on which the hosts start")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=1, help="runs at once, with --sim")
     arguments = parser.parse_args()
@@ -131,6 +136,11 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--luns needs --sim")
     if arguments.profile and arguments.sim:
         parser.error("--profile needs real processes")
+    upgrades = [row.startswith("upgrade") for row in arguments.rows]
+    if any(upgrades) != bool(arguments.first) or any(upgrades) != all(upgrades):
+        parser.error("the row upgrade needs --from, and no other row goes with that")
+    if arguments.first:
+        os.environ["TENURE_LAB_FIRST_PROGRAMS"] = str(arguments.first.resolve())
     return arguments
 
 

@@ -15,6 +15,7 @@ class Run:
     workload: list[Json]
     start: float  # When the action began.
     daemons: str  # What the idle daemons cost.
+    log: str = ""  # What the lab said.
 
     def tag(self, name: str) -> Json:
         found: Json = self.report["tags"][name]

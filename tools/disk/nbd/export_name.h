@@ -14,11 +14,15 @@ using LabHost = uint32_t;
 
 // The NBD export names by which a connection says whose it is, and what it carries.
 std::string lock_export(LabHost host);
+std::string lun_suffix(uint64_t offset, uint64_t size);
 std::string image_export(LabHost host);
 
 struct Export {
   bool images = false;
   std::optional<LabHost> host;  // None for the empty name, which no cut or abort reaches.
+  // A name that ends in @OFFSET+SIZE is a LUN: just those bytes of the lock space.
+  uint64_t offset = 0;
+  uint64_t size = 0;
 
   bool operator==(const Export&) const = default;
 };

@@ -183,6 +183,7 @@ NbdParser::Event NbdParser::on_request() {
   if (request_.error != IoError::kNone) {
     return Request{.cookie = request_.cookie, .error = request_.error};
   }
+  request_.offset += target_.offset;
   return std::move(request_);
 }
 
@@ -195,7 +196,9 @@ NbdParser::Reply NbdParser::option_reply(uint32_t type, std::string_view payload
 }
 
 uint64_t NbdParser::size_of(const Export& target) const {
-  return target.images ? kSectorBytes : lock_space_bytes_;
+  if (target.images) return kSectorBytes;
+  const uint64_t rest = lock_space_bytes_ - std::min(target.offset, lock_space_bytes_);
+  return target.size != 0 ? std::min(target.size, rest) : rest;
 }
 
 IoError NbdParser::check(const Request& request) const {

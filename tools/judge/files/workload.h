@@ -36,6 +36,8 @@ struct DiskSpeed {
 struct Cluster {
   uint32_t hosts = 0;
   uint32_t disks = 3;
+  uint32_t spare_disks = 0;  // For `grow`. They follow the others, and have no images and no faults.
+  bool spare_luns = false;   // Each array has a second LUN, for `replace_disk`.
   uint64_t seed = 0;
   Duration duration{};
   DiskSpeed disk;
@@ -57,6 +59,7 @@ enum class Action : uint8_t {
   kStopHost,
   kFreezeHost,
   kKillDaemon,
+  kUpgradeHost,
   kCut,
   kStall,
   kSlow,
@@ -67,12 +70,15 @@ enum class Action : uint8_t {
   kCorrupt,
   kRemoveDisk,
   kAddDisk,
+  kReplaceDisk,
+  kGrow,
+  kShrink,
+  kRaiseLevel,
 };
 
 // The operator gives these on some host.
 inline bool is_a_command(Action action) {
-  return action == Action::kRepairDisk || action == Action::kRemoveDisk ||
-         action == Action::kAddDisk;
+  return action == Action::kRepairDisk || action >= Action::kRemoveDisk;
 }
 
 enum class HostState : uint8_t { kIntact, kEmpty, kClone };

@@ -72,6 +72,8 @@ void read_cluster(Fields& fields, Cluster& cluster) {
   if (fields.take("do")) return fields.fail("the first line must describe the cluster");
   fields.required("hosts", cluster.hosts);
   fields.optional("disks", cluster.disks);
+  fields.optional("spare_disks", cluster.spare_disks);
+  fields.optional("spare_luns", cluster.spare_luns);
   fields.optional("seed", cluster.seed);
   fields.required("duration", cluster.duration);
   fields.optional("down", cluster.down);
@@ -85,6 +87,8 @@ void read_cluster(Fields& fields, Cluster& cluster) {
 
   check_between(fields, "hosts", cluster.hosts, 1, kMaxHostIds);
   check_between(fields, "disks", cluster.disks, 1, kMaxDisks);
+  if (cluster.spare_disks != 0 && (cluster.spare_disks != 2 || cluster.disks + 2 > kMaxDisks))
+    fields.fail(R"("spare_disks" must be 0, or 2 beside one or three disks)");
   check_not_negative(fields, "duration", cluster.duration);
   for (HostNumber host : cluster.down) check_number(fields, "host", host, cluster.hosts);
   drop_repeats(cluster.down);
@@ -129,6 +133,7 @@ class EventReader {
       case Action::kStartHost:
         return read_start_host();
       case Action::kStopHost:
+      case Action::kUpgradeHost:
         return read_hosts();
       case Action::kFreezeHost:
         read_hosts();
@@ -149,6 +154,15 @@ class EventReader {
       case Action::kRemoveDisk:
       case Action::kAddDisk:
         return read_disks();
+      case Action::kReplaceDisk:
+        if (!cluster_.spare_luns) fields_.fail(R"(the first line must have "spare_luns": true)");
+        return read_disks();
+      case Action::kGrow:
+      case Action::kShrink:
+        if (cluster_.spare_disks == 0) fields_.fail(R"(the first line must have "spare_disks": 2)");
+        return;
+      case Action::kRaiseLevel:
+        return;
       case Action::kStartDisk:
         read_disks();
         return fields_.optional("state", event_.disk_state);
@@ -194,6 +208,9 @@ class EventReader {
     auto state = fields_.take("state");
     if (!state) return;
     if (!state->is_object()) return fields_.convert("state", *state, event_.host_state);
+    // A moved disk's address has the host's name, which is then all that tells whose path it is.
+    if (cluster_.spare_luns || cluster_.spare_disks > 0)
+      fields_.fail("a cluster with spare disks or LUNs can have no clones");
     event_.host_state = HostState::kClone;
     fields_.nested("state", *state,
                    [&](Fields& inner) { read_host(inner, "clone_of", event_.clone_of); });

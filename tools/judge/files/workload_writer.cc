@@ -21,6 +21,8 @@ Json cluster_json(const Cluster& cluster) {
             {"duration", to_seconds(cluster.duration)}};
   if (cluster.disk != DiskSpeed{}) put_speed(cluster.disk, json["disk"]);
   if (cluster.queue != QueuePolicy::kFifo) json["disk"]["queue"] = word_for(cluster.queue);
+  if (cluster.spare_disks > 0) json["spare_disks"] = cluster.spare_disks;
+  if (cluster.spare_luns) json["spare_luns"] = true;
   if (!cluster.down.empty()) json["down"] = cluster.down;
   json["timers"] = cluster.profile.empty() ? Json{{"renew", to_seconds(cluster.timers.renew)},
                                                   {"fence", to_seconds(cluster.timers.fence)}}
@@ -36,7 +38,7 @@ void put_subjects(const Event& event, Json& json) {
   } else if (event.action <= Action::kCut) {
     json["hosts"] = event.all_hosts ? Json("all") : Json(event.hosts);
   }
-  if (event.action >= Action::kCut) json["disks"] = event.disks;
+  if (event.action >= Action::kCut && event.action < Action::kGrow) json["disks"] = event.disks;
   if (event.action <= Action::kHandover) json["leases"] = event.leases;
   if (event.action == Action::kCampaign) json["election"] = event.leases.front();
   if (event.action == Action::kCorrupt) json["sector"] = event.sector;

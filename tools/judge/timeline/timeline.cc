@@ -37,6 +37,8 @@ std::string disk_event(const Event& event) {
       return "vote out";
     case Action::kAddDisk:
       return "vote in";
+    case Action::kReplaceDisk:
+      return "replace";
     case Action::kCorrupt:
       return fmt::format("sector {} damaged", event.sector);
     default:

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 #include <fstream>
 
+#include "disk/nbd/export_name.h"
 #include "protocol/disk.h"
 #include "protocol/types.h"
 
@@ -48,7 +49,10 @@ Placement Placement::all_here(uint32_t disks) {
 Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& placement, bool sync)
     : bench_(bench), cluster_(cluster), here_(placement.here) {
   const disk::Speed speed = speed_of(cluster.disk);
-  for (DiskNumber number = 0; number < cluster.disks; ++number) {
+  const bool has_spares = cluster.spare_disks > 0 || cluster.spare_luns;
+  if (has_spares && (bench.storage != Storage::kStandIn || here_.size() < cluster.disks))
+    throw std::runtime_error("spare disks and LUNs need --storage stand-in, on one machine");
+  for (DiskNumber number = 0; number < cluster.disks + cluster.spare_disks; ++number) {
     std::vector<std::string> options{fmt::format("--latency-ms={}", speed.latency_ms),
                                      fmt::format("--jitter-ms={}", speed.jitter_ms),
                                      fmt::format("--iops={}", speed.iops),
@@ -63,7 +67,7 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& pla
 Command Arrays::format_command() const {
   // Every sector is written, and the usual wills would take 6 GiB at 800 hosts.
   constexpr uint32_t kMostHostsWithUsualWills = 200;
-  Command format{.arguments = {"tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
+  Command format{.arguments = {bench_.first_programs / "tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
                  .log = kFormatLog};
   if (cluster_.hosts > kMostHostsWithUsualWills)
     format.arguments.emplace_back("--will-size=512KiB");
@@ -79,7 +83,7 @@ void Arrays::set_up(judge::DiskState contents, Done done) {
       throw exit_error("tenure format --size", code, kFormatLog);
     }
     const auto start = [&](DiskNumber disk, Done serving) {
-      arrays_[disk].start(bytes_, contents, std::move(serving));
+      arrays_[disk].start(array_bytes(), contents, std::move(serving));
     };
     for_all(here_, start, done);
   });
@@ -94,11 +98,18 @@ void Arrays::format(Done done) {
   } else {
     arguments.push_back("--timers=" + cluster_.profile);
   }
-  for (const Array& array : arrays_) arguments.push_back(array.address());
+  // A format takes spare IDs for as long as there is room.
+  const std::string lun = cluster_.spare_luns ? disk::lun_suffix(0, bytes_) : "";
+  for (const Array& array : each()) arguments.push_back(array.address(lun));
   bench_.launcher.start(std::move(command), [done = std::move(done)](int code) {
     if (code != 0) throw exit_error("tenure format", code, kFormatLog);
     done();
   });
+}
+
+std::string Arrays::next_address(DiskNumber disk) const {
+  const uint64_t offset = disk < cluster_.disks && !on_second_lun_[disk] ? bytes_ : 0;
+  return arrays_.at(disk).address("locks-{name}" + disk::lun_suffix(offset, bytes_));
 }
 
 void Arrays::shut_down(Done done) {
@@ -195,7 +206,7 @@ void Arrays::start(const Event& event, Done done) {
   };
   const auto start = [&](DiskNumber disk, Done serving) {
     bench_.record_fault(*killed_by_.at(disk), false, outage_of({disk}));
-    arrays_[disk].start(bytes_, event.disk_state, std::move(serving));
+    arrays_[disk].start(array_bytes(), event.disk_state, std::move(serving));
   };
   for_all(those_that(event, can_start), start, std::move(done));
 }
@@ -207,7 +218,9 @@ void Arrays::corrupt(const Event& event, Done done) {
   const auto disks = those_that(event, has_sector);
   if (disks.empty()) return done();
   for_all(
-      disks, [&](DiskNumber disk, Done d) { arrays_[disk].corrupt(event.sector, d); },
+      disks, [&](DiskNumber disk, Done d) { 
+        arrays_[disk].corrupt(event.sector + (on_second_lun_[disk] ? bytes_ / kSectorBytes : 0), d);
+},
       [this, &event, done] {
         bench_.record_fault(event, true);
         done();

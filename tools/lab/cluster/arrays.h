@@ -2,8 +2,10 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "lab/cluster/array.h"
+#include "protocol/types.h"
 
 namespace tenure::lab {
 
@@ -26,7 +28,11 @@ class Arrays {
   void format(Done done);
   void shut_down(Done done);
 
-  const std::deque<Array>& each() const { return arrays_; }
+  // Without the spare ones.
+  auto each() const { return std::views::take(arrays_, cluster_.disks); }
+  // For the command that moves to it: a spare disk, or another's LUN that is not in use.
+  std::string next_address(judge::DiskNumber disk) const;
+  void note_replaced(judge::DiskNumber disk) { on_second_lun_.flip(disk); }
 
   // A cut of `hosts`, a stall or a slow spell, which is lifted at `until`.
   void impose(const judge::Event& event, const std::vector<judge::HostNumber>& hosts,
@@ -41,6 +47,7 @@ class Arrays {
 
  private:
   Command format_command() const;
+  uint64_t array_bytes() const { return cluster_.spare_luns ? 2 * bytes_ : bytes_; }
   void next_turn();
   void kill(const judge::Event& event, Done done);
   void start(const judge::Event& event, Done done);
@@ -53,7 +60,8 @@ class Arrays {
   const judge::Cluster& cluster_;
   std::deque<Array> arrays_;
   std::vector<judge::DiskNumber> here_;
-  uint64_t bytes_ = 0;
+  uint64_t bytes_ = 0;  // Of one LUN.
+  DiskSet on_second_lun_;
   std::deque<std::function<void(Done)>> turns_;
   std::map<judge::DiskNumber, const judge::Event*> killed_by_;
   bool shut_down_ = false;

@@ -19,6 +19,9 @@ namespace tenure::lab {
 struct Bench {
   Storage storage = Storage::kStandIn;
   std::filesystem::path record_folder = kRecordFolder;
+  // The folder of the release that formats the disks, and that each host runs until it is upgraded.
+  // Empty for this build.
+  std::filesystem::path first_programs;
   asio::io_context io;
   Launcher launcher{io};
   RecordFile records{record_folder / "lab.jsonl"};

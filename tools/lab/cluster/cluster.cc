@@ -33,7 +33,7 @@ Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options option
       description_(description),
       options_(std::move(options)),
       arrays_(bench, description,
-              options_.placement.value_or(Placement::all_here(description.disks)), options_.sync),
+              options_.placement.value_or(Placement::all_here(description.disks + description.spare_disks)), options_.sync),
       boots_(description.hosts) {}
 
 void Cluster::start(Done joined) {
@@ -92,6 +92,7 @@ void Cluster::boot(Host::Options options) {
 
 void Cluster::shut_down(Done done) {
   shut_down_ = true;
+  changes_.stop();
   std::vector<Host*> hosts;
   for (auto& boots : boots_) {
     if (!boots.empty()) hosts.push_back(&boots.back());
@@ -174,6 +175,9 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
     case Action::kKillDaemon:
       kill_daemons(event, due);
       return done();
+    case Action::kUpgradeHost:
+      for (Host* host : those_up(event)) upgrade(event, *host);
+      return done();
     case Action::kCut:
       if (hosts_of(event).empty()) return done();
       [[fallthrough]];
@@ -192,6 +196,11 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
         for_all(event.disks, [&](auto disk, Done over) { run_command(event, disk, over); }, done);
         next();
       });
+    case Action::kReplaceDisk:
+    case Action::kGrow:
+    case Action::kShrink:
+    case Action::kRaiseLevel:
+      return changes_.add(event, std::move(done));
     case Action::kHandover:
       hand_over(event, due);
       return done();
@@ -268,6 +277,14 @@ void Cluster::kill_daemons(const Event& event, Duration due) {
   run_at(bench_.io, due + *event.length, [this, &event, hosts] {
     bench_.record_fault(event, false);
     for (Host* host : hosts) host->restart_daemon();
+  });
+}
+
+void Cluster::upgrade(const Event& event, Host& host) {
+  host.upgrade([this, &event, &host](int code) {
+    if (code == 0 || shut_down_) return;
+    bench_.records.write(judge::SkippedRecord{now(), event.line, host.number()});
+    bench_.say("{}", exit_error("tenure restart", code, host.file("tenure.log")).what());
   });
 }
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
+#include "lab/cluster/changes.h"
 #include "lab/cluster/handovers.h"
 #include "lab/cluster/host.h"
 
@@ -52,6 +53,7 @@ class Cluster {
   void start_hosts(const judge::Event& event);
   void kill_hosts(const judge::Event& event, Done done);
   void kill_daemons(const judge::Event& event, Duration due);
+  void upgrade(const judge::Event& event, Host& host);
   void freeze_hosts(const judge::Event& event, Duration due);
   void run_command(const judge::Event& event, judge::DiskNumber disk, Done done,
                    judge::HostNumber first = 0, bool vacated = false);
@@ -63,6 +65,7 @@ class Cluster {
   std::vector<std::deque<Host>> boots_;  // Of each host. Only the last can be up.
   Handovers handovers_{bench_, [this](judge::HostNumber number) { return host(number); },
                        options_.send_away};
+  Changes changes_{bench_, description_, arrays_, [this](judge::HostNumber n) { return host(n); }};
   std::chrono::seconds announced_second_{};
   size_t announced_ = 0;
   bool shut_down_ = false;

@@ -82,10 +82,24 @@ void Host::start(Host* previous) {
   previous->once_down_.emplace_back([this] { power_on(); });
 }
 
+// A reload runs the path by which the daemon was started, so an upgrade changes where that leads.
+std::string Host::installed(const std::string& program) const {
+  if (bench_.first_programs.empty()) return program;
+  if (!is_symlink(file("bin"))) create_directory_symlink(bench_.first_programs, file("bin"));
+  return absolute(file("bin") / program);
+}
+
+void Host::upgrade(Launcher::OnExit on_exit) {
+  create_directory_symlink(program_folder(), file("bin.new"));
+  rename(file("bin.new"), file("bin"));
+  run_tool({"restart"}, std::move(on_exit));
+}
+
 void Host::power_on() {
   powered_ = true;
   if (phase_ == Phase::kDying) return advance();
   name_ = prepare_local_disk(options_.number, options_.state, options_.clone_of);
+  if (options_.state == judge::HostState::kEmpty) remove(file("tenured.sock.disks"));
   const auto reset = [this] {
     if (!has_power()) return;
     bench_.say("host {} is reset by its watchdog", options_.number);
@@ -106,7 +120,7 @@ void Host::power_on() {
                  advance();
                });
   launch(kFeeder,
-         {.arguments = {"tenure-watchdog", "--socket", file("watchdog.sock"), "--stand-in",
+         {.arguments = {installed("tenure-watchdog"), "--socket", file("watchdog.sock"), "--stand-in",
                         file("device")},
           .channel = std::move(theirs)},
          [this](int code) { on_feeder_exit(code); });
@@ -131,7 +145,7 @@ void Host::start_daemon() {
   if (phase_ > Phase::kStopping || !feeder_ready_ || daemon_kills_ > 0) return;
   if (daemon_ && daemon_->running()) return;
   daemon_killed_ = false;
-  Command command{.arguments = {"tenured", "--socket", file("tenured.sock"), "--watchdog",
+  Command command{.arguments = {installed("tenured"), "--socket", file("tenured.sock"), "--watchdog",
                                 file("watchdog.sock"), "--name", name_, "--events=/dev/stdout"},
                   .channel = copy_of(daemon_output_)};
   auto& arguments = command.arguments;
@@ -150,7 +164,7 @@ void Host::run_tool(std::vector<std::string> arguments, Launcher::OnExit on_exit
 
 std::shared_ptr<Process> Host::launch(Part part, Command command, Launcher::OnExit on_exit) {
   command.environment = environment();
-  command.log = file(command.arguments[0] + ".log");
+  command.log = file(std::filesystem::path(command.arguments[0]).filename().string() + ".log");
   command.niceness = kHostNiceness;
   ++unfinished_;
   auto process = bench_.launcher.start(std::move(command), [this, on_exit](int code) {

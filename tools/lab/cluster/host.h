@@ -54,6 +54,8 @@ class Host {
   // Kills may overlap: the daemon starts again once each has had its restart.
   void kill_daemon();
   void restart_daemon();
+  // Installs this build, and has the daemon reload.
+  void upgrade(Launcher::OnExit on_exit);
   // Freezes may overlap: a part goes on once each has had its thaw.
   void freeze(judge::Frozen what) { add_freezes(what, 1); }
   void thaw(judge::Frozen what) { add_freezes(what, -1); }
@@ -73,6 +75,7 @@ class Host {
     std::shared_ptr<Channel> line;
   };
 
+  std::string installed(const std::string& program) const;
   void power_on();
   void start_client();
   void stop_client();

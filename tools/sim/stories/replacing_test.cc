@@ -226,8 +226,10 @@ TEST(Replacing, AnOperatorWhoVotesTheOldDiskBackInEndsThePlan) {
   cluster.kill_host(kLeader);
   cluster.wait(2min);
   ASSERT_TRUE(cluster.add_disk(kRival, kA));
+  const tenure::Step step = cluster.step_of(kRival);
   cluster.world.context().wrong_luns.clear();
   cluster.wait(3min);
+  EXPECT_EQ(cluster.step_of(kRival), step);
   EXPECT_TRUE(cluster.contents(kA).blank());
 }
 

@@ -108,7 +108,7 @@ std::unique_ptr<DiskPlaces> make_places(Context& context, HostNumber host, Runti
   };
   return std::make_unique<DiskPlaces>(
       runtime.scheduler(), std::move(disks),
-      DiskPlaces::Host{std::bind_front(opener, &context, host, &runtime), knows});
+      DiskPlaces::Host{std::bind_front(opener, &context, host, &runtime), "", knows});
 }
 
 }  // namespace tenure::sim
