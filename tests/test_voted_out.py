@@ -4,8 +4,9 @@ import json
 
 import pytest
 
+from small_cluster import descriptors
 from test_restart import kill_daemon, resume
-from test_votes import command, votes
+from test_votes import ROUND, command, votes
 
 WITHOUT_THE_LAST = ["voting", "voting", "out"]
 
@@ -27,9 +28,38 @@ def test_a_new_daemon_keeps_the_step(alpha):
     assert votes(alpha) == WITHOUT_THE_LAST and not alpha.gets("vm")
 
 
-def test_a_program_that_knows_of_no_steps_is_refused(cluster):
+RAISES_THE_LEVEL = pytest.mark.parametrize(
+    "words", [["disk", "remove", "2"], ["timers", "limit", "default"]], ids=["vote", "limit"])
+
+
+def raise_the_level(host, words):
+    running = host.start_tenure(*words)
+    assert running.wait(3 * ROUND) == 0, running.stderr.read()
+
+
+@RAISES_THE_LEVEL
+def test_the_last_release_cannot_resume_once_the_level_has_risen(cluster, words):
+    """S901. Release 0.4.1 reads only a notebook whose first word is 3."""
+    def first_word():
+        [link, *_] = (link for link, target in descriptors(host.daemon.pid).items()
+                      if "tenure-notebook" in target)
+        with open(link, "rb") as notebook:
+            return int.from_bytes(notebook.read(4), "little")
+
+    cluster.format("--timers-limit", "patient")
+    [host] = cluster.join("alpha")
+    assert first_word() == 3
+    raise_the_level(host, words)
+    assert first_word() != 3
+    kill_daemon(host)
+    resume(host)
+    assert first_word() != 3 and host.gets("vm", wait=30)
+
+
+@RAISES_THE_LEVEL
+def test_a_program_that_knows_of_no_steps_is_refused(cluster, words):
     """Release 0.4.1 is fit only if the words that it is asked are its own."""
-    cluster.format()
+    cluster.format("--timers-limit", "patient")
     [host] = cluster.join("alpha")
     tenured, program = cluster.bin_dir / "tenured", host.folder / "tenured"
     program.symlink_to(tenured)
@@ -37,7 +67,7 @@ def test_a_program_that_knows_of_no_steps_is_refused(cluster):
     start = host.start_daemon
     host.start_daemon = lambda: start(under=["sh", "-c", 'shift && exec "$0" "$@"', program])
     resume(host)
-    assert command(host, "remove", "2")[0] == 0
+    raise_the_level(host, words)
     program.unlink()
     program.write_text(f"""#!/bin/sh
         case $1 in --could-succeed*cluster\\ ?????????????????*) echo "other words"; exit 1 ;; esac

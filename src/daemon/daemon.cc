@@ -89,6 +89,7 @@ void Daemon::begin_restart() {
   restart_askers_.swap(late_askers_);
   loop_.log(LogLevel::kInfo, "restarting, if the installed program can take over");
   restarting_.heritage.routes = disks_.routes();
+  restarting_.heritage.needs_level_2 = restarting_.notes.bars_older_releases();
   restarting_.heritage.take_from(host_.vitals());
   restarting_.successor.vet(restarting_.heritage, [this](const Result<>& fit) {
     if (!fit) return refuse_restart(fit.error());
@@ -103,6 +104,8 @@ void Daemon::begin_restart() {
 // Without it, the next daemon would not even know which holders to stop at the expiry.
 Result<> Daemon::check_notebook() const {
   if (!restarting_.notes.sound()) return failure("there was no memory to keep the notebook");
+  if (restarting_.notes.bars_older_releases() && !restarting_.heritage.needs_level_2)
+    return failure("the cluster has shut release 0.4.1 out since the program was vetted: try again");
   if (restarting_.feeder.lost())
     return failure("tenure-watchdog has died with the notebook, so this host will be reset");
   return {};

@@ -55,6 +55,8 @@ class Notebook {
     virtual ~Keeper() = default;
     // Keeps `log` in the place of the last one, wholly or not at all. They share `same` bytes.
     virtual void keep(std::string_view log, size_t same) = 0;
+    // From now on, a daemon of feature level 1 must find that it cannot read the log.
+    virtual void bar_older_releases() {}
   };
 
   // A note's fields. Those that it lacks are left as they were.
@@ -94,6 +96,9 @@ class Notebook {
   // Forgets all but the routes, which belong to no ID.
   void clear();
   void commit();
+  void bar_older_releases() {
+    if (keeper_ != nullptr) keeper_->bar_older_releases();
+  }
   // For notes that are cheaper to make once for each commit than once for each change.
   void before_each_commit(std::function<void()> last_notes) { last_notes_ = std::move(last_notes); }
 

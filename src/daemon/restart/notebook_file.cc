@@ -19,6 +19,8 @@ constexpr size_t kLeastBytes = 64 << 10;
 // A log grows fourfold before the next begins after it, and so does that one.
 constexpr size_t kRoomForALog = 8;
 constexpr uint32_t kNoLog = 2;
+// The same format, under a number that release 0.4.1 does not know.
+constexpr uint32_t kFormatOfLevel2 = 200 + Notebook::kFormat;
 
 }  // namespace
 
@@ -72,7 +74,7 @@ Result<std::unique_ptr<NotebookFile>> NotebookFile::open(FileDescriptor file) {
   std::unique_ptr<NotebookFile> opened(new NotebookFile(std::move(file)));
   if (Result<> mapped = opened->grow(status.st_size); !mapped) return failure("{}", mapped.error());
   const Head& head = opened->head();
-  if (head.format != Notebook::kFormat) {
+  if (head.format != Notebook::kFormat && head.format != kFormatOfLevel2) {
     return failure("its notebook has format {}, and this version reads only {}", head.format,
                    Notebook::kFormat);
   }
@@ -84,6 +86,10 @@ Result<std::unique_ptr<NotebookFile>> NotebookFile::open(FileDescriptor file) {
 }
 
 NotebookFile::Head& NotebookFile::head() const { return *reinterpret_cast<Head*>(memory_.data()); }
+
+void NotebookFile::bar_older_releases() { head().format = kFormatOfLevel2; }
+
+bool NotebookFile::bars_older_releases() const { return head().format == kFormatOfLevel2; }
 
 bool NotebookFile::sound() const { return head().current < kNoLog; }
 

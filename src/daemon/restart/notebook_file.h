@@ -28,6 +28,8 @@ class NotebookFile final : public Notebook::Keeper {
   bool sound() const;
 
   void keep(std::string_view log, size_t same) override;
+  void bar_older_releases() override;
+  bool bars_older_releases() const;
 
  private:
   struct Head;

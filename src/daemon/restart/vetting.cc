@@ -33,8 +33,8 @@ constexpr std::string_view kFit = "could succeed\n";
 // Not in the option's value, which a program of another version must find equal to its own.
 constexpr const char* kCopiesVariable = "TENURE_WORKING_COPIES";
 constexpr const char* kIdentitiesVariable = "TENURE_DEMANDS_IDENTITIES";
-// Added to that value, so that a program which knows of no steps finds it unequal.
-constexpr std::string_view kWithSteps = ", and disks that have been voted out or in";
+// Added to that value, so that a program of feature level 1 finds it unequal.
+constexpr std::string_view kWithLevel2 = ", and a cluster that has shut release 0.4.1 out";
 constexpr Duration kPatienceWithDisks = 5s;
 constexpr Duration kPatienceWithProgram = 15s;
 
@@ -161,7 +161,6 @@ Result<> check_names_are_carried(const Candidate& own) {
 
 void Heritage::take_from(const Vitals& vitals) {
   cluster = vitals.cluster ? vitals.cluster->id : 0;
-  has_stepped = vitals.step.is_taken();
   places = describe_places(vitals, routes);
   working_copies.clear();
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
@@ -181,7 +180,7 @@ void Heritage::take_from(const Vitals& vitals) {
 Result<std::string> ask_if_fit(const std::string& program, std::vector<std::string> arguments,
                                const Heritage& heritage) {
   arguments.insert(arguments.begin() + 1, fmt::format("{}={}{}", kVetOption, describe(heritage),
-                                                      heritage.has_stepped ? kWithSteps : ""));
+                                                      heritage.needs_level_2 ? kWithLevel2 : ""));
   std::vector<std::string> environment = heritage.places;
   environment.push_back(variable_for(heritage));
   if (heritage.demands_identities) environment.push_back(fmt::format("{}=1", kIdentitiesVariable));
@@ -219,7 +218,7 @@ bool Candidate::was_vetted_as(const std::string& words) const {
 }
 
 bool answer_vetting(EventLoop& loop, std::string asked, const Candidate& own) {
-  if (asked.ends_with(kWithSteps)) asked.resize(asked.size() - kWithSteps.size());
+  if (asked.ends_with(kWithLevel2)) asked.resize(asked.size() - kWithLevel2.size());
   const Result<std::string> fit =
       check_host_name(own.host_name)
           .and_then(check_holders_can_be_followed)

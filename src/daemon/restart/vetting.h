@@ -25,7 +25,7 @@ struct Heritage {
   Routes routes;
   bool demands_identities = false;  // See NodeConfig.
   ClusterId cluster = 0;            // 0 until the disks have shown it.
-  bool has_stepped = false;         // Then a program of feature level 1 will not do.
+  bool needs_level_2 = false;       // Then release 0.4.1 will not do.
   // The copy of each disk that takes this host's renewals, by place. A successor needs a majority
   // of these, since it cannot tell by reading that a disk fails writes or has been replaced. Empty
   // if the daemon has no such majority itself.

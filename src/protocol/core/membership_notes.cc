@@ -88,6 +88,9 @@ void Membership::note_progress() {
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
                  note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_,
                  names_.stated, names_.agreed);
+  // Release 0.4.1 looks at the level only when it joins. If it took over from this daemon, it would
+  // break what this host has promised under a step or a limit, so this comes before any such pulse.
+  if (roster_.board().marks().level >= kFeatureLevel) notebook_->bar_older_releases();
   if (const auto& [term, count, standby, out, kept_out, gone, blind] = disks_.step(); term != 0)
     notebook_->put(Kind::kStep, "", term, count, standby, out, kept_out, gone, blind);
 }

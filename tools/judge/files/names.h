@@ -47,7 +47,7 @@ inline constexpr auto kNames<Outcome> =
 inline constexpr auto kRecordNames = words("started", "joined", "down", "result", "ended", "write",
                                            "fault", "skipped", "io", "end", "resumed", "skew");
 static_assert(kRecordNames.size() == std::variant_size_v<Record>);
-static_assert(kNames<Action>.size() == static_cast<size_t>(Action::kAddDisk) + 1);
+static_assert(kNames<Action>.size() == static_cast<size_t>(Action::kRaiseLevel) + 1);
 
 template <typename Enum>
 constexpr std::string_view word_for(Enum value) {
