@@ -1,6 +1,6 @@
+#include "cli/doctor/doctor.h"
 #include "config/moved_disks.h"
 #include "platform/disks/followed_disks.h"
-#include "cli/doctor/doctor.h"
 
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>
@@ -96,8 +96,9 @@ void add_doctor(CLI::App& app, Invocation& invocation) {
     refuse_dashes(invocation);
     Cluster cluster;
     if (command.count("disk") > 0) arguments->listed_disks = arguments->disks;
-    arguments->disks = follow_disks(
-        MovedDisks(arguments->socket, arguments->state_dir).apply_to(arguments->disks), arguments->name);
+    arguments->disks =
+        follow_disks(MovedDisks(arguments->socket, arguments->state_dir).apply_to(arguments->disks),
+                     arguments->name);
     doctor::Findings findings =
         doctor::examine(doctor::Machine::real(), *arguments,
                         arguments->state_dir.value_or(kPackagedStateDir), &cluster);

@@ -165,9 +165,12 @@ Expected<> Client::add_disk(uint32_t disk) {
   });
 }
 
-Expected<> Client::change_disks(const std::vector<uint32_t>& leaving, const std::vector<std::string>& joining, bool vacated) {
+Expected<> Client::change_disks(const std::vector<uint32_t>& leaving,
+                                const std::vector<std::string>& joining, bool vacated) {
   return connection_->use(nullptr, [&](Turn& turn) {
-    return turn.await<void>([&](auto done) { return turn->change_disks(leaving, joining, vacated, done); }, kWaitForever);
+    return turn.await<void>(
+        [&](auto done) { return turn->change_disks(leaving, joining, vacated, done); },
+        kWaitForever);
   });
 }
 

@@ -1,5 +1,5 @@
-#include "config/moved_disks.h"
 #include "config/config.h"
+#include "config/moved_disks.h"
 
 #include <fmt/format.h>
 

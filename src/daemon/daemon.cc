@@ -105,7 +105,8 @@ void Daemon::begin_restart() {
 Result<> Daemon::check_notebook() const {
   if (!restarting_.notes.sound()) return failure("there was no memory to keep the notebook");
   if (restarting_.notes.bars_older_releases() && !restarting_.heritage.needs_level_2)
-    return failure("the cluster has shut release 0.4.1 out since the program was vetted: try again");
+    return failure(
+        "the cluster has shut release 0.4.1 out since the program was vetted: try again");
   if (restarting_.feeder.lost())
     return failure("tenure-watchdog has died with the notebook, so this host will be reset");
   return {};

@@ -211,8 +211,8 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
       find_and_keep_routes(loop, options.disks, notebook, Successor::vetted_words());
   if (!routes) return failure("{}", routes.error());
   OwnDisks disks(loop,
-                 {options.listed_disks, node.host_name, options.socket, options.state_dir, options.uncounted_queue,
-                  (*watchdog)->is_stand_in()},
+                 {options.listed_disks, node.host_name, options.socket, options.state_dir,
+                  options.uncounted_queue, (*watchdog)->is_stand_in()},
                  *routes, notebook, (*notes)->fd());
   if (Result<> opened = disks.open(); !opened) return opened;
   node.places = &disks.places();

@@ -32,9 +32,10 @@ Result<> OwnDisks::open() {
   const auto knows = [this](const Cluster& cluster) {
     return settings_.state_dir && SeenClusters(*settings_.state_dir).knows(cluster);
   };
-  places_.emplace(loop_.scheduler(), std::move(*list).release(),
-                  DiskPlaces::Host{std::bind_front(&OwnDisks::find_and_open, this), settings_.host_name, knows,
-                                   std::bind_front(&OwnDisks::note_move, this)});
+  places_.emplace(
+      loop_.scheduler(), std::move(*list).release(),
+      DiskPlaces::Host{std::bind_front(&OwnDisks::find_and_open, this), settings_.host_name, knows,
+                       std::bind_front(&OwnDisks::note_move, this)});
   write_notes();
   return {};
 }

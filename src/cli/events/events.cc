@@ -2,13 +2,13 @@
 
 #include <CLI/CLI.hpp>
 
-#include "platform/disks/followed_disks.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/events/history.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 #include "inspect/event_logs.h"
+#include "platform/disks/followed_disks.h"
 #include "protocol/io/raw_disk.h"
 
 namespace tenure::cli {

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/printable.h"
-#include "platform/disks/followed_disks.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/messages.h"
@@ -18,6 +17,7 @@
 #include "config/option.h"
 #include "images/image_question.h"
 #include "inspect/observer.h"
+#include "platform/disks/followed_disks.h"
 
 namespace tenure::cli {
 namespace {

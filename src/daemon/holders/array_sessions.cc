@@ -52,7 +52,8 @@ bool has_dropped_sessions(const std::string& address) {
   return !servers.empty() && unsent_bytes::delivered_within(kPatience, servers);
 }
 
-void ArraySessions::check(const std::string& address, const Route& route, std::function<void(bool)> done) {
+void ArraySessions::check(const std::string& address, const Route& route,
+                          std::function<void(bool)> done) {
   // The callback belongs to the loop, and the thread must not be the one to destroy it.
   waiting_.emplace(++checks_, std::move(done));
   threads_.run(IoThreads::Turn::kFirst, [this, number = checks_, address, route] {

@@ -86,7 +86,8 @@ std::string Routes::as_text() const {
   return text;
 }
 
-void Routes::keep(size_t place, const std::string& address, const Route& route, Notebook& notebook) {
+void Routes::keep(size_t place, const std::string& address, const Route& route,
+                  Notebook& notebook) {
   const std::string none(kNoDisk);
   const auto resize = [&](size_t size) {
     addresses.resize(size, none);
@@ -98,7 +99,8 @@ void Routes::keep(size_t place, const std::string& address, const Route& route, 
   targets[place] = route;
   former[place].clear();
   while (addresses.back() == none) resize(addresses.size() - 1);
-  notebook.put(Notebook::Kind::kRoute, std::to_string(place), address, joined(route), std::string());
+  notebook.put(Notebook::Kind::kRoute, std::to_string(place), address, joined(route),
+               std::string());
 }
 
 Result<Routes> find_and_keep_routes(EventLoop& loop, const std::vector<std::string>& addresses,

@@ -9,7 +9,8 @@
 
 namespace tenure {
 
-std::vector<std::string> follow_disks(const std::vector<std::string>& listed, const std::optional<std::string>& host_name) {
+std::vector<std::string> follow_disks(const std::vector<std::string>& listed,
+                                      const std::optional<std::string>& host_name) {
   EventLoop loop("tenure", LogLevel::kWarning);
   const DiskOptions options{.read_only = true};
   Result<DiskList> list = DiskList::open(loop, listed, options);
@@ -18,7 +19,8 @@ std::vector<std::string> follow_disks(const std::vector<std::string>& listed, co
     co_return open_disk(loop, address, options);
   };
   const auto knows = std::bind_front(&SeenClusters::knows, SeenClusters(kPackagedStateDir));
-  DiskPlaces places(loop.scheduler(), std::move(*list).release(), {open, host_name.value_or(asio::ip::host_name()), knows});
+  DiskPlaces places(loop.scheduler(), std::move(*list).release(),
+                    {open, host_name.value_or(asio::ip::host_name()), knows});
   loop.complete(places.follow(std::nullopt));
   return places.addresses();
 }

@@ -197,8 +197,8 @@ Result<size_t> HostQueues::deepest(std::optional<uint32_t> uncounted) const {
   return most + uncounted.value_or(0);
 }
 
-QueueWatch::QueueWatch(LockDisks addresses, std::optional<uint32_t> uncounted,
-                       fs::path root, Duration period)
+QueueWatch::QueueWatch(LockDisks addresses, std::optional<uint32_t> uncounted, fs::path root,
+                       Duration period)
     : addresses_(std::move(addresses)), uncounted_(uncounted), root_(std::move(root)) {
   look();
   looker_ = repeat_every(period, [this] { look(); });

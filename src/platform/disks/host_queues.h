@@ -60,9 +60,8 @@ class HostQueues {
 // Keeps HostQueues::deepest up to date.
 class QueueWatch {
  public:
-  explicit QueueWatch(LockDisks addresses,
-                      std::optional<uint32_t> uncounted = {}, std::filesystem::path root = "/",
-                      Duration period = 500ms);
+  explicit QueueWatch(LockDisks addresses, std::optional<uint32_t> uncounted = {},
+                      std::filesystem::path root = "/", Duration period = 500ms);
 
   Result<size_t> depth() const;
 

@@ -13,7 +13,8 @@ bool is_nbd(const Route& route) {
 
 Result<Route> find_route(const std::string& address) {
   // A device may appear later, but any other word that names nothing is a mistyped address.
-  if (address.starts_with('/') || address == kNoDisk || access(address.c_str(), F_OK) == 0) return Route{address};
+  if (address.starts_with('/') || address == kNoDisk || access(address.c_str(), F_OK) == 0)
+    return Route{address};
   asio::io_context io;
   return resolve_nbd_uri(io, address);
 }

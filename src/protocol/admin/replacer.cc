@@ -64,7 +64,8 @@ Task<> Replacer::keep_watch() {
     // A host that cannot reach the new disk leaves the work to one that can.
     const DiskPlaces::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
     if (!fresh) continue;
-    if (is_under_way(plan) && !co_await RawDisk(scheduler_, **fresh, plan.place).connect()) continue;
+    if (is_under_way(plan) && !co_await RawDisk(scheduler_, **fresh, plan.place).connect())
+      continue;
     const Chore<> done = co_await alone(0s, finish(**fresh, plan.address));
     if (!done && done.error().kind != Setback::kBusy)
       scheduler_.log(LogLevel::kWarning, "replacing disk {}: {}", plan.place, done.error().reason);
@@ -117,10 +118,11 @@ Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   const auto check = [&]() -> Task<Chore<>> {
     if (co_await has_the_place(**fresh, plan.place)) co_return {};
     if (parts_.places.is_at(plan.place, plan.address)) {
-      co_return setback(Setback::kRefused,
-                        fmt::format("that is disk {0}'s address already. If it now leads to a blank "
-                                    "disk, run `tenure disk repair {0}`",
-                                    plan.place));
+      co_return setback(
+          Setback::kRefused,
+          fmt::format("that is disk {0}'s address already. If it now leads to a blank "
+                      "disk, run `tenure disk repair {0}`",
+                      plan.place));
     }
     Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
     if (fit && !plan.vacated)
@@ -208,8 +210,9 @@ Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
   const bool votes = (co_await parts_.votes.add(place, always)).has_value();
   co_return setback(
       why.kind,
-      why.reason + (votes ? ". The old disk votes again"
-                          : fmt::format(". The old disk is out until `tenure disk add {}`", place)));
+      why.reason + (votes
+                        ? ". The old disk votes again"
+                        : fmt::format(". The old disk is out until `tenure disk add {}`", place)));
 }
 
 // A host that lacks the new disk had a majority without the old one, and has it still. So the vote
@@ -218,16 +221,17 @@ Task<Chore<>> Replacer::vote_in(Plan plan) {
   const size_t place = plan.place;
   // A new disk is stale for a fence time, so the hosts have that long to find it in any case.
   const Time end = scheduler_.now() + disks_.time_to_settle() + kPatience;
-  const auto has_caught_up = [&] { 
+  const auto has_caught_up = [&] {
     const bool is_new = disks_[place].label().copy >= marks().copies[place];
     return (is_new && disks_.trusted()[place]) || scheduler_.now() >= end;
   };
   do {
     co_await hear_every_host(disks_, roster_, Lane::kHint);
     const std::vector<HostId> lacking = hosts_that_lack(disks_, roster_, place);
-    progress_ = lacking.empty() ? "waiting for the new disk to catch up"
-                                : fmt::format("waiting for these hosts to find {}: {}", plan.address,
-                                              names_of(roster_, lacking, kNamedInProgress));
+    progress_ = lacking.empty()
+                    ? "waiting for the new disk to catch up"
+                    : fmt::format("waiting for these hosts to find {}: {}", plan.address,
+                                  names_of(roster_, lacking, kNamedInProgress));
   } while (!co_await disks_.changed().until(has_caught_up, scheduler_.now() + kLookEvery));
   progress_ = "voting it in";
   if (Chore<> voted = co_await parts_.votes.add(place, always); !voted) co_return voted;

@@ -7,7 +7,8 @@ namespace tenure {
 
 // Gives a place another disk, at another address, while hosts run:
 //
-//     vote the old disk out -> format the new one, and retire the old -> hosts find it -> vote it in
+//     vote the old disk out -> format the new one, and retire the old -> hosts find it -> vote it
+//     in
 //
 // Each of those is safe alone, and can be repeated. So the plan goes in the AddressBook, and if the
 // host that has it dies, another goes on from wherever the disks stand.

@@ -22,7 +22,8 @@ class DiskPlaces {
 
   struct Host {
     std::function<Task<Opened>(size_t place, std::string address, Use)> open;
-    // What takes the place of "{name}" in an address, for an array that has an export for each host.
+    // What takes the place of "{name}" in an address, for an array that has an export for each
+    // host.
     std::string name;
     // Whether this host has been in that cluster before.
     std::function<bool(const Cluster&)> knows = [](const Cluster&) { return false; };

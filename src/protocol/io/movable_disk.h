@@ -62,10 +62,10 @@ class MovableDisk final : public Disk {
   }
   Time last_path_break() override { return disk_ ? disk_->last_path_break() : kLongAgo; }
   Result<size_t> queue_depth() const override { return disk_ ? disk_->queue_depth() : 0; }
-  std::string address() const override { 
+  std::string address() const override {
     if (!alias_.empty()) return alias_;
     return disk_ ? disk_->address() : std::string(kNoDisk);
- }
+  }
   std::string connection_error() const override {
     return disk_ ? disk_->connection_error() : "this host has no address for it";
   }

@@ -11,7 +11,8 @@ namespace tenure {
 // Where the disks are that have been added or replaced, so that no host's list needs an edit.
 //
 // No promise rests on it. A host goes to an address only if the header there is that of the newest
-// disk for the place: see DiskPlaces. Its checksums go by Cluster::origin, so it outlasts maintenance.
+// disk for the place: see DiskPlaces. Its checksums go by Cluster::origin, so it outlasts
+// maintenance.
 struct AddressBook {
   static constexpr size_t kLongestAddress = 255;
 

@@ -21,7 +21,7 @@ std::vector<Extent> encode_filler(Range range) {
 }
 
 std::vector<Extent> encode_filler(ClusterId cluster, const Layout& layout) {
-  std::vector<Extent> extents = 
+  std::vector<Extent> extents =
       encode_filler(Range::between(Layout::scratch().first, Layout::kAddresses.end()));
   const auto fill = [&](SectorNo first, SectorNo end) {
     std::ranges::copy(encode_filler(Range::between(first, end)), std::back_inserter(extents));

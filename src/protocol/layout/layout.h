@@ -51,7 +51,8 @@ struct Grouping {
 // Where everything lies, alike on every disk. Regions that are read together are neighbours:
 //
 //   signpost | porch | scratch | addresses | cordons | header x2 | nonces | doors | notices |
-//   marks | head | records | pulses | pages | cells | calls | areas | bells | wills | events | margin
+//   marks | head | records | pulses | pages | cells | calls | areas | bells | wills | events |
+//   margin
 struct Layout {
   // A server that is shown the disk by mistake writes its partition table or signature in the
   // first or the last MiB, so hosts read nothing there.

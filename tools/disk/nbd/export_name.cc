@@ -25,7 +25,8 @@ std::string lun_suffix(uint64_t offset, uint64_t size) {
 Result<Export> parse_export(std::string_view name) {
   static const std::regex lun(R"(((?:locks-(?:host-)?[0-9]+)?)@([0-9]{1,15})\+([0-9]{1,15}))");
   std::cmatch parts;
-  if (name.find('@') != std::string_view::npos && std::regex_match(name.begin(), name.end(), parts, lun)) {
+  if (name.find('@') != std::string_view::npos &&
+      std::regex_match(name.begin(), name.end(), parts, lun)) {
     return parse_export(parts.str(1)).map([&](Export whole) {
       whole.offset = std::stoull(parts.str(2)) / kSectorBytes * kSectorBytes;
       whole.size = std::stoull(parts.str(3));

@@ -22,8 +22,9 @@ inline constexpr auto kNames = nullptr;
 template <>
 inline constexpr auto kNames<Action> =
     words("acquire", "release", "handover", "campaign", "kill_host", "start_host", "stop_host",
-          "freeze_host", "kill_daemon", "upgrade_host", "cut", "stall", "slow", "snapshot_disk", "kill_disk",
-          "start_disk", "repair_disk", "corrupt", "remove_disk", "add_disk", "replace_disk", "grow", "shrink", "raise_level");
+          "freeze_host", "kill_daemon", "upgrade_host", "cut", "stall", "slow", "snapshot_disk",
+          "kill_disk", "start_disk", "repair_disk", "corrupt", "remove_disk", "add_disk",
+          "replace_disk", "grow", "shrink", "raise_level");
 // A clone is an object. A whole host, or all traffic, is the absence of `only`. None has a word.
 template <>
 inline constexpr auto kNames<HostState> = words("intact", "empty");

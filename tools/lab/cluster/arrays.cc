@@ -67,7 +67,8 @@ Arrays::Arrays(Bench& bench, const judge::Cluster& cluster, const Placement& pla
 Command Arrays::format_command() const {
   // Every sector is written, and the usual wills would take 6 GiB at 800 hosts.
   constexpr uint32_t kMostHostsWithUsualWills = 200;
-  Command format{.arguments = {bench_.first_programs / "tenure", "format", fmt::format("--hosts={}", cluster_.hosts)},
+  Command format{.arguments = {bench_.first_programs / "tenure", "format",
+                               fmt::format("--hosts={}", cluster_.hosts)},
                  .log = kFormatLog};
   if (cluster_.hosts > kMostHostsWithUsualWills)
     format.arguments.emplace_back("--will-size=512KiB");
@@ -218,9 +219,10 @@ void Arrays::corrupt(const Event& event, Done done) {
   const auto disks = those_that(event, has_sector);
   if (disks.empty()) return done();
   for_all(
-      disks, [&](DiskNumber disk, Done d) { 
+      disks,
+      [&](DiskNumber disk, Done d) {
         arrays_[disk].corrupt(event.sector + (on_second_lun_[disk] ? bytes_ / kSectorBytes : 0), d);
-},
+      },
       [this, &event, done] {
         bench_.record_fault(event, true);
         done();

@@ -33,7 +33,9 @@ Cluster::Cluster(Bench& bench, const judge::Cluster& description, Options option
       description_(description),
       options_(std::move(options)),
       arrays_(bench, description,
-              options_.placement.value_or(Placement::all_here(description.disks + description.spare_disks)), options_.sync),
+              options_.placement.value_or(
+                  Placement::all_here(description.disks + description.spare_disks)),
+              options_.sync),
       boots_(description.hosts) {}
 
 void Cluster::start(Done joined) {

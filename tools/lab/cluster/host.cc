@@ -120,8 +120,8 @@ void Host::power_on() {
                  advance();
                });
   launch(kFeeder,
-         {.arguments = {installed("tenure-watchdog"), "--socket", file("watchdog.sock"), "--stand-in",
-                        file("device")},
+         {.arguments = {installed("tenure-watchdog"), "--socket", file("watchdog.sock"),
+                        "--stand-in", file("device")},
           .channel = std::move(theirs)},
          [this](int code) { on_feeder_exit(code); });
   start_client();
@@ -145,9 +145,10 @@ void Host::start_daemon() {
   if (phase_ > Phase::kStopping || !feeder_ready_ || daemon_kills_ > 0) return;
   if (daemon_ && daemon_->running()) return;
   daemon_killed_ = false;
-  Command command{.arguments = {installed("tenured"), "--socket", file("tenured.sock"), "--watchdog",
-                                file("watchdog.sock"), "--name", name_, "--events=/dev/stdout"},
-                  .channel = copy_of(daemon_output_)};
+  Command command{
+      .arguments = {installed("tenured"), "--socket", file("tenured.sock"), "--watchdog",
+                    file("watchdog.sock"), "--name", name_, "--events=/dev/stdout"},
+      .channel = copy_of(daemon_output_)};
   auto& arguments = command.arguments;
   if (options_.host_id) arguments.push_back(fmt::format("--host-id={}", *options_.host_id));
   if (options_.log_renewals) arguments.emplace_back("--log-level=debug");

@@ -77,7 +77,8 @@ void ContentFaults::replace_disk(DiskNumber disk, const Hosts& laggards, Duratio
 
 void ContentFaults::move_disk(DiskNumber disk, bool is_lost) {
   if (!may_forget(disk)) return;
-  context_.trace("FAULT disk {} is to move, and the old one {}", disk, is_lost ? "is lost" : "works");
+  context_.trace("FAULT disk {} is to move, and the old one {}", disk,
+                 is_lost ? "is lost" : "works");
   context_.reach("sim: a disk moves");
   faults_.crash_disk(disk, 1ms, 1ms);
   add_lun(context_, world_.array(disk), world_.setup().hosts, world_.blank_disk());

@@ -95,7 +95,8 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   if (plan.sickly && seed >= kFirstRareSeed && seed % 3 == 0)
     plan.setup.hostility.slot_bytes = 4096;
   if (seed >= kFirstVotingSeed) add_votes(random, plan);
-  plan.setup.hostility.moves_disks = seed >= kFirstReplacingSeed && seed < kFirstReplacingSeed + 1'000'000;
+  plan.setup.hostility.moves_disks =
+      seed >= kFirstReplacingSeed && seed < kFirstReplacingSeed + 1'000'000;
   return plan;
 }
 

@@ -33,9 +33,8 @@ class Replacing : public Stage {
 
   void begin(DiskNumber disk, const std::string& address, bool vacated = true) {
     outcome.reset();
-    clients(kLeader).replace_disk(disk, address, vacated, [this](Result<> done) {
-      outcome = done ? "done" : done.error();
-    });
+    clients(kLeader).replace_disk(
+        disk, address, vacated, [this](Result<> done) { outcome = done ? "done" : done.error(); });
   }
   std::string await_outcome() {
     world.run_until([this] { return outcome.has_value(); }, 10min);

@@ -88,7 +88,8 @@ struct Context {
   DiskSet destroyed;                           // Arrays that will never write again.
   std::set<std::string> ordered_to_reset;      // By host name.
   std::map<uint64_t, Instant> head_starts;     // By cluster ID. The first host to ask gets one.
-  // These three are for luns.h. At a wrong LUN's address a host finds that, or nothing if it is null.
+  // These three are for luns.h. At a wrong LUN's address a host finds that, or nothing if it is
+  // null.
   std::array<std::vector<std::shared_ptr<Storage>>, kMaxDisks> retired_luns;
   std::map<std::pair<HostNumber, std::string>, std::shared_ptr<Storage>> wrong_luns;
   std::set<std::pair<HostNumber, uint64_t>> clusters_joined;

@@ -47,7 +47,8 @@ void Daemon::make_node() {
     places_ = make_places(context_, name_.host, runtime_, runtime_.connections().size());
   config_.places = places_.get();
   node_ =
-      std::make_unique<Node>(runtime_.scheduler(), places_ ? places_->pointers() : runtime_.disks(), watchdog, config_, events());
+      std::make_unique<Node>(runtime_.scheduler(), places_ ? places_->pointers() : runtime_.disks(),
+                             watchdog, config_, events());
   together_.emplace(runtime_.scheduler(), watched_calls());
 }
 

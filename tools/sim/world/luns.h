@@ -2,9 +2,9 @@
 
 // Disks that move to new addresses, in a world whose Hostility has `moves_disks`.
 //
-// Each place has a series of LUNs. The newest is its array's own storage, on which faults and checks
-// act. A host that has an older address is diverted to that LUN, and stays so across its boots, as
-// a real host keeps a note.
+// Each place has a series of LUNs. The newest is its array's own storage, on which faults and
+// checks act. A host that has an older address is diverted to that LUN, and stays so across its
+// boots, as a real host keeps a note.
 
 #include "protocol/io/disk_places.h"
 #include "sim/world/runtime.h"
