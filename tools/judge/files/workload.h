@@ -36,9 +36,6 @@ struct DiskSpeed {
 struct Cluster {
   uint32_t hosts = 0;
   uint32_t disks = 3;
-  uint32_t spare_disks =
-      0;                    // For `grow`. They follow the others, and have no images and no faults.
-  bool spare_luns = false;  // Each array has a second LUN, for `replace_disk`.
   uint64_t seed = 0;
   Duration duration{};
   DiskSpeed disk;
@@ -46,6 +43,9 @@ struct Cluster {
   std::vector<HostNumber> down;     // Not started.
   std::string profile = "default";  // Empty if the file gave `renew` and `fence` instead.
   Timers timers = *Timers::profile("default");
+  uint32_t spare_disks =
+      0;                    // For `grow`. They follow the others, and have no images and no faults.
+  bool spare_luns = false;  // Each array has a second LUN, for `replace_disk`.
 
   bool operator==(const Cluster&) const = default;
 };
