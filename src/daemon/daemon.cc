@@ -21,7 +21,7 @@ Daemon::Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeC
            .ended = [this](Result<> outcome) { end(std::move(outcome)); },
            .restart = std::bind_front(&Daemon::restart, this),
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
-      server_(loop, host_, std::move(acceptor), disks.addresses().addresses()) {
+      server_(loop, host_, std::move(acceptor), disks.addresses()) {
   disks_.on_move([this] {
     if (protector_) protector_->set_lock_disks(disks_.routes().addresses);
   });

@@ -2,6 +2,7 @@
 
 #include "base/in_quotes.h"
 #include "config/config.h"
+#include "daemon/holders/storage_ports.h"
 #include "platform/disks/disk_list.h"
 #include "platform/disks/seen_clusters.h"
 
@@ -75,6 +76,7 @@ void OwnDisks::note_move(size_t place) {
   const std::string address = (*places_)[place].address();
   routes_.keep(place, address, address == kNoDisk ? Route{address} : last_opened_, notebook_);
   addresses_.set(routes_.addresses);
+  note_ports_of_servers(routes_.addresses);
   write_notes();
   on_move_();
 }

@@ -140,7 +140,7 @@ Task<ImageClosing::Survey> ImageClosing::look() {
   const ledger::Id ledger = co_await plan_.ledger();
   co_return co_await insist("",
                             [writer = *use_, named, ledger, goes_on = plan_.goes_on,
-                             lock_disks = tools_.lock_disks]() -> Result<Survey> {
+                             lock_disks = tools_.lock_disks.devices()]() -> Result<Survey> {
                               std::set<dev_t> opened =
                                   ImageDevices::opened_in(ledger::read(ledger));
                               opened.insert(named.begin(), named.end());

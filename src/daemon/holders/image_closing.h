@@ -22,6 +22,7 @@
 #include "daemon/holders/image_openers.h"
 #include "daemon/holders/ledger.h"
 #include "daemon/holders/lost_writes.h"
+#include "platform/disks/lock_disks.h"
 
 namespace tenure {
 
@@ -32,7 +33,7 @@ class ImageClosing {
     IoThreads& threads;
     ImageFlags& flags;
     LostWrites& lost_writes;
-    std::vector<dev_t> lock_disks;
+    LockDisks lock_disks;
   };
   using Search = std::function<Task<>()>;
   struct Plan {

@@ -60,13 +60,10 @@ Result<> await_sockets(Duration granted, const Delay& delay) {
 
 }  // namespace
 
-LateWrites::LateWrites(std::vector<std::string> lock_disks) : addresses_(std::move(lock_disks)) {
+LateWrites::LateWrites(LockDisks lock_disks) : lock_disks_(std::move(lock_disks)) {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
   close_dates::map();
-  note_ports_of_servers(addresses_);
-  for (const std::string& address : addresses_) {
-    if (const auto number = block_devices::number_at(address)) lock_disks_.push_back(*number);
-  }
+  note_ports_of_servers(lock_disks_.addresses());
 }
 
 Result<> LateWrites::check_visible() {
@@ -140,7 +137,7 @@ std::optional<DiskSet> LateWrites::arrays_within_reach(ledger::Id ledger) const 
       devices.insert(block_devices::number_at(mount.source).value_or(0));
   }
   if (devices.empty()) return std::nullopt;
-  const DeviceArrays arrays(addresses_, image_map_);
+  const DeviceArrays arrays(lock_disks_.addresses(), image_map_);
   std::erase_if(devices, std::bind_front(&DeviceArrays::is_local, &arrays));
   DiskSet disks;
   for (size_t disk = 0; disk < disks.size(); ++disk) {
@@ -174,7 +171,7 @@ LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
     const bool by_another =
         (other_nodes || ledger.opened.contains(node.number)) && !mounts.local.contains(node.number);
     if (!is_open && !ledger.opened.contains(node.number)) reach.by_others.insert(node.number);
-    if (is_open || ((by_this_node || by_another) && !contains(lock_disks_, node.number)))
+    if (is_open || ((by_this_node || by_another) && !contains(lock_disks_.devices(), node.number)))
       reach.devices.push_back(std::move(node));
   }
   reach.whole_host |= !unseen.empty();
@@ -184,7 +181,7 @@ LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
 Result<> LateWrites::write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const {
   std::optional<DeviceArrays> arrays;  // Only a stall makes it worth finding out.
   const auto is_elsewhere = [&](dev_t device) {
-    if (!arrays) arrays.emplace(addresses_, image_map_);
+    if (!arrays) arrays.emplace(lock_disks_.addresses(), image_map_);
     return (!image_disks.all() && arrays->is_on_none_of(image_disks, device)) ||
            (reach.by_others.contains(device) && arrays->is_local(device));
   };

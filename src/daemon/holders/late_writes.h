@@ -15,6 +15,7 @@
 #include "daemon/holders/image_devices.h"
 #include "daemon/holders/ledger.h"
 #include "daemon/holders/mounts.h"
+#include "platform/disks/lock_disks.h"
 #include "wire/messages.h"
 
 namespace tenure {
@@ -39,7 +40,7 @@ class LateWrites {
   };
 
   // The daemon's own writes to `lock_disks` are nobody's to wait for.
-  explicit LateWrites(std::vector<std::string> lock_disks);
+  explicit LateWrites(LockDisks lock_disks);
   // Call it before any wait.
   void set_image_map(ImageMap map) { image_map_ = std::move(map); }
 
@@ -52,7 +53,7 @@ class LateWrites {
   // The lock disks that may share an array with a block device which that ledger's holder can have
   // written: one that it has opened, or a cluster file system's. Unset if there is no such device.
   std::optional<DiskSet> arrays_within_reach(ledger::Id ledger) const;
-  const std::vector<dev_t>& lock_disks() const { return lock_disks_; }
+  const LockDisks& lock_disks() const { return lock_disks_; }
   // Notes those that are new. It blocks too.
   void date_mounts();
 
@@ -74,8 +75,7 @@ class LateWrites {
   Result<> await_running(const Reach& reach, const Scope& scope, const Delay& delay) const;
   Result<> await_ended(const Scope& scope, const Delay& delay);
 
-  std::vector<std::string> addresses_;
-  std::vector<dev_t> lock_disks_;
+  LockDisks lock_disks_;
   ImageMap image_map_;
   Mounts mounts_;
 };

@@ -42,7 +42,7 @@ void add_journals_on(const BlockDevice& image, FileSystems& keepers) {
 
 }  // namespace
 
-MountWaits::MountWaits(EventLoop& loop, std::vector<std::string> lock_disks)
+MountWaits::MountWaits(EventLoop& loop, LockDisks lock_disks)
     : loop_(loop),
       lock_disks_(std::move(lock_disks)),
       watch_(loop.io(), [history = history_] { note_changes(*history); }) {
@@ -93,7 +93,7 @@ own_mounts::Judge MountWaits::make_judge() const {
   auto is_elsewhere = [lock_disks = lock_disks_, map = image_map_,
                        arrays = std::optional<DeviceArrays>()](DiskSet disks,
                                                                dev_t device) mutable {
-    if (!arrays) arrays.emplace(lock_disks, map);
+    if (!arrays) arrays.emplace(lock_disks.addresses(), map);
     return arrays->is_on_none_of(disks, device) || arrays->is_local(device);
   };
   return {{claims_.begin(), claims_.end()}, std::move(is_elsewhere)};

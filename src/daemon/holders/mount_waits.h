@@ -11,6 +11,7 @@
 #include "daemon/holders/delay.h"
 #include "daemon/holders/mount_watch.h"
 #include "daemon/holders/own_mounts.h"
+#include "platform/disks/lock_disks.h"
 #include "platform/event_loop.h"
 #include "platform/io_threads.h"
 
@@ -22,7 +23,7 @@ class MountWaits {
  public:
   using Claim = std::shared_ptr<own_mounts::Claim>;
 
-  MountWaits(EventLoop& loop, std::vector<std::string> lock_disks);
+  MountWaits(EventLoop& loop, LockDisks lock_disks);
   // Call it before any wait.
   void set_image_map(ImageMap map) { image_map_ = std::move(map); }
 
@@ -50,7 +51,7 @@ class MountWaits {
   void end_round(const std::vector<Wait>& waits);
 
   EventLoop& loop_;
-  std::vector<std::string> lock_disks_;
+  LockDisks lock_disks_;
   ImageMap image_map_;
   std::shared_ptr<own_mounts::History> history_ = std::make_shared<own_mounts::History>();
   MountWatch watch_;

@@ -33,8 +33,7 @@ bool is_libvirts(pid_t pid) {
 
 }  // namespace
 
-Peers::Peers(EventLoop& loop, Turns& turns, Users& users,
-             const std::vector<std::string>& lock_disks)
+Peers::Peers(EventLoop& loop, Turns& turns, Users& users, const LockDisks& lock_disks)
     : loop_(loop),
       turns_(turns),
       users_(users),

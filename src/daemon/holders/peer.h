@@ -181,8 +181,7 @@ class Peer {
 class Peers {
  public:
   // `lock_disks` are the addresses of the daemon's own disks.
-  Peers(EventLoop& loop, Turns& turns, Users& users,
-        const std::vector<std::string>& lock_disks = {});
+  Peers(EventLoop& loop, Turns& turns, Users& users, const LockDisks& lock_disks = {});
 
   // For a host with a real watchdog.
   void demand_a_record_of_forks() { needs_forks_ = true; }

@@ -32,8 +32,7 @@ void turn_away(UnixSocket& socket, const std::string& why) {
 
 }  // namespace
 
-Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor,
-               const std::vector<std::string>& disks)
+Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const LockDisks& disks)
     : loop_(loop),
       host_(host),
       max_sessions_(make_room_for_sessions()),

@@ -15,7 +15,7 @@ namespace tenure {
 class Server {
  public:
   // `disks` are the addresses of the lock disks.
-  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const std::vector<std::string>& disks);
+  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const LockDisks& disks);
 
   void demand_a_record_of_forks() { peers_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) { peers_.set_image_map(map); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <memory>
 #include <mutex>
 #include <string>
@@ -18,8 +20,20 @@ class LockDisks {
     const std::scoped_lock lock(shared_->mutex);
     return shared_->addresses;
   }
-  void set(std::vector<std::string> addresses) {
+  // Those that were block devices at the last change.
+  std::vector<dev_t> devices() const {
     const std::scoped_lock lock(shared_->mutex);
+    return shared_->devices;
+  }
+  void set(std::vector<std::string> addresses) {
+    std::vector<dev_t> devices;
+    for (const std::string& path : addresses) {
+      struct stat node{};
+      if (path.starts_with("/dev/") && stat(path.c_str(), &node) == 0 && S_ISBLK(node.st_mode))
+        devices.push_back(node.st_rdev);
+    }
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->devices = std::move(devices);
     shared_->addresses = std::move(addresses);
   }
 
@@ -27,6 +41,7 @@ class LockDisks {
   struct Shared {
     std::mutex mutex;
     std::vector<std::string> addresses;
+    std::vector<dev_t> devices;
   };
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
 };
