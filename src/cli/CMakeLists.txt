@@ -11,7 +11,8 @@ add_executable(tenure admin.cc adopt.cc follow_mounts.cc libvirt.cc
   lost.cc main.cc maintain.cc messages.cc metrics.cc node.cc observe.cc path_names.cc run/job.cc run/keeper.cc
   run/left_mounts.cc run/lent_socket.cc run/named_devices.cc run/page_notes.cc run/run.cc
   run/service_commands.cc run/started_guests.cc run/supervise.cc status/status.cc
-  can_stop.cc disk_changes.cc events/events.cc events/history.cc serve/api.cc serve/serve.cc)
+  can_stop.cc disk_changes.cc followed_disks.cc
+  events/events.cc events/history.cc serve/api.cc serve/serve.cc)
 target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests ha holder_ledger http_server image_question inspection libtenure status_view wire)
 
 target_sources(tenure PRIVATE planned/drain.cc planned/migrator.cc planned/park.cc planned/work.cc)

@@ -1,6 +1,6 @@
 #include "cli/doctor/doctor.h"
+#include "cli/followed_disks.h"
 #include "config/moved_disks.h"
-#include "platform/disks/followed_disks.h"
 
 #include <CLI/CLI.hpp>
 #include <asio/ip/host_name.hpp>

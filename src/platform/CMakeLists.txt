@@ -20,6 +20,5 @@ tenure_test(platform_test SOURCES buffer_pool_test.cc deputy_test.cc disks/block
 target_compile_definitions(platform_test PRIVATE TENURE_DISK="$<TARGET_FILE:tenure-disk>")
 add_dependencies(platform_test tenure-disk)
 
-add_library(disk_list STATIC disks/disk_list.cc disks/followed_disks.cc
-  disks/head_starts.cc disks/seen_clusters.cc)
+add_library(disk_list STATIC disks/disk_list.cc disks/head_starts.cc disks/seen_clusters.cc)
 target_link_libraries(disk_list PUBLIC platform protocol)

@@ -5,10 +5,10 @@
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/events/history.h"
+#include "cli/followed_disks.h"
 #include "cli/read_only_disks.h"
 #include "config/option.h"
 #include "inspect/event_logs.h"
-#include "platform/disks/followed_disks.h"
 #include "protocol/io/raw_disk.h"
 
 namespace tenure::cli {

@@ -8,6 +8,7 @@
 #include "base/printable.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
+#include "cli/followed_disks.h"
 #include "cli/messages.h"
 #include "cli/path_names.h"
 #include "cli/read_only_disks.h"
@@ -17,7 +18,6 @@
 #include "config/option.h"
 #include "images/image_question.h"
 #include "inspect/observer.h"
-#include "platform/disks/followed_disks.h"
 
 namespace tenure::cli {
 namespace {

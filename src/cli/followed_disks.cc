@@ -1,4 +1,4 @@
-#include "platform/disks/followed_disks.h"
+#include "cli/followed_disks.h"
 
 #include <asio/ip/host_name.hpp>
 

@@ -1,0 +1,49 @@
+# Replacing disks, and finding them
+
+To move a disk to a new address, an operator edited `tenure.toml` on every host and reloaded each: 800 edits, during which every host that had not had its turn was a disk short.
+A host that was off kept the old file. The same would have held for each disk that is added. The rules are in [the safety argument](../docs/dev/safety.md#replacing-a-disk).
+
+## Where the addresses go
+
+| Place | Why not |
+| --- | --- |
+| In the step | Pulses repeat the step, and are full. Five addresses take up to 1,275 bytes. |
+| In the header | It has room for one, and a late write of a header is dangerous. |
+| In the porch | It lies in the first MiB, which other programs overwrite, and `format` takes a stranger there for data. |
+| **Eight sectors from the end of the scratch** | Chosen. No other sector moves, so the disks of 0.4.1 have the room. That release writes probes there, but is shut out before any address is written. |
+
+They are only hints. A wrong one fails the check of the header that every disk gets anyway, so the book needs no rounds, no acknowledgements and no model.
+
+## How a daemon moves
+
+| Option | Why not |
+| --- | --- |
+| It reloads itself | The code was there. But a reload grants nothing for up to two renewals, and 800 at once would do so for a fence time if a host were dead. It would also run whatever program and settings had been installed since. |
+| The node is handed a new `Disk` | Each part that keeps a reference to a link or a disk would have to hear of it. |
+| **One `Disk` for each place, which can lead elsewhere** | Chosen. The protocol already copes with an address that comes to lead to another LUN, and a move looks just like that. |
+
+Six parts of the daemon had their own copy of the list: the queue count, the check of sessions, the finder of images, the two waits for late writes, and the read-only flags. They now share one.
+
+A host reads the book only as it starts, and while the marks name a newer disk than it has used. So a cluster with a dead array, or with none replaced, reads nothing more.
+
+## What a place means for drains
+
+A lease names places, and a takeover drains whichever array has that place now. Images that stay on the old array are then covered by nothing.
+
+- Keeping the old LUN only to drain it would need a sixth place in every entry, notice and pulse, and the old disk would have to stay mapped for good.
+- So the replacement is refused while any lease may write there, unless the operator says `--vacated`. A repair can sometimes prove that its new LUN is on the same array. A new address never can, and the first draft took a blank old address for that proof.
+
+To move images from one array to another with both covered throughout, add two disks, move the images, and remove two.
+
+## Who finishes
+
+The first plan had a date, and lapsed after ten minutes. That left the cluster on two disks after a longer power loss. With no date, a plan whose host had died before its first step could have run months later.
+Now the plan is written just after the first step, and lives only while that step is the newest or the old disk is kept out.
+
+A host with an old list first followed any one disk. But a retired LUN that has gone to another cluster would lead it into that cluster, with the same images. So one disk is enough only for a host that has been in that cluster.
+
+## What was left out
+
+- **Asking every host to reach the new disk before the old one is retired.** A LUN that was presented to one host only is found out too late, and leaves the others on two disks until it is presented, or replaced with the old one. None is left without a majority. The question needs a field in the pulse.
+- **Sparing the new disk its fence time as stale.** All that counts is on both other disks by then, so it may well be safe, and would save 38 s. Dead hosts' records and wills were not modelled for that.
+- **Filling the new disk before the vote.** That would shorten the time on two disks, but a host that takes over could not tell how far it had got.
