@@ -22,9 +22,9 @@ inline constexpr auto kNames = nullptr;
 template <>
 inline constexpr auto kNames<Action> =
     words("acquire", "release", "handover", "campaign", "kill_host", "start_host", "stop_host",
-          "freeze_host", "kill_daemon", "upgrade_host", "cut", "stall", "slow", "snapshot_disk",
-          "kill_disk", "start_disk", "repair_disk", "corrupt", "remove_disk", "add_disk",
-          "replace_disk", "grow", "shrink", "raise_level");
+          "freeze_host", "kill_daemon", "cut", "stall", "slow", "snapshot_disk", "kill_disk",
+          "start_disk", "repair_disk", "corrupt", "remove_disk", "add_disk", "replace_disk", "grow",
+          "shrink", "raise_level", "upgrade_host");
 // A clone is an object. A whole host, or all traffic, is the absence of `only`. None has a word.
 template <>
 inline constexpr auto kNames<HostState> = words("intact", "empty");
@@ -48,7 +48,7 @@ inline constexpr auto kNames<Outcome> =
 inline constexpr auto kRecordNames = words("started", "joined", "down", "result", "ended", "write",
                                            "fault", "skipped", "io", "end", "resumed", "skew");
 static_assert(kRecordNames.size() == std::variant_size_v<Record>);
-static_assert(kNames<Action>.size() == static_cast<size_t>(Action::kRaiseLevel) + 1);
+static_assert(kNames<Action>.size() == static_cast<size_t>(Action::kUpgradeHost) + 1);
 
 template <typename Enum>
 constexpr std::string_view word_for(Enum value) {

@@ -60,7 +60,6 @@ enum class Action : uint8_t {
   kStopHost,
   kFreezeHost,
   kKillDaemon,
-  kUpgradeHost,
   kCut,
   kStall,
   kSlow,
@@ -75,11 +74,13 @@ enum class Action : uint8_t {
   kGrow,
   kShrink,
   kRaiseLevel,
+  kUpgradeHost,
 };
 
 // The operator gives these on some host.
 inline bool is_a_command(Action action) {
-  return action == Action::kRepairDisk || action >= Action::kRemoveDisk;
+  return action == Action::kRepairDisk ||
+         (action >= Action::kRemoveDisk && action <= Action::kRaiseLevel);
 }
 
 enum class HostState : uint8_t { kIntact, kEmpty, kClone };

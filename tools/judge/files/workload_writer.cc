@@ -35,7 +35,7 @@ void put_subjects(const Event& event, Json& json) {
   if (event.action == Action::kHandover) {
     json["from"] = event.from;
     json["to"] = event.to;
-  } else if (event.action <= Action::kCut) {
+  } else if (event.action <= Action::kCut || event.action == Action::kUpgradeHost) {
     json["hosts"] = event.all_hosts ? Json("all") : Json(event.hosts);
   }
   if (event.action >= Action::kCut && event.action < Action::kGrow) json["disks"] = event.disks;
