@@ -21,7 +21,7 @@ def test_bad_usage_names_its_cause_even_without_a_daemon(no_daemon):
             ([], "name a command, one of format, run"),
             (["stauts"], '"stauts" is not a command'),
             (["disk", "mend", "1"],
-             '"mend" is not a command: use one of can-stop, remove, add, repair, gone'),
+             '"mend" is not a command: use one of can-stop, remove, add, replace, repair, gone'),
             (["--json", "status"], "options after the command"),
             (["run", "vm"], "LEASE... -- COMMAND"),
             (["run", "vm", "--wait", "1m", "--", "true"], "takes seconds"),

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from small_cluster import descriptors
+from small_cluster import descriptors, eventually
 from test_restart import kill_daemon, resume
 from test_votes import ROUND, command, votes
 
@@ -33,6 +33,7 @@ RAISES_THE_LEVEL = pytest.mark.parametrize(
 
 
 def raise_the_level(host, words):
+    eventually(lambda: all(disk["state"] == "ok" for disk in host.status()["disks"]))
     running = host.start_tenure(*words)
     assert running.wait(3 * ROUND) == 0, running.stderr.read()
 

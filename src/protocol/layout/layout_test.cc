@@ -44,11 +44,15 @@ Cluster sound_cluster() { return {kCluster, 3, *Timers::profile("fast"), {40}}; 
 TEST_F(LayoutTest, NoTwoThingsShareASectorAndNoneIsWasted) {
   for (const HostId ids : {1U, 27U, 28U, 29U, 57U, kMaxHostIds}) {
     const Layout layout{ids};
-    std::vector<Range> parts{
-        Layout::kSignpost, Layout::kPorch,
-        Layout::kCordons,  Layout::kHeaders,
-        {layout.marks()},  Layout::scratch(),
-        layout.bells(),    {layout.sectors() - Layout::kMargin, Layout::kMargin}};
+    std::vector<Range> parts{Layout::kSignpost,
+                             Layout::kPorch,
+                             Layout::kCordons,
+                             Layout::kHeaders,
+                             {layout.marks()},
+                             Layout::scratch(),
+                             Layout::kAddresses,
+                             layout.bells(),
+                             {layout.sectors() - Layout::kMargin, Layout::kMargin}};
     parts.insert(parts.end(), {{layout.table_note()}, {layout.table_flag()}});
     for (uint32_t gate = 0; gate < Layout::kGates; ++gate) parts.push_back({layout.gate(gate)});
     for (uint32_t group = 0; group < layout.groups(); ++group) {
