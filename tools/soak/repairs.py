@@ -21,7 +21,8 @@ def judge_repairs(record: Record) -> Verdict:
             if lengths[-1] > allowed:
                 failures.append(f"the repair of disk {disk} at {event['at']} s had not ended "
                                 f"{allowed:g} s later")
-    done = {int(match[1]) for line in record.log if (match := re.search(r"line (\d+) has done", line))}
+    done = {int(match[1]) for line in record.log
+            if (match := re.search(r"line (\d+) has done", line))}
     failures += [f"the {event['do']} at {event['at']} s did not end"
                  for line, event in record.faults.items()
                  if event["do"] in ("replace_disk", "grow", "shrink") and line not in done]
