@@ -1,6 +1,6 @@
 # R102. A command that succeeds with a write unanswered gets no drain
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_so_is_one_that_has_connected_to_a_lock_disks_port`, `test_and_one_whose_server_the_host_has_only_now_logged_in_to` in `tests/test_uncovered_writers.py`; `Peers.MayEachHaveConnectedToALockDiskThatIsBehindAUnixSocket` in `src/daemon/clients_test.cc`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py`
 - **Found by:** a reader of the manual, who wrote none of the code
@@ -43,7 +43,8 @@ The host sees the same calls in both, and the bytes have left it. Only the silen
 A language model that wrote neither the code nor the argument checked it. That pair holds. A second did not: a failed write through the kernel, under a lease with no known image disks. That case now drains.
 
 A third reader kept it open. The pair holds only if the address is not that of a lock disk's server, which the daemon knows. Such a connection now drains.
-A fourth found that the ports were read only as the daemon started, and that a lock disk's Unix socket is known too. The ports are now read again as a holder ends. Linux 6.1 cannot note who connects to a Unix socket, so on a host with a real watchdog and such a lock disk every holder drains. Those two await a second reading.
+A fourth found that the ports were read only as the daemon started, and that a lock disk's Unix socket is known too. The ports are now read again as a holder ends. Linux 6.1 cannot note who connects to a Unix socket, so on a host with a real watchdog and such a lock disk every holder drains.
+The same reader then read those changes. What is left is a peer that the host knows nothing of, and the pair covers that.
 
 A first fix was taken out again: the lab's and the black box's clients wrote their images through the lock disks' ports, so each of their releases took 2 s. They stand for guests on block devices, so the stand-in array now serves them on a second port. On nbdkit, on qemu-nbd and from another machine they still drain.
 To tell from the socket that every request was answered was thought through, and not built. TCP counts only bytes, and one segment can hold several requests, so it would take a parser of NBD in BPF.

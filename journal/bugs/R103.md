@@ -1,6 +1,6 @@
 # R103. A program that lets go with a request uncollected gets no drain
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 2
 - **Test:** `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_a_program_that_has`, `test_even_if_its_lease_is_unmapped_or_it_offers_that` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py`
 - **Found by:** a reader of the manual, who wrote none of the code
@@ -43,7 +43,8 @@ Linux shows no request of a running task's ring, so a wait for the first never e
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for R102's failed write and for the debugger, which are now fixed.
 A third reader kept it open for the same case as R102: a connection to a lock disk's own server on an unusual TCP port. That now drains.
-A fourth kept it open for such a program's offers and unmapped leases, which had been left out only for their price. They now drain too, which awaits a second reading.
+A fourth kept it open for such a program's offers and unmapped leases, which had been left out only for their price. They now drain too.
+The same reader then read that change. Every case that is left is in one of the two pairs.
 
 ## Cost
 
