@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-991 fixed, 84 open, 31 no fix possible.
+997 fixed, 82 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -263,8 +263,8 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [Q2](Q2.md) | 2 | fixed | A host whose queues grow past the bound keeps its leases, and no takeover outlasts its backlog | `GrownQueues.AreOutlastedByATakeover`, `GrownQueues.AreOutlastedByAHostThatStartsAfterTheDeath`, `GrownQueues.AreOutlastedByAHostThatHasOnlyReadTheVerdict`, `GrownQueues.BecomeTheBoundAtTheNextMaintenance` in `tools/sim/stories/grown_queues_test.cc` |
 | [Q4](Q4.md) | 2 | fixed | A witness's word ends a second before the holder's fence deadline | `TroubledWitness.IsBelievedToTheEndOfTheFenceTime` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
-| [R102](R102.md) | 2 | open | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
-| [R103](R103.md) | 2 | open | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py` |
+| [R102](R102.md) | 2 | no fix possible | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_so_is_one_that_has_connected_to_a_lock_disks_port`, `test_and_one_whose_server_the_host_has_only_now_logged_in_to` in `tests/test_uncovered_writers.py`; `Peers.MayEachHaveConnectedToALockDiskThatIsBehindAUnixSocket` in `src/daemon/clients_test.cc`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
+| [R103](R103.md) | 2 | no fix possible | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_a_program_that_has`, `test_even_if_its_lease_is_unmapped_or_it_offers_that` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py` |
 | [R104](R104.md) | 2 | no fix possible | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
 | [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
@@ -294,6 +294,9 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S181](S181.md) | 2 | open | Claims do not fully ripen on slow or overloaded arrays | `LyingDisks.AGrantOutlivesARollbackWhileEveryArrayIsSlow` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [S260](S260.md) | 2 | no fix possible | A named mount of an inner folder is not always caught | `test_or_it_is_moved_into_that_folder_under_its_holder`, `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own`, `test_an_images_folder_that_cannot_carry_the_name_is_refused` in `tests/test_carried_names.py` |
 | [S305](S305.md) | 2 | fixed | A reload makes a protected device read-only under a holder whose name is a link outside /dev | `test_a_reload_spares_a_holder_whose_name_is_a_link_outside_dev` in `tests/test_protected_devices.py` |
+| [S603](S603.md) | 2 | fixed | A protected loop device gets no flag if its holder has another | `test_its_flag_does_not_wait_for_another_loop_device_of_its_holders` in `tests/test_protected_devices.py` |
+| [S781](S781.md) | 2 | fixed | A guest's `<pstore>` can be an image that another host writes | `test_a_consoles_log_is_no_image_in_use`, `test_an_nvram_has_one_writer` in `tests/test_libvirt_devices.py` |
+| [S901](S901.md) | 2 | fixed | A host can go back to 0.4.1 after that release is shut out | `test_the_last_release_cannot_resume_once_the_level_has_risen` in `tests/test_voted_out.py`; `test_a_program_that_knows_of_no_steps_is_refused` in `tests/test_voted_out.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -440,7 +443,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
 | [D31](D31.md) | 3 | no fix possible | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
-| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `open_volume` in `tools/san/open_images.py` |
+| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
@@ -605,6 +608,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S501](S501.md) | 3 | fixed | `tenure guests` leaves out the guests of a host that has outlived a verdict on its epoch | `LostAndOutranked.ItsGuestsAreListedAsRunning` in `tools/sim/stories/lost_leases_test.cc` |
 | [S521](S521.md) | 3 | fixed | A guest stays down though `tenure capacity` said that it would come back | `Forecast.ForeseesWhatADeathDoesInRandomFleets`, `Forecast.CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs` in `src/ha/placement_test.cc` |
 | [S602](S602.md) | 3 | fixed | Lost guests leave the list for a fence time, once hosts that read only old records join | `ForkedList.KeepsEveryGuestAsTheHostsMeet` in `tools/sim/stories/forked_lists_test.cc` |
+| [S780](S780.md) | 3 | fixed | Under libvirt 12.9, every restore is refused | `test_a_file_is_restored_once_and_an_older_one_never` in `tests/libvirt/save_stories.py` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -961,6 +965,8 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S601](S601.md) | 4 | fixed | The removal of a very slow disk waits for that disk, and gives up | `Votes.ASlowDiskDoesNotHoldUpItsOwnRemoval` in `tools/sim/stories/votes_test.cc` |
 | [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
 | [S651](S651.md) | 4 | open | With an array down, one slow answer as a host dies stops grants until its verdict | `OneSlowAnswer.AsAHostDiesStopsNoGrantWhileAnArrayIsDown` in `tools/sim/open_bugs/one_slow_answer_test.cc` |
+| [S782](S782.md) | 4 | fixed | A host whose libvirt can start no guest looks healthy, and takes lost guests | `test_an_upgrade_shows_at_once_though_no_libvirtd_runs` in `tests/test_libvirt_releases.py`; `test_a_host_that_can_start_no_guest_says_so_and_takes_none` in `tests/libvirt/qualify_stories.py` |
+| [S902](S902.md) | 4 | fixed | A certain fence reset a boot that joined after it began | `CertainFences.ResetNoBootThatJoinedWhileTheyWaitedForADrain` in `tools/sim/stories/certain_fences_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
