@@ -26,7 +26,10 @@ size_t hosts_behind(const Group& group, const DiskCopy& copy) {
 Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_as) {
   Status::Disk disk{copy.address(), "ok", "", to_seconds(copy.latency())};
   const size_t place = copy.label().place;
-  if (copy.size() < group.cluster.layout.sectors()) {
+  if (!group.places()[place]) {
+    disk.state = "foreign";
+    disk.detail = "the cluster has no disk in its place";
+  } else if (copy.size() < group.cluster.layout.sectors()) {
     disk.state = "foreign";
     disk.detail = "it is smaller than its format";
   } else if (copy.label().was_copied_to(copy.wwid())) {
@@ -58,12 +61,9 @@ Status::Disk as_member(const Group& group, const DiskCopy& copy, size_t listed_a
 }
 
 bool is_open_on_a_majority(const Snapshot& snapshot) {
-  if (snapshot.groups.empty()) return false;
-  const Group& group = snapshot.groups.front();
-  const size_t open = std::ranges::count_if(group.members, [](const Group::Member& member) {
-    return member.copy->label().state == Label::State::kOpen;
+  return !snapshot.groups.empty() && snapshot.groups.front().are_most([](const DiskCopy& disk) {
+    return disk.label().state == Label::State::kOpen;
   });
-  return open >= majority_of(group.cluster.disks);
 }
 
 Status::Disk as_stranger(const Snapshot& snapshot, const DiskCopy& copy, size_t place) {
@@ -118,7 +118,8 @@ Identity identify(const DiskCopy& copy) {
 std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
   const Group* const group = snapshot.groups.empty() ? nullptr : &snapshot.groups.front();
   std::vector<Status::Disk> table(
-      std::max<size_t>(snapshot.disks.size(), group != nullptr ? group->cluster.disks : 0),
+      std::max<size_t>(snapshot.disks.size(),
+                       group != nullptr ? places_up_to_the_last(group->places()) : 0),
       {"", "unreachable", "it is not listed"});
   std::vector<size_t> strangers;
   // A disk that is listed in its own place keeps it from a twin.
@@ -145,7 +146,7 @@ std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
         group->marks().gone(place))
       gap.detail = "it was declared gone";
   }
-  const Step step = group != nullptr ? group->marks().step : Step();
+  const Step step = group != nullptr ? group->step() : Step();
   for (const size_t place : places_in(step.not_voting())) {
     if (place >= table.size()) continue;
     table[place].vote = name_of(step.vote(place));

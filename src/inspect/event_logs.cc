@@ -15,20 +15,25 @@ constexpr uint32_t kPagesInTheFirstRead = 8;
 
 class BatchReader {
  public:
-  BatchReader(Scheduler& scheduler, const Cluster& cluster, ReadDisk read, WallTime since)
-      : scheduler_(scheduler), cluster_(cluster), read_(std::move(read)), since_(since) {}
+  BatchReader(Scheduler& scheduler, const Cluster& cluster, DiskSet places, ReadDisk read,
+              WallTime since)
+      : scheduler_(scheduler),
+        cluster_(cluster),
+        places_(places_in(places)),
+        read_(std::move(read)),
+        since_(since) {}
 
   Task<wire::EventBatch> run(HostId first) {
     first_ = next_ = first;
     end_ = std::min(first + kMostIds, cluster_.layout.host_ids + 1);
     std::vector<Task<>> steps;
     steps.reserve(kLogsAtOnce);
-    for (size_t place = 0; place < cluster_.disks; ++place) steps.push_back(read_heads(place));
+    for (const size_t place : places_) steps.push_back(read_heads(place));
     co_await run_together(scheduler_, std::exchange(steps, {}));
     while (steps.size() < kLogsAtOnce) steps.push_back(read_logs());
     co_await run_together(scheduler_, std::move(steps));
     batch_.next = next_ <= cluster_.layout.host_ids ? next_ : 0;
-    batch_.disks = cluster_.disks;
+    batch_.disks = places_.size();
     batch_.unread = places_in(unread_);
     co_return std::move(batch_);
   }
@@ -79,8 +84,8 @@ class BatchReader {
     for (uint64_t number = head.number; number-- > oldest && earlier >= since_;) {
       const SectorNo slot = events::slot_of(number, ring);
       std::optional<EventPage> page;
-      for (size_t turn = 0; turn < cluster_.disks && !page; ++turn) {
-        const size_t place = (id + turn) % cluster_.disks;
+      for (size_t turn = 0; turn < places_.size() && !page; ++turn) {
+        const size_t place = places_[(id + turn) % places_.size()];
         if (!heads_[place]) continue;
         Window& window = windows[place];
         if (!window.range.contains(slot)) {
@@ -115,6 +120,7 @@ class BatchReader {
 
   Scheduler& scheduler_;
   const Cluster cluster_;
+  const std::vector<uint32_t> places_;
   const ReadDisk read_;
   const WallTime since_;
   HostId first_ = 0;
@@ -127,12 +133,13 @@ class BatchReader {
 
 }  // namespace
 
-Task<Result<wire::EventBatch>> read_event_logs(Scheduler& scheduler, Cluster cluster, ReadDisk read,
-                                               WallTime since, HostId first) {
+Task<Result<wire::EventBatch>> read_event_logs(Scheduler& scheduler, Cluster cluster,
+                                               DiskSet places, ReadDisk read, WallTime since,
+                                               HostId first) {
   if (cluster.layout.events().count == 0)
     co_return failure("the disks have no room for events. Grow them, and run `tenure maintain`");
   if (first > cluster.layout.host_ids) co_return failure("there is no host ID {}", first);
-  BatchReader reader(scheduler, cluster, std::move(read), since);
+  BatchReader reader(scheduler, cluster, places, std::move(read), since);
   co_return co_await reader.run(first);
 }
 

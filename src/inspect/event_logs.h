@@ -18,7 +18,8 @@ using ReadDisk = std::function<Task<Buffer>(size_t place, Range range)>;
 
 // Reads the logs of some IDs, from `first` on. The batch is small enough for a daemon to make
 // between two pulses, and its caller decodes it.
-Task<Result<wire::EventBatch>> read_event_logs(Scheduler& scheduler, Cluster cluster, ReadDisk read,
-                                               WallTime since, HostId first);
+Task<Result<wire::EventBatch>> read_event_logs(Scheduler& scheduler, Cluster cluster,
+                                               DiskSet places, ReadDisk read, WallTime since,
+                                               HostId first);
 
 }  // namespace tenure::inspect

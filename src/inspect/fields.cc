@@ -17,11 +17,26 @@ using Json = nlohmann::ordered_json;
 // These take their structures apart by position, so that a new field cannot be forgotten here.
 
 // It leaves out the fields in which the disks can rightly differ.
+Json step(const Step& step) {
+  const auto& [term, count, standby, out, kept_out, places, blind, moving, leaving, vacated] = step;
+  if (!step.is_taken()) return nullptr;
+  return {{"term", term},
+          {"count", count},
+          {"standby", places_in(standby)},
+          {"out", places_in(out)},
+          {"kept_out", places_in(kept_out)},
+          {"places", places_in(places)},
+          {"blind", blind},
+          {"moving", places_in(moving)},
+          {"leaving", leaving},
+          {"vacated", vacated}};
+}
+
 Json header(SectorView sector, SectorNo address) {
   Bytes alone(Layout::kHeaders.count * kSectorBytes);
   std::ranges::copy(sector, &alone[(address - Layout::kHeaders.first) * kSectorBytes]);
-  const auto [kind, cluster, place, copy, state, keeper, wwid, seal, guests_as_of, kept_ids] =
-      decode_headers(alone);
+  const auto [kind, cluster, place, copy, state, keeper, wwid, seal, guests_as_of, kept_ids,
+              last_step] = decode_headers(alone);
   const auto& [id, disks, timers, layout, origin, revision, floor, dated, allows_no_wwid,
                queue_bound, level, stated_limit] = cluster;
   return {{"origin", cluster_name(origin)},
@@ -42,6 +57,7 @@ Json header(SectorView sector, SectorNo address) {
           {"allows_no_wwid", allows_no_wwid},
           {"queue_bound", queue_bound},
           {"level", level},
+          {"step", step(last_step)},
           {"keeper", fmt::format("{:x}", keeper)}};
 }
 
@@ -75,18 +91,6 @@ Json lowered(LoweredLimit limit) {
   };
   if (limit == LoweredLimit()) return nullptr;
   return {{"allowed", seconds(limit.allowed)}, {"awaited", seconds(limit.awaited)}};
-}
-
-Json step(const Step& step) {
-  const auto& [term, count, standby, out, kept_out, gone, blind] = step;
-  if (!step.is_taken()) return nullptr;
-  return {{"term", term},
-          {"count", count},
-          {"standby", places_in(standby)},
-          {"out", places_in(out)},
-          {"kept_out", places_in(kept_out)},
-          {"gone", places_in(gone)},
-          {"blind", blind}};
 }
 
 Json marks(const Marks& marks) {

@@ -26,12 +26,11 @@ bool is_retired(const Group& group, HostId id, Epoch epoch) {
 bool is_proved(const Group& group, HostId id) {
   const SectorNo sector = group.cluster.layout.record(id);
   if (!group.is_damaged(sector)) return group.record(id).has_value();
-  const size_t sound = std::ranges::count_if(group.members, [&](const Group::Member& member) {
-    const auto copy = member.copy->sector(sector);
+  return group.are_most([&](const DiskCopy& disk) {
+    const auto copy = disk.sector(sector);
     return copy && is_sound(*copy, group.cluster.id, sector) &&
-           !group.marks().stale(member.copy->label().place);
+           !group.marks().stale(disk.label().place);
   });
-  return sound >= majority_of(group.cluster.disks);
 }
 
 // The ID's records whose hosts may be running, though it has a higher record or verdict. One look
@@ -49,7 +48,7 @@ std::vector<Record> strays_of(const Group& group, HostId id) {
       if (other.left && other.stamp.incarnation() == host) return false;
       heirs += succeeds(other, record) ? 1 : 0;
     }
-    return heirs < (host.is_blind() ? majority_of(group.cluster.disks) : 1) &&
+    return heirs < (host.is_blind() ? majority_of(group.places().count()) : 1) &&
            (is_retired(group, id, host.epoch) || group.record(id)->stamp.incarnation() != host);
   });
   return strays;
@@ -59,14 +58,14 @@ std::vector<Record> strays_of(const Group& group, HostId id) {
 DiskSet waived(const Group& group) {
   const Marks marks = group.marks();
   DiskSet gone;
-  for (size_t place = 0; place < group.cluster.disks; ++place) gone[place] = marks.gone(place);
+  for (size_t place = 0; place < kMaxDisks; ++place) gone[place] = marks.gone(place);
   return gone & ~group.reached;
 }
 
 // Where the writes of the ID's dead holders may still land, as far as anybody has posted.
 DiskSet undrained(const Group& group, HostId id, Epoch epoch) {
   const Notice notice = group.notice(id);
-  const DiskSet all((1U << group.cluster.disks) - 1);
+  const DiskSet all = group.places();
   const Epoch last_dead = is_retired(group, id, epoch) ? epoch : epoch - 1;
   return all & ~waived(group) & ~(notice.retired < last_dead ? DiskSet() : notice.drained);
 }
@@ -129,12 +128,16 @@ Task<> note_cordons(Group& group, std::vector<HostStatus>& hosts) {
   for (HostStatus& host : hosts) host.cordoned = list.has(host.name);
 }
 
+DiskSet read_places(const Group& group) {
+  DiskSet places;
+  for (const Group::Member& member : group.members) places.set(member.copy->label().place);
+  return places;
+}
+
 // A host joins only through a majority of open headers.
 bool is_closed(const Group& group) {
-  const size_t closed = std::ranges::count_if(group.members, [](const Group::Member& member) {
-    return member.copy->label().state != Label::State::kOpen;
-  });
-  return closed >= majority_of(group.cluster.disks);
+  return group.are_most(
+      [](const DiskCopy& disk) { return disk.label().state != Label::State::kOpen; });
 }
 
 }  // namespace
@@ -175,10 +178,10 @@ Task<Status> Observer::look(std::vector<std::string> leases) {
 
   const std::vector<Status::Disk> disks = disk_table(snapshot);
   if (group != nullptr) {
-    const size_t usable = std::ranges::count_if(disks, [](const Status::Disk& disk) {
-      return disk.state == "ok" || disk.state == "degraded";
-    });
-    if (usable < majority_of(group->cluster.disks)) {
+    DiskSet usable;
+    for (size_t place = 0; place < std::min(disks.size(), kMaxDisks); ++place)
+      usable[place] = disks[place].state == "ok" || disks[place].state == "degraded";
+    if (!group->step().is_most(usable, group->cluster.disks)) {
       found = {.problem =
                    "no majority of disks, so what they show may be out of date. "
                    "`tenure dump` shows it"};
@@ -283,11 +286,11 @@ Result<std::vector<HostStatus>> Observer::list_hosts(const Group& group) {
 // A disk that has just come back old looks like any other, unless all can be compared. If no host
 // renews, the status says already that nothing is known of them.
 void Observer::hear_vouchers(const Group& group) {
-  if (group.members.size() >= group.cluster.disks || !seen_a_renewal_) return;
+  if ((group.places() & ~read_places(group)).none() || !seen_a_renewal_) return;
   for (const auto& [id, sighting] : sightings_) {
     if (sighting.has_risen) vouched_ |= group.vouched_by(id);
   }
-  lacks_vouchers_ = vouched_.count() < majority_of(group.cluster.disks) &&
+  lacks_vouchers_ = !group.step().is_most(vouched_, group.cluster.disks) &&
                     scheduler_.defends("observer-needs-vouchers");
 }
 

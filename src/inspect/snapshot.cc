@@ -48,6 +48,22 @@ Task<> Group::read(std::vector<Range> ranges) const {
   co_await run_together(members.front().copy->scheduler(), std::move(tasks));
 }
 
+Step Group::step() const {
+  Step step = marks().step;
+  for (const Member& member : members) {
+    if (member.copy->label().step.follows(step)) step = member.copy->label().step;
+  }
+  return step;
+}
+
+bool Group::are_most(const std::function<bool(const DiskCopy&)>& passes) const {
+  DiskSet passed;
+  for (const Member& member : members) {
+    if (passes(*member.copy)) passed.set(member.copy->label().place);
+  }
+  return step().is_most(passed, cluster.disks);
+}
+
 Task<> Group::read_areas(const std::vector<HostId>& ids) {
   std::vector<Range> ranges;
   ranges.reserve(ids.size());
@@ -208,9 +224,10 @@ bool Snapshot::is_outdated(const DiskCopy& copy) const {
 }
 
 bool Snapshot::is_mostly_outdated() const {
-  const size_t outdated =
-      std::ranges::count_if(disks, [this](const DiskCopy& copy) { return is_outdated(copy); });
-  return outdated > 0 && outdated >= majority_of(groups.front().cluster.disks);
+  const size_t outdated = std::ranges::count_if(disks, [this](const DiskCopy& copy) {
+    return is_outdated(copy) && groups.front().step().has_place(copy.label().place);
+  });
+  return outdated > 0 && outdated >= majority_of(groups.front().places().count());
 }
 
 void Snapshot::form_groups(HostId host_ids) {
@@ -233,7 +250,7 @@ void Snapshot::form_groups(HostId host_ids) {
   if (groups.empty()) return;
   for (Group& group : groups) {
     for (const Group::Member& member : group.members) group.reached.set(member.copy->label().place);
-    if (disks.size() != group.cluster.disks) continue;
+    if (disks.size() != places_up_to_the_last(group.places())) continue;
     for (size_t place = 0; place < disks.size(); ++place) {
       if (disks[place].label().kind != Label::Kind::kUnread) group.reached.set(place);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <map>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "protocol/layout/record.h"
 
 namespace tenure::inspect {
+
+inline size_t places_up_to_the_last(DiskSet places) { return std::bit_width(places.to_ulong()); }
 
 // The listed disks that hold one cluster's sectors.
 class Group {
@@ -46,6 +49,11 @@ class Group {
   // These two merge every copy.
   Notice notice(HostId id) const;
   Marks marks() const;
+  // The newest in the marks and the headers.
+  Step step() const;
+  DiskSet places() const { return step().all(cluster.disks); }
+  // Whether the members that pass are a majority, as hosts count one.
+  bool are_most(const std::function<bool(const DiskCopy&)>& passes) const;
   // The highest epoch in any copy of the ID's doors.
   Epoch door(HostId id) const;
 

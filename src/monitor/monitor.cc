@@ -117,7 +117,8 @@ Task<> Monitor::answer(wire::AskEvents question, OnEvents done) {
   if (!cluster) co_return done(failure("this host has not found a majority of its disks open"));
   const inspect::ReadDisk read = std::bind_front(&Monitor::read_if_it_answers, this);
   const WallTime since{Duration(question.since_us)};
-  done(co_await inspect::read_event_logs(scheduler_, *cluster, read, since, question.first));
+  done(co_await inspect::read_event_logs(scheduler_, *cluster, node_.vitals().places, read, since,
+                                         question.first));
 }
 
 Task<Buffer> Monitor::read_if_it_answers(size_t place, Range range) {

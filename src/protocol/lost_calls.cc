@@ -28,14 +28,15 @@ tl::unexpected<AcquireResult> refuse(std::string reason) {
   return tl::make_unexpected(refused(std::move(reason)));
 }
 
-Result<> check(const Definition& definition, size_t disks) {
+Result<> check(const Definition& definition, DiskSet disks) {
   const GuestFacts& guest = definition.guest;
   if (definition.body.size() > kMaxDefinitionBytes) {
     return failure("the definition is {} bytes long, and the limit is {}", definition.body.size(),
                    kMaxDefinitionBytes);
   }
-  if (std::ranges::any_of(guest.image_disks, [&](uint32_t disk) { return disk >= disks; }))
-    return failure("no such image disk: the disks are numbered 0 to {}", disks - 1);
+  if (std::ranges::any_of(guest.image_disks,
+                          [&](uint32_t disk) { return disk >= kMaxDisks || !disks[disk]; }))
+    return failure("no such image disk: the disks are numbered {}", describe_places(disks));
   const auto is_text = [](const std::string& text, size_t most) {
     return text.size() <= most && utf8::is_valid(text.begin(), text.end()) &&
            text.find('\0') == std::string::npos;
@@ -116,7 +117,7 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
   std::ranges::sort(disks);
   disks.erase(std::unique(disks.begin(), disks.end()), disks.end());
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
-    if (const Result<> checked = check(definition, disks_); !checked)
+    if (const Result<> checked = check(definition, disks_.all()); !checked)
       co_return refuse(checked.error());
     if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
     co_return co_await lost.change(lease, generation, {{Defined::kReady, definition}});
@@ -128,7 +129,7 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
 void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done,
                      std::optional<Generation> own_rescue, std::string caveat) {
   Definition why{{.caveat = std::move(caveat)}};
-  if (!check(why, disks_)) why = {};  // A refusal would leave a stale definition in use.
+  if (!check(why, disks_.all())) why = {};  // A refusal would leave a stale definition in use.
   if (leases_.is_open() && leases_.lost() == nullptr)
     done = [done = std::move(done)](const Answered<>&) { done({}); };
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {

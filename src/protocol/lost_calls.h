@@ -10,6 +10,7 @@
 
 namespace tenure {
 
+class Disks;
 class Leases;
 
 // A value, or a refusal like an acquire's.
@@ -30,7 +31,7 @@ class LostCalls {
   // Says why this host cannot use the disks now, or nothing if it can.
   using Obstacle = std::function<std::optional<std::string>()>;
 
-  LostCalls(Scheduler& scheduler, Leases& leases, size_t disks, Obstacle obstacle)
+  LostCalls(Scheduler& scheduler, Leases& leases, const Disks& disks, Obstacle obstacle)
       : scheduler_(scheduler), leases_(leases), disks_(disks), obstacle_(std::move(obstacle)) {}
 
   void list(LostQuery query, Done<LostList> done);
@@ -99,7 +100,7 @@ class LostCalls {
 
   Scheduler& scheduler_;
   Leases& leases_;
-  const size_t disks_;
+  const Disks& disks_;
   const Obstacle obstacle_;
   Tasks tasks_;
 };

@@ -48,6 +48,8 @@ struct NodeConfig {
   std::optional<Duration> vote_out_after;
   // If the node's disks are these, it finds those that have moved, and can replace one.
   DiskPlaces* places = nullptr;
+  // For each place beyond the node's list, once the cluster has it. The disk outlives the node.
+  std::function<Disk&(size_t place)> disk_at;
 };
 
 struct NodeEvents {
@@ -184,6 +186,10 @@ class Node {
   // Gives that place the blank disk at that address: see Replacer. `vacated` is as for a repair.
   void replace_disk(size_t disk, std::string address, bool vacated, Wanted wanted,
                     std::function<void(Chore<>)> done);
+  // These change the number of disks by two: see StepLeader. The new ones get the lowest free
+  // places, must be blank, and must outlive the call. `vacated` is as for a repair.
+  void add_disks(std::vector<Disk*> fresh, Wanted wanted, std::function<void(Chore<>)> done);
+  void remove_disks(DiskSet places, bool vacated, Wanted wanted, std::function<void(Chore<>)> done);
   // Has every host ride that out. It succeeds once each live one does. Once posted, the change goes
   // on, even if it is no longer wanted.
   void set_timers(Duration ride_out, Wanted wanted, std::function<void(Chore<>)> done);

@@ -11,7 +11,7 @@ inline Duration time_to_ripen(const Timers& timers) { return timers.renew + 2s; 
 // two is honest, and on it the later writer sees the other.
 inline bool leaves_two_in_common(const Disks& disks, DiskSet unused) {
   unused &= disks.in_use();
-  return unused.none() || unused.count() + 2 <= disks.majority();
+  return unused.none() || (unused.count() + 2 <= disks.majority() && !disks.step().is_joint());
 }
 
 }  // namespace tenure

@@ -1,5 +1,7 @@
 #include "protocol/types.h"
 
+#include <fmt/ranges.h>
+
 namespace tenure {
 
 std::vector<uint32_t> places_in(DiskSet disks) {
@@ -8,6 +10,12 @@ std::vector<uint32_t> places_in(DiskSet disks) {
     if (disks[place]) places.push_back(place);
   }
   return places;
+}
+
+std::string describe_places(DiskSet places) {
+  const std::vector<uint32_t> list = places_in(places);
+  if (list.back() + 1 == list.size()) return fmt::format("0 to {}", list.back());
+  return fmt::format("{} and {}", fmt::join(list.begin(), list.end() - 1, ", "), list.back());
 }
 
 Result<> check_disk_count(size_t disks) {

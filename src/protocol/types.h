@@ -33,6 +33,8 @@ using DiskSet = std::bitset<kMaxDisks>;
 inline constexpr std::string_view kNoDisk = "-";
 
 std::vector<uint32_t> places_in(DiskSet disks);
+// As in "0 to 2", or "0, 3 and 4".
+std::string describe_places(DiskSet places);
 constexpr size_t majority_of(size_t disks) { return disks / 2 + 1; }
 
 Result<> check_disk_count(size_t disks);

@@ -43,6 +43,7 @@ struct Vitals {
   std::optional<Cluster> cluster;  // Unset until a majority of disks has answered once.
   Timers timers{};                 // With that. They have this host's own span.
   std::vector<Disk> disks;
+  DiskSet places;  // The entries of `disks` that count.
   Step step;
   // The date of the last renewal that a majority acknowledged. Unset until the host has joined.
   std::optional<Time> renewed;

@@ -7,7 +7,7 @@ add_library(sim STATIC
   seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
   seed/handover_recovery.cc seed/lost_histories.cc seed/moves.cc seed/overhaul.cc seed/retiming.cc
-  seed/voting.cc
+  seed/voting.cc seed/resizing.cc
   seed/cache_races.cc seed/cache_strikes.cc world/instant_rival.cc
   seed/guests.cc world/lost_audit.cc
   world/client_checks.cc world/client_guests.cc
@@ -54,6 +54,8 @@ add_test(NAME Seeds.Dense COMMAND tenure-sim seeds --from 1000000 --count ${dens
 # And from here on, disks are voted out and back in.
 math(EXPR voting "${slice} / 6")
 add_test(NAME Seeds.Voting COMMAND tenure-sim seeds --from 2000000 --count ${voting} --jobs 2)
+# And from here on, their number changes.
+add_test(NAME Seeds.Resizing COMMAND tenure-sim seeds --from 8000000 --count ${voting} --jobs 2)
 # And from here on, they also move to new addresses.
 add_test(NAME Seeds.Replacing COMMAND tenure-sim seeds --from 9000000 --count ${voting} --jobs 2)
 foreach(from 0 1500 12000)

@@ -104,7 +104,10 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
   if (std::ranges::any_of(labels, outvotes)) {
     return check.fail(name + " is not of the same cluster as the others", replace);
   }
-  if (label.place != place || label.cluster.disks != labels.size()) {
+  const Step& step = marks.at(label.cluster.id).step;
+  if (!step.has_place(place))
+    return check.warn(name + " has left the cluster", "Unmap it, and list it as \"-\"");
+  if (label.place != place || (step.places.none() && label.cluster.disks != labels.size())) {
     return check.fail(
         fmt::format("{} was formatted as disk {} of {}", name, label.place, label.cluster.disks),
         "List each disk once, in the order given to `tenure format`");
@@ -129,7 +132,7 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
     return check.fail(name + " was declared gone, but it answers",
                       fmt::format("Unmap it, or run: tenure disk repair {}", place));
   }
-  if (marks.at(label.cluster.id).step.not_voting()[place]) {
+  if (step.not_voting()[place] && step.moving.none()) {
     return check.warn(name + " does not vote, so it cannot stand in for another",
                       fmt::format("If it is sound, run: tenure disk add {}", place));
   }
@@ -204,6 +207,7 @@ Cluster check_labels(const std::vector<std::string>& disks, const std::string& s
     const Cluster& cluster = labels[place]->cluster;
     loop.complete(
         merge_marks({loop.scheduler(), *opened[place], place}, cluster, marks[cluster.id]));
+    marks[cluster.id].merge({.step = labels[place]->step});
     if (cluster.floor >= newest.floor) newest = cluster;
   }
   for (size_t place = 0; place < opened.size(); ++place) {

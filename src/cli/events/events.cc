@@ -31,7 +31,7 @@ class DiskSource {
 
   Expected<wire::EventBatch> ask(const wire::AskEvents& question) {
     return disks_.loop()
-        .complete(inspect::read_event_logs(scheduler_, cluster_,
+        .complete(inspect::read_event_logs(scheduler_, cluster_, step_.all(cluster_.disks),
                                            std::bind_front(&DiskSource::read, this),
                                            WallTime(Duration(question.since_us)), question.first))
         .map_error([](const std::string& why) { return Error{ErrorCode::kUnavailable, why}; });
@@ -59,6 +59,7 @@ class DiskSource {
     for (const Labelled& found : found_) {
       if (found.label.cluster.origin != cluster_.origin)
         co_return tl::unexpected(Error{ErrorCode::kRefused, "those are several clusters' disks"});
+      if (found.label.step.follows(step_)) step_ = found.label.step;
     }
     co_return {};
   }
@@ -97,6 +98,7 @@ class DiskSource {
   std::vector<Labelled> found_;
   std::string trouble_;  // With one of the others.
   Cluster cluster_;
+  Step step_;
 };
 
 Expected<EventHistory> find_events(const EventArguments& arguments, const EventQuery& query) {

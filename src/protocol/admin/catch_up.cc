@@ -112,13 +112,13 @@ class CatchUp {
   // After a failure, these find nothing and write nothing.
   Task<Reading> read(Ranges ranges) {
     Reading found(cluster_, ranges, kLongAgo);
-    found.rely_on({}, {}, bench_.size() == cluster_.disks);
+    found.rely_on({}, {}, bench_.size() == bench_.listed());
     for (size_t index = 0; outcome_ && index < bench_.size(); ++index) {
       const Result<Buffer> sectors = co_await bench_.read(index, ranges);
       outcome_ = as(Setback::kUnavailable,
                     sectors.map([&](const Buffer& data) { found.add(index, data); }));
     }
-    if (bench_.size() == cluster_.disks) co_await fill_unreadable(found);
+    if (bench_.size() == bench_.listed()) co_await fill_unreadable(found);
     co_return found;
   }
 

@@ -82,7 +82,6 @@ class Maintenance {
       : scheduler_(scheduler),
         options_(std::move(options)),
         bench_(scheduler, disks, options_.without, options_.kill_after),
-        listed_(disks.size()),
         own_bound_(queue_bound_for(disks)),
         keeper_(uint64_t{options_.machine} << 32 | static_cast<uint32_t>(scheduler.random())) {}
 
@@ -186,7 +185,8 @@ class Maintenance {
     };
     return label.state == State::kSealed &&
            (label.cluster.floor == last_floor_ ||
-            std::cmp_greater(2 * std::ranges::count_if(remains_, is_sealed_alike), listed_));
+            std::cmp_greater(2 * std::ranges::count_if(remains_, is_sealed_alike),
+                             bench_.listed()));
   }
 
   bool has_wills(const Label& label) const {
@@ -291,7 +291,7 @@ class Maintenance {
     if (!timers) return tl::make_unexpected(timers.error());
     timers->drain = options_.drain.value_or(next.timers.drain);
     if (Result<> checked = timers->check(); !checked) return checked;
-    if (Result<> suit = timers->check_disks(next.disks); !suit) return suit;
+    if (Result<> suit = timers->check_disks(bench_.listed()); !suit) return suit;
     next.timers = *timers;
     result_.upgraded = bench_.has_old_format();
     if (Result<> bounded = plan_queue_bound(); !bounded) return bounded;
@@ -327,17 +327,20 @@ class Maintenance {
   }
 
   Result<> plan_disks() {
-    if (Result<> all = check_all_listed(options_.newest_seen(bench_.last_cluster()), listed_); !all)
+    if (bench_.has_had_steps()) return {};
+    if (Result<> all =
+            check_all_listed(options_.newest_seen(bench_.last_cluster()), bench_.listed());
+        !all)
       return all;
     if (bench_.has_blank_disks() && !options_.add_disks) {
       return failure(
           "the cluster has {}, but {} are listed. To add the blank ones, give --add-disks",
-          counted(bench_.size(), "disk"), listed_);
+          counted(bench_.size(), "disk"), bench_.listed());
     }
     if (bench_.has_new_disks() && bench_.has_old_format())
       return failure("upgrade the cluster's own disks first, and add others in a second run");
-    result_.cluster.disks = listed_;
-    result_.disks_added = bench_.has_new_disks() ? listed_ - bench_.size() : 0;
+    result_.cluster.disks = bench_.listed();
+    result_.disks_added = bench_.has_new_disks() ? bench_.listed() - bench_.size() : 0;
     return {};
   }
 
@@ -513,6 +516,7 @@ class Maintenance {
     label.cluster.dated = result_.cluster.dated;
     label.guests_as_of = guests_as_of_;
     label.kept_ids = open_ids_;
+    label.step = bench_.step_at(result_.cluster.floor);
     return label;
   }
 
@@ -602,7 +606,7 @@ class Maintenance {
     std::vector<Extent> extents{encode_fresh_hosts(cluster)};
     DiskSet drained;
     for (const Remains& disk : remains_) drained[disk.label.place] = !is_behind(disk);
-    if (drained.count() < cluster.disks) {
+    if (drained.count() < bench_.listed()) {
       std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
     }
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
@@ -632,7 +636,7 @@ class Maintenance {
     const Event event{
         .kind = "maintenance",
         .text = fmt::format("revision {}: {}, {} host IDs, a fence time of {} s", cluster.revision,
-                            counted(cluster.disks, "disk"), cluster.layout.open_ids(),
+                            counted(bench_.listed(), "disk"), cluster.layout.open_ids(),
                             to_seconds(cluster.timers.fence)),
         .time = scheduler_.wall_time()};
     const SectorNo address = cluster.layout.event_head(kMaintenanceLog);
@@ -661,6 +665,7 @@ class Maintenance {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
       label.guests_as_of = guests_as_of_;
       label.kept_ids = result_.cluster.layout.open_ids();
+      label.step = bench_.step_at(result_.cluster.floor);
     });
   }
 
@@ -677,7 +682,6 @@ class Maintenance {
   Scheduler& scheduler_;
   const MaintenanceOptions options_;
   Workbench bench_;
-  const size_t listed_;
   const uint32_t own_bound_;
   const uint64_t keeper_;
   std::vector<Remains> remains_;
@@ -688,9 +692,10 @@ class Maintenance {
   Maintained result_;
 };
 
-Result<> check_options(size_t disks, const MaintenanceOptions& options) {
+Result<> check_options(const std::vector<Disk*>& list, const MaintenanceOptions& options) {
+  const size_t disks = list.size() > kMaxDisks ? list.size() : listed_places(list).count();
   if (auto counted = check_disk_count(disks); !counted) return counted;
-  if ((options.without >> disks).any() || options.without.count() > disks / 2)
+  if ((options.without & ~listed_places(list)).any() || options.without.count() > disks / 2)
     return failure("only a minority of the {} disks that are listed can be left out", disks);
   if (auto counted = check_host_count(options.hosts.value_or(1)); !counted) return counted;
   if (auto ranged = check_queue_bound_range(options.queue_bound.value_or(kLeastQueueBound));
@@ -703,7 +708,7 @@ Result<> check_options(size_t disks, const MaintenanceOptions& options) {
 
 Task<Chore<Maintained>> maintain(Scheduler& scheduler, std::vector<Disk*> disks,
                                  MaintenanceOptions options) {
-  if (const Result<> checked = check_options(disks.size(), options); !checked)
+  if (const Result<> checked = check_options(disks, options); !checked)
     co_return setback(Setback::kRefused, checked.error());
   Maintenance maintenance(scheduler, disks, std::move(options));
   co_return co_await maintenance.run();

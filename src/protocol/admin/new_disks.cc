@@ -30,7 +30,7 @@ size_t model_of(const Label& label) { return label.place % label.cluster.disks; 
 bool Workbench::is_new(size_t index) const {
   const Label& label = labels_[index];
   const auto has_its_place = [&](const Label& other) { return other.cluster.disks > index; };
-  return disks_.size() == listed_ && index > 0 &&
+  return disks_.size() == listed() && index > 0 &&
          (is_newcomer(label) ||
           (label.cluster.disks == 0 && std::ranges::none_of(labels_, has_its_place)));
 }
@@ -71,10 +71,10 @@ Task<Chore<>> Workbench::label_newcomers(uint64_t keeper) {
   Label label{Label::Kind::kTenure, newest().cluster, 0, 0, Label::State::kSealed, keeper};
   label.cluster.id = scheduler_.random();
   label.cluster.layout.will_sectors = 0;
-  for (size_t index = size(); index < listed_; ++index) {
+  for (size_t index = size(); index < listed(); ++index) {
     label.place = index;
     if (Chore<> written = co_await relabel(index, label); !written) co_return written;
-    for (size_t other = index + 1; other < listed_; ++other) {
+    for (size_t other = index + 1; other < listed(); ++other) {
       if (co_await read_label(other) == labels_[index])
         co_return as(Setback::kRefused, disks_[other].fault("is disk {} listed twice", index));
     }
@@ -84,14 +84,14 @@ Task<Chore<>> Workbench::label_newcomers(uint64_t keeper) {
 
 Task<Chore<>> Workbench::take_in_newcomers() {
   if (!has_new_disks()) co_return {};
-  for (size_t index = size(); index < listed_; ++index) {
+  for (size_t index = size(); index < listed(); ++index) {
     const size_t model = model_of(labels_[index]);
     const Layout& layout = labels_[model].cluster.layout;
     for (const Range range : std::array{Layout::kCordons, layout.wills(), layout.events()}) {
       if (Chore<> copied = co_await copy(range, model, index); !copied) co_return copied;
     }
   }
-  for (size_t index = 0; index < listed_; ++index) {
+  for (size_t index = 0; index < listed(); ++index) {
     Label label = labels_[index];
     const Label& model = labels_[model_of(label)];
     label.cluster = model.cluster;
@@ -99,10 +99,10 @@ Task<Chore<>> Workbench::take_in_newcomers() {
     label.guests_as_of = model.guests_as_of;
     label.kept_ids = model.kept_ids;
     label.cluster.id = labels_.back().cluster.id;
-    label.cluster.disks = listed_;
+    label.cluster.disks = listed();
     if (Chore<> written = co_await relabel(index, label); !written) co_return written;
   }
-  members_ = listed_;
+  members_ = listed();
   co_return {};
 }
 

@@ -27,7 +27,7 @@ constexpr Duration kLeastTimeToAdopt = 20s;
 StepLeader::StepLeader(Parts parts, std::optional<Duration> vote_out_after)
     : parts_(std::move(parts)), vote_out_after_(vote_out_after) {
   tasks_.spawn(keep_watch());
-  if (vote_out_after_ && disks_.size() > 1) tasks_.spawn(keep_timing_absences());
+  if (vote_out_after_) tasks_.spawn(keep_timing_absences());
 }
 
 Task<Chore<>> StepLeader::remove(size_t place, bool keep_out, Wanted wanted) {
@@ -53,6 +53,7 @@ std::optional<size_t> StepLeader::disk_to_look_at() const {
   const Step step = newest();
   DiskSet disks = step.standby | (step.out & ~step.kept_out & disks_.taking_writes());
   if (is_forked()) disks = step.not_voting() | disks_.step().not_voting();
+  disks |= step.moving;
   if (step.not_voting().none() && disks.none()) disks = long_absent_;
   return disks.any() ? std::optional<size_t>(places_in(disks).front()) : std::nullopt;
 }
@@ -98,9 +99,11 @@ Task<bool> StepLeader::is_still_lacked() {
 }
 
 Task<> StepLeader::keep_timing_absences() {
-  std::vector<Time> used(disks_.size(), scheduler_.now());
+  co_await disks_.changed().until([this] { return disks_.all().count() > 1; });
+  std::vector<Time> used(kMaxDisks, scheduler_.now());
   for (;; co_await scheduler_.sleep(disks_.timers().renew)) {
-    for (const size_t place : places_in(disks_.taking_writes())) used[place] = scheduler_.now();
+    for (const size_t place : places_in(disks_.taking_writes() | ~disks_.all()))
+      used[place] = scheduler_.now();
     const DiskSet absent =
         disks_.where([&](size_t d) { return scheduler_.now() >= used[d] + *vote_out_after_; });
     if (std::exchange(long_absent_, absent) != absent) disks_.changed().notify();
@@ -110,7 +113,7 @@ Task<> StepLeader::keep_timing_absences() {
 // Whether a term with no operator would change anything.
 bool StepLeader::is_called_for(size_t place) const {
   const Step step = newest();
-  if (step.standby[place] || is_forked()) return true;
+  if (step.standby[place] || step.moving.any() || is_forked()) return true;
   return step.out[place] ? may_return(place) : is_missed_by_all(place);
 }
 
@@ -157,6 +160,7 @@ Task<Chore<>> StepLeader::win_a_term(Job job) {
   term_ = turn.generation;
   posts_ = 0;
   place_ = job.place;
+  about_ = DiskSet().set(place_);
   co_return {};
 }
 
@@ -183,6 +187,9 @@ Task<Chore<>> StepLeader::lead(Job job) {
     co_return heard;
   if (job.wish == Wish::kNone && (disk_to_look_at() != place || !is_called_for(place)))
     co_return {};
+  if (newest().moving.any() || job.wish >= Wish::kMore) co_return co_await change_places(job);
+  if (!disks_.all()[place] && job.wish != Wish::kNone)
+    co_return setback(Setback::kRefused, fmt::format("there is no disk {} any more", place));
   Step step = first_step();
   if (job.wish == Wish::kIn && !step.standby[place]) co_return {};
   if (Chore<> harmless = check(job); !harmless) co_return harmless;
@@ -199,6 +206,7 @@ Task<Chore<>> StepLeader::lead(Job job) {
   if (step.standby.none()) step.standby.set(place);
   if (job.wish == Wish::kIn) step.kept_out.reset();
   place_ = places_in(step.standby).front();
+  about_ = DiskSet().set(place_);
   Chore<> done = co_await take_step(with_goal(step, job));
   // Such a host would be reset if it adopted the step, and holds up every later one if it does not.
   if (!done && met_a_dependant_ && scheduler_.defends("a-step-is-taken-back")) {
@@ -259,7 +267,9 @@ Task<Chore<>> StepLeader::vote_in() {
 Task<Chore<>> StepLeader::take_step(Step step) {
   step.term = term_;
   step.count = ++posts_;
+  if (step.places.none()) step.places = newest().places;
   met_a_dependant_ = false;
+  side_of_a_holdout_.reset();
   if (!leads() || !parts_.member.live() || newest().follows(step))
     co_return setback(Setback::kUnavailable, "another host has taken over the vote");
   roster_.board().post(Marks{.level = kFeatureLevel, .step = step});
@@ -267,7 +277,10 @@ Task<Chore<>> StepLeader::take_step(Step step) {
 }
 
 Task<Chore<>> StepLeader::hold_round(Step step) {
-  const char* aim = step.out.any()       ? "do without it"
+  const char* aim = step.is_joint()      ? "count on both the old disks and the new"
+                    : step.moving.any()  ? "write to the new disks"
+                    : about_.count() > 1 ? "agree on the disks"
+                    : step.out.any()     ? "do without it"
                     : step.standby.any() ? "put it on standby"
                                          : "agree that it votes";
   progress_ = fmt::format("waiting for the hosts to {}", aim);
@@ -286,6 +299,9 @@ Task<Chore<>> StepLeader::hold_round(Step step) {
     if (holdouts.empty()) continue;
     met_a_dependant_ = std::ranges::any_of(
         holdouts, [&](HostId id) { return roster_.pulse(id).step.not_voting().none(); });
+    const Step& theirs = roster_.pulse(holdouts.front()).step;
+    if (step.is_joint() && !theirs.is_joint())
+      side_of_a_holdout_ = theirs.side(disks_.cluster().disks);
     co_return setback(Setback::kUnavailable, fmt::format("these hosts renew, but cannot {}: {}",
                                                          aim, names_of(roster_, holdouts)));
   }
@@ -331,17 +347,22 @@ Task<Chore<>> StepLeader::carry() {
 Task<Chore<>> StepLeader::catch_up(Step step) {
   if (!scheduler_.defends("a-disk-catches-up-before-it-votes")) co_return {};
   progress_ = "waiting for it to catch up";
-  const SectorNo marks = disks_.layout().marks();
   for (;; co_await scheduler_.sleep(kRestInARound)) {
     if (Chore<> harmless = check_return(disks_, place_); !harmless) co_return harmless;
-    const Reading board = co_await roster_.read(disks_.layout().board(), From::kEvery);
-    const DiskSet ready = board.intact(marks) & disks_.trusted() & disks_.where([&](size_t d) {
-      return board.intact(marks)[d] && decode_marks(board.copy(d, marks)).step == step &&
-             !roster_.board().lacking(d);
-    });
+    const DiskSet ready = co_await read_disks_with_the_board(step);
     if (ready[place_] && disks_.is_majority(ready)) co_return {};
     roster_.board().mend();
   }
+}
+
+Task<DiskSet> StepLeader::read_disks_with_the_board(Step step) {
+  const SectorNo marks = disks_.layout().marks();
+  const Reading board = co_await roster_.read(disks_.layout().board(), From::kEvery);
+  const DiskSet whole = disks_.where([&](size_t d) {
+    return board.intact(marks)[d] && decode_marks(board.copy(d, marks)).step == step &&
+           !roster_.board().lacking(d);
+  });
+  co_return whole& disks_.trusted();
 }
 
 // A stale disk heals after a fence time, and a second host may fall silent as the first is judged.

@@ -19,6 +19,8 @@ inline constexpr std::string_view kDiskLease = "tenure: disk repair";
 // every host has acknowledged it or has a verdict. Only then does it post the next. A leader may
 // die at any point, so each member looks out for a disk that is left on standby, or is out and
 // answers again.
+//
+// It also changes the number of disks, in the same way: see Step, and step_leader_places.cc.
 class StepLeader {
  public:
   struct Parts {
@@ -30,6 +32,9 @@ class StepLeader {
     // Gives each voting disk the cordons.
     std::function<Task<>()> copy_cordons;
     std::function<void(std::string)> record;
+    Areas& areas;
+    // Sees to what follows a repair, once the place is the cluster's.
+    std::function<void(size_t place)> welcome;
   };
 
   // It votes out a disk that no host has used for `vote_out_after`, if that is set.
@@ -39,20 +44,29 @@ class StepLeader {
   // once a step is posted. A disk that some host still uses is kept out even without `keep_out`.
   Task<Chore<>> remove(size_t place, bool keep_out, Wanted wanted);
   Task<Chore<>> add(size_t place, Wanted wanted);
+  // These need two disks, and take the change back if it cannot be finished. `vacated` is the
+  // operator's word that no image is left on those arrays.
+  Task<Chore<>> grow(std::vector<Disk*> fresh, Wanted wanted);
+  Task<Chore<>> shrink(DiskSet places, bool vacated, Wanted wanted);
 
   // What this host's term is waiting for, if it is about that disk.
-  std::string progress(size_t place) const { return place == place_ ? progress_ : ""; }
+  std::string progress(size_t place) const { return about_[place] ? progress_ : ""; }
   bool leads() const { return term_ != 0; }
+  // Whether another host can take its work over. Nothing can take back a write to a new disk.
+  bool can_hand_over() const { return leads() && !is_formatting_; }
   // For a host that leaves or has expired. Another finishes the term's work.
   void stop();
 
  private:
-  enum class Wish : uint8_t { kNone, kOut, kKeptOut, kIn };
+  enum class Wish : uint8_t { kNone, kOut, kKeptOut, kIn, kMore, kFewer };
   struct Job {
-    size_t place;
-    Wish wish;
+    size_t place = 0;
+    Wish wish = Wish::kNone;
     Wanted wanted;
     bool was_in_use = false;  // By some host, as an operator asked for its removal.
+    std::vector<Disk*> fresh;
+    DiskSet leaving;
+    bool vacated = false;
   };
 
   Step newest() const { return roster_.board().marks().step; }
@@ -78,7 +92,18 @@ class StepLeader {
   Task<Chore<>> hold_round(Step step);
   Task<Chore<>> carry();
   Task<Chore<>> catch_up(Step step);
+  Task<DiskSet> read_disks_with_the_board(Step step);
   Task<Chore<>> in_time(Task<Chore<>> task);
+
+  Task<Chore<>> change_places(Job job);
+  Task<Chore<>> format_new_disks(const Job& job);
+  Task<Chore<>> see_through(Step step, bool is_at_origin);
+  Task<Chore<>> settle_on(DiskSet places);
+  Task<Chore<>> await_new_disks(Step step);
+  Task<Chore<>> make_ready_for(DiskSet side, Step joint);
+  Task<Chore<>> tell_disks(Step joint, DiskSet disks);
+  Task<Chore<>> drain(DiskSet disks);
+  Task<Chore<>> check_no_images(Step step);
 
   Parts parts_;
   Disks& disks_ = parts_.disks;
@@ -89,9 +114,13 @@ class StepLeader {
   Generation term_ = 0;
   uint64_t posts_ = 0;
   size_t place_ = 0;
+  DiskSet about_;  // The disks whose status shows the progress.
   std::string progress_;
   // Whether the last round ended with a host that renews, and still counts on the disk.
   bool met_a_dependant_ = false;
+  // If that round was a joint step's, the places that such a host goes by.
+  DiskSet side_of_a_holdout_;
+  bool is_formatting_ = false;
   bool stopped_ = false;
   Tasks tasks_;
 };

@@ -128,6 +128,17 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
 
 }  // namespace
 
+Task<Chore<>> check_no_image(Disks& disks, Roster& roster, Areas& areas, size_t place) {
+  co_await prove_records(disks, roster, disks.layout().table());
+  const auto image = co_await find_image(disks, roster, areas, place);
+  if (!image) co_return tl::unexpected(image.error());
+  if (!*image) co_return {};
+  co_return setback(Setback::kRefused,
+                    fmt::format("the image of {} may be on the array of disk {}, which no takeover "
+                                "would wait for. Once every image has left it, add --vacated",
+                                **image, place));
+}
+
 Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place, bool moves) {
   // A fence time for the reads, and as long again for the hosts' word.
   const Time deadline = disks.scheduler().now() + 2 * disks.timers().fence;

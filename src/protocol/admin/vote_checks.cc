@@ -29,10 +29,6 @@ std::vector<HostId> running_hosts(const Disks& disks, const Roster& roster, Test
   return ids;
 }
 
-bool is_majority_of(DiskSet voters, DiskSet some) {
-  return (some & voters).count() >= majority_of(voters.count());
-}
-
 Chore<> check_majorities(const Disks& disks, const Roster& roster, DiskSet voters) {
   const std::vector<HostId> stranded = running_hosts(disks, roster, [&](const Pulse& pulse) {
     return !is_majority_of(voters, used_by(pulse) & ~pulse.slow);
@@ -44,6 +40,25 @@ Chore<> check_majorities(const Disks& disks, const Roster& roster, DiskSet voter
 
 std::string describe(const Disks& disks, size_t place) {
   return fmt::format("disk {} is not ok here: {}", place, status_of(disks, place).detail);
+}
+
+Chore<> check_levels(const Roster& roster) {
+  const std::vector<HostId> older = hosts_of_a_lower_level(roster);
+  if (older.empty()) return {};
+  return refuse("these hosts know of no votes, so upgrade them first: {}", names_of(roster, older));
+}
+
+Chore<> check_sound(const Disks& disks, DiskSet places) {
+  for (const size_t place : places_in(places & ~(disks.trusted() & disks.taking_writes())))
+    return refuse("{}", describe(disks, place));
+  return {};
+}
+
+// The joint step leaves one disk to spare at most, and each disk must hear of it.
+Chore<> check_whole(const Disks& disks, const Roster& roster) {
+  for (const size_t place : places_in(roster.board().marks().step.not_voting()))
+    return refuse("disk {0} has no vote: first run `tenure disk add {0}`, or replace it", place);
+  return check_levels(roster).and_then([&] { return check_sound(disks, disks.all()); });
 }
 
 }  // namespace
@@ -70,15 +85,13 @@ std::vector<HostId> hosts_that_lack(const Disks& disks, const Roster& roster, si
 }
 
 Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place) {
-  if (disks.size() == 1) return refuse("the only disk cannot be voted out");
+  if (disks.all().count() == 1) return refuse("the only disk cannot be voted out");
   const DiskSet voters = disks.all().reset(place);
   if (const DiskSet other = roster.board().marks().step.not_voting() & voters; other.any()) {
     return refuse("only one disk can be out, and disk {0} is: first run `tenure disk add {0}`",
                   places_in(other).front());
   }
-  if (const std::vector<HostId> older = hosts_of_a_lower_level(roster); !older.empty())
-    return refuse("these hosts know of no votes, so upgrade them first: {}",
-                  names_of(roster, older));
+  if (Chore<> alike = check_levels(roster); !alike) return alike;
   if (!disks.timers().check_disks(voters.count()) && !hosts_that_use(disks, roster, place).empty())
     return refuse("these timers need three voting disks: first run `tenure timers set fast`");
   if (const DiskSet sound = disks.trusted() & disks.taking_writes(); !is_majority_of(voters, sound))
@@ -89,6 +102,30 @@ Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place) {
 Chore<> check_return(const Disks& disks, size_t place) {
   if (disks.taking_writes()[place]) return {};
   return refuse("{}", describe(disks, place));
+}
+
+Chore<> check_growth(const Disks& disks, const Roster& roster, size_t fresh) {
+  if (disks.all().count() == kMaxDisks) return refuse("a cluster has at most {} disks", kMaxDisks);
+  if (fresh != 2) return refuse("a cluster has 1, 3 or 5 disks, so add two at once");
+  return check_whole(disks, roster);
+}
+
+Chore<> check_shrinking(const Disks& disks, const Roster& roster, DiskSet leaving) {
+  if (disks.all().count() < kMaxDisks)
+    return refuse("only a cluster of five disks can do without two. To change one, replace it");
+  if (leaving.count() != 2) return refuse("a cluster has 1, 3 or 5 disks, so remove two at once");
+  return check_whole(disks, roster);
+}
+
+Chore<> check_joint(const Disks& disks, const Roster& roster, const Step& joint) {
+  for (const size_t place : places_in(joint.leaving ? DiskSet() : joint.moving)) {
+    const std::vector<HostId> ids = hosts_that_lack(disks, roster, place);
+    if (!ids.empty() && disks.scheduler().defends("a-step-strands-no-host"))
+      return refuse("these hosts do not reach disk {}: {}", place, names_of(roster, ids));
+  }
+  return check_sound(disks, joint.moving).and_then([&] {
+    return check_majorities(disks, roster, joint.voting(disks.cluster().disks));
+  });
 }
 
 Chore<> check_spare_vote(const Disks& disks, const Roster& roster, size_t place) {

@@ -17,6 +17,10 @@ std::vector<HostId> hosts_that_use(const Disks& disks, const Roster& roster, siz
 std::vector<HostId> hosts_that_lack(const Disks& disks, const Roster& roster, size_t place);
 
 Chore<> check_removal(const Disks& disks, const Roster& roster, size_t place);
+// Whether the number of disks may begin to change, and then whether hosts can take the joint step.
+Chore<> check_growth(const Disks& disks, const Roster& roster, size_t fresh);
+Chore<> check_shrinking(const Disks& disks, const Roster& roster, DiskSet leaving);
+Chore<> check_joint(const Disks& disks, const Roster& roster, const Step& joint);
 Chore<> check_return(const Disks& disks, size_t place);
 // For a repair, during which the disk in that place counts for nothing.
 Chore<> check_spare_vote(const Disks& disks, const Roster& roster, size_t place);

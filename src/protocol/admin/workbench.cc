@@ -27,11 +27,17 @@ bool supersedes(const Label& label, const Label& format1) {
 
 }  // namespace
 
+DiskSet listed_places(const std::vector<Disk*>& disks) {
+  DiskSet places;
+  for (size_t place = 0; place < std::min(disks.size(), kMaxDisks); ++place)
+    places[place] = !disks[place]->address().empty();
+  return places;
+}
+
 Workbench::Workbench(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskSet without,
                      std::function<void(Duration)> kill_after)
-    : scheduler_(scheduler), kill_after_(std::move(kill_after)), listed_(disks.size()) {
-  for (size_t place = 0; place < disks.size(); ++place) {
-    if (without[place]) continue;
+    : scheduler_(scheduler), kill_after_(std::move(kill_after)), listed_(listed_places(disks)) {
+  for (const size_t place : places_in(listed_ & ~without)) {
     places_.push_back(place);
     disks_.emplace_back(scheduler, *disks[place], place);
   }
@@ -79,7 +85,8 @@ Task<Chore<>> Workbench::read_labels() {
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     labels_[index] = *label;
   }
-  for (members_ = disks_.size(); is_new(members_ - 1);) --members_;
+  if (Result<> followed = follow_steps(); !followed) co_return as(Setback::kRefused, followed);
+  for (members_ = disks_.size(); !step_.is_taken() && is_new(members_ - 1);) --members_;
   for (size_t index = 0; index < size(); ++index) {
     if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
     if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
@@ -89,6 +96,30 @@ Task<Chore<>> Workbench::read_labels() {
     if (Chore<> fits = co_await check_new_disk(index); !fits) co_return fits;
   }
   co_return {};
+}
+
+// Hosts may have changed the number of disks. If they stopped in a joint step, any of them may have
+// gone on to either side, so this takes a majority of both, and keeps every disk.
+Result<> Workbench::follow_steps() {
+  for (const Label& label : labels_) {
+    if (label.cluster.origin == labels_.front().cluster.origin && label.step.follows(step_))
+      step_ = label.step;
+  }
+  if (!step_.is_taken() || !scheduler_.defends("maintenance-follows-the-places")) return {};
+  const DiskSet places = step_.is_joint() ? step_.places : step_.places & ~step_.moving;
+  if ((places & ~listed_).any())
+    return failure("the cluster now has the disks {}: list each in its place",
+                   describe_places(places));
+  DiskSet present;
+  for (const size_t place : places_) present.set(place);
+  for (const size_t place : places_in(present & ~places))
+    return failure("the cluster has no disk {0} any more: list it as \"-\", or add --without {0}",
+                   place);
+  listed_ = places;
+  if (step_.is_most(present, places.count())) return {};
+  return failure(
+      "only a minority of the disks {} can be left out",
+      describe_places(is_majority_of(places, present) ? places & ~step_.moving : places));
 }
 
 // An announcement for another revision is a late write.
@@ -131,10 +162,10 @@ Result<> Workbench::check_label(size_t index) const {
   if (label.cluster.origin != labels_.front().cluster.origin)
     return disk.fault("and disk {} belong to different clusters", places_.front());
   // One that counts fewer is from before disks were added, or has yet to be recounted.
-  if (label.cluster.disks > listed_ || (label.cluster.disks < listed_ && disks_.size() < listed_) ||
-      label.place >= label.cluster.disks) {
-    return disk.fault("belongs to a cluster of {} disks, but {} are listed", label.cluster.disks,
-                      listed_);
+  const size_t count = label.cluster.disks;
+  if (!step_.is_taken() && (count > listed() || (count < listed() && disks_.size() < listed()) ||
+                            label.place >= count)) {
+    return disk.fault("belongs to a cluster of {} disks, but {} are listed", count, listed());
   }
   if (label.place != places_[index])
     return disk.fault("was formatted as disk {}: list each disk once, in that order", label.place);
@@ -259,7 +290,7 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
     Result<Remains> remains = co_await read_remains(index);
     if (!remains) co_return setback(Setback::kUnavailable, remains.error());
     // Majorities are of the disks on which hosts can have run, whatever each label counts.
-    remains->label.cluster.disks = has_new_disks() ? size() : listed_;
+    remains->label.cluster.disks = has_new_disks() ? size() : listed();
     const Cluster& last = newest().cluster;
     Cluster& own = remains->label.cluster;
     remains->is_of_another_history =

@@ -9,6 +9,9 @@
 
 namespace tenure {
 
+// A list can have gaps, once disks have been removed.
+DiskSet listed_places(const std::vector<Disk*>& disks);
+
 // The disks that one run of maintenance works on.
 //
 // No watchdog fences that run, so it may freeze, and wake after another has finished. It therefore
@@ -25,6 +28,13 @@ class Workbench {
   // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
   Task<Chore<>> read_labels();
 
+  // With those that are left out or to be added.
+  size_t listed() const { return listed_.count(); }
+  // For the next revision's labels, whose floor is that. It has the places, if hosts changed them.
+  Step step_at(Generation floor) const {
+    return step_.is_taken() ? Step{.term = floor, .places = listed_} : Step();
+  }
+  bool has_had_steps() const { return step_.is_taken(); }
   // These count only the disks that are neither left out nor yet to be added.
   size_t size() const { return members_; }
   const Label& label(size_t index) const { return labels_[index]; }
@@ -72,6 +82,7 @@ class Workbench {
   Task<Chore<>> copy(Range range, size_t from, size_t to);
 
   Task<Result<Label>> read_label(size_t index);
+  Result<> follow_steps();
   Task<Chore<>> read_keepers(size_t index);
   Extent headers_for(size_t index, const Label& label) const;
   Task<Result<Remains>> read_remains(size_t index);
@@ -83,7 +94,8 @@ class Workbench {
 
   Scheduler& scheduler_;
   const std::function<void(Duration)> kill_after_;
-  size_t listed_;
+  DiskSet listed_;
+  Step step_;
   size_t members_ = 0;
   std::vector<size_t> places_;
   std::vector<RawDisk> disks_;

@@ -10,7 +10,7 @@ constexpr Duration kRetryAfter = 200ms;
 Announcement::Announcement(Disks& disks, Membership& member, Mirror::Version claims, Rows rows,
                            Way way)
     : disks_(disks), member_(member), claims_(claims), rows_(rows), way_(way) {
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(announce_on(place));
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(announce_on(place)); });
 }
 
 DiskSet Announcement::holders() const {

@@ -19,10 +19,10 @@ Announcer::Announcer(Disks& disks, Mirror& mirror, Publisher& publisher, Cells& 
     : disks_(disks), mirror_(mirror), publisher_(publisher), cells_(cells), id_(id) {
   if (!disks.cluster().layout.has_cache()) return;
   tasks_.spawn(keep_taking_up_pages());
-  for (size_t place = 0; place < disks.size(); ++place) {
+  disks.for_each_link(tasks_, [this](size_t place) {
     tasks_.spawn(keep_hinting(place));
     tasks_.spawn(keep_catching_up(place));
-  }
+  });
 }
 
 Task<std::optional<Announcer::Announced>> Announcer::announce(size_t place, Rows rows, Way way,
@@ -174,7 +174,7 @@ Task<> Announcer::announce_everything() {
   };
   const auto swept = [&] { return disks_.where(is_swept) & mirror_.holders(1); };
   Tasks sweeps;
-  for (size_t place = 0; place < disks_.size(); ++place) sweeps.spawn(keep_swept(place));
+  disks_.for_each_link(sweeps, [&](size_t place) { sweeps.spawn(keep_swept(place)); });
   for (;;) {
     co_await disks_.changed().until([&] { return disks_.is_majority(swept()); });
     co_await disks_.await_the_rest([&] { return (disks_.keeping_up() & ~swept()).none(); },

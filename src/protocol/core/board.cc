@@ -21,7 +21,8 @@ Board::Board(Disks& disks, std::function<void(HostId)> on_news)
       pages_(page_of(disks.layout().host_ids) + 2),
       retired_at_(pages_.size() * Layout::kNoticesPerPage + 1, kLongAgo) {
   ids_open_on_.fill(disks.layout().ungated_ids());
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
+  if (disks.step().is_taken()) marks_ = {.level = kFeatureLevel, .step = disks.step()};
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(write_due(place)); });
 }
 
 bool Board::learn(HostId id, const Notice& notice) {
@@ -105,6 +106,7 @@ void Board::absorb_marks(const Reading& reading) {
     found.merge(copies[place].emplace(decode_marks(reading.copy(place, sector))));
   }
   learn(found);
+  for (const size_t place : places_in(disks_.usable())) hear_of(Step(disks_[place].label().step));
   marks_seen_on_ |= reading.answered();
   marks_read_ = disks_.scheduler().now();
   for (size_t place = 0; place < disks_.size(); ++place) {
@@ -128,9 +130,9 @@ void Board::learn(const Marks& marks) {
   disks_.adopt(marks_.limit);
   if (const Step& step = marks_.step; step.follows(before.step)) {
     heard_a_step_.notify();
-    if (!joined_ && step.follows(disks_.step()) && step.fits(disks_.size()) &&
+    if (!joined_ && step.follows(disks_.step()) && step.fits(disks_.cluster().disks) &&
         disks_.scheduler().defends("a-joiner-follows-steps"))
-      disks_.adopt(step);
+      follow_at_once(step);
   }
   for (size_t place = 0; place < disks_.size(); ++place) {
     uint32_t& newest = marks_.copies[place];
@@ -139,9 +141,19 @@ void Board::learn(const Marks& marks) {
     // The loss may have broken no connection of ours.
     if (marks_seen_on_.any() && marks_.lost[place] > before.lost[place])
       disks_[place].restart_session();
-    disks_[place].standing().set_stale(marks_.stale(place));
+    disks_[place].standing().set_stale(marks_.stale(place) && disks_.all()[place]);
   }
   disks_.set_gone(disks_.where([this](size_t d) { return marks_.gone(d); }));
+}
+
+// A host that has missed a joint step may have audited only the disks of the other side.
+void Board::follow_at_once(const Step& step) {
+  const size_t formatted = disks_.cluster().disks;
+  const Step own = disks_.step();
+  disks_.adopt(step);
+  const bool was_in_use = own.is_joint() && step.is_within_a_notch_of(own, formatted);
+  if (was_in_use || step.side(formatted) == own.side(formatted)) return;
+  for (const size_t place : places_in(disks_.usable())) disks_[place].restart_session();
 }
 
 // A daemon of an earlier level knows of no steps, and must not join.

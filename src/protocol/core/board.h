@@ -82,6 +82,7 @@ class Board {
   SectorNo sector_of(size_t index) const;
   void absorb_gates(const Reading& reading);
   void absorb_marks(const Reading& reading);
+  void follow_at_once(const Step& step);
   void make_due(Page& page, DiskSet places);
   std::vector<Extent> take_due(size_t place);
   Task<> read_marks(size_t place);

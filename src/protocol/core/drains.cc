@@ -36,8 +36,9 @@ DiskSet Drains::checked(HostId id) const {
 DiskSet Drains::posted(HostId id) const {
   const Notice& notice = board_[id];
   const auto found = limits_.find(id);
-  if (found == limits_.end() || found->second.retired != notice.retired) return notice.drained;
-  return notice.drained & (found->second.believed | disks_.checked_since(board_.retired_at(id)));
+  const DiskSet drained = notice.drained & disks_.all();
+  if (found == limits_.end() || found->second.retired != notice.retired) return drained;
+  return drained & (found->second.believed | disks_.checked_since(board_.retired_at(id)));
 }
 
 void Drains::limit(HostId id, Epoch retired, DiskSet known) {

@@ -444,7 +444,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   // A leader posts its step and then reads the doors. Here the order is the reverse, so either its
   // round waits for this host, or this host sees that it may have won on a disk that is going out.
   co_await hear_of_steps();
-  const bool has_its_rules = disks_.step().standby == step.standby && disks_.step().out == step.out;
+  const bool has_its_rules = disks_.step().standby == step.standby &&
+                             disks_.step().out == step.out && disks_.step().is_seated_as(step);
   if (!has_its_rules && scheduler_.defends("a-claim-keeps-to-its-step")) {
     scheduler_.reached("join: missed a step");
     co_return nullptr;

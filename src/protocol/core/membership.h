@@ -98,6 +98,7 @@ class Membership {
 
   struct Identity {
     Cluster cluster;
+    Step step;
     HostId id = 0;
     Incarnation incarnation;
     std::string host_name;

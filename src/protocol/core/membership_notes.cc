@@ -18,14 +18,6 @@ Bytes bytes_of(std::string_view text, size_t sectors) {
   return bytes;
 }
 
-// The last daemon may have promised to count no write on some disk.
-Marks with_step(Marks marks, const Notebook& notebook, const Scheduler& scheduler) {
-  auto& [term, count, standby, out, kept_out, gone, blind] = marks.step;
-  if (scheduler.defends("a-step-outlasts-a-restart"))
-    notebook.inherited(Kind::kStep)[""].get(term, count, standby, out, kept_out, gone, blind);
-  return marks;
-}
-
 }  // namespace
 
 std::optional<Membership::Identity> Membership::identity_in(const Notebook& notebook) {
@@ -36,6 +28,8 @@ std::optional<Membership::Identity> Membership::identity_in(const Notebook& note
   notes.begin()->second.get(headers, identity.id, identity.incarnation.epoch, identity.host_name,
                             identity.demands_identities, identity.incarnation.salt);
   identity.cluster = decode_headers(bytes_of(headers, Layout::kHeaders.count)).cluster;
+  Notebook::Note step = notebook.inherited(Kind::kStep)[""];
+  std::apply([&](auto&... fields) { step.get(fields...); }, identity.step.fields());
   return identity;
 }
 
@@ -91,8 +85,9 @@ void Membership::note_progress() {
   // Release 0.4.1 looks at the level only when it joins. If it took over from this daemon, it would
   // break what this host has promised under a step or a limit, so this comes before any such pulse.
   if (roster_.board().marks().level >= kFeatureLevel) notebook_->bar_older_releases();
-  if (const auto& [term, count, standby, out, kept_out, gone, blind] = disks_.step(); term != 0)
-    notebook_->put(Kind::kStep, "", term, count, standby, out, kept_out, gone, blind);
+  if (Step step = disks_.step(); step.is_taken())
+    std::apply([this](auto&... fields) { notebook_->put(Kind::kStep, "", fields...); },
+               step.fields());
 }
 
 void Membership::resume(Notebook& notebook) {
@@ -126,7 +121,9 @@ void Membership::resume(Notebook& notebook) {
   ordered_ = obeys_ = obeys_ || hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
-  roster_.board().learn(with_step(marks, notebook, scheduler_));
+  // The last daemon may also have promised to count no write on some disk.
+  if (scheduler_.defends("a-step-outlasts-a-restart")) marks.step = identity_in(notebook)->step;
+  roster_.board().learn(marks);
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
   roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained_});

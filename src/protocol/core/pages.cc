@@ -117,7 +117,7 @@ Task<> Pages::read(Wanted wanted) {
     while (!pieces.empty()) {
       auto [row, piece] = std::move(pieces.front());
       pieces.pop_front();
-      co_await read_piece(row, std::move(piece), DiskSet().set(next_disk_++ % disks_.size()));
+      co_await read_piece(row, std::move(piece), disks_.by_turns(next_disk_++));
     }
   };
   std::vector<Task<>> readers;

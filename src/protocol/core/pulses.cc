@@ -53,11 +53,11 @@ Pulses::Slots Pulses::Progress::Disk::since(Duration age) const {
 
 Pulses::Pulses(Disks& disks, HostId id, Source source)
     : disks_(disks), scheduler_(disks.scheduler()), id_(id), source_(std::move(source)) {
-  for (size_t place = 0; place < disks.size(); ++place) {
+  disks.for_each_link(tasks_, [this](size_t place) {
     tasks_.spawn(keep_checking(place));
     tasks_.spawn(keep_up(place));
     tasks_.spawn(insist_on_labels(place));
-  }
+  });
 }
 
 void Pulses::resume(const Progress& progress, bool after_a_crash) {

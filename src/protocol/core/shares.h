@@ -30,6 +30,11 @@ class Shares {
   // The entry must be written already.
   void add_reader(const std::string& lease, Generation generation, DiskSet image_disks,
                   uint32_t pid, uint32_t user);
+  // The caller writes the entry.
+  void add_image_disks(const std::string& lease, DiskSet more) {
+    shares_.at(lease).image_disks.all |= more;
+    note(lease);
+  }
   bool has_reader(const std::string& lease) const;
   // These two need a reader.
   void release(const std::string& lease, Done done);

@@ -15,18 +15,23 @@ constexpr Duration kLongestRest = 1min;
 bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
   Scheduler& scheduler = disks.scheduler();
   const Step& own = disks.step();
-  if (!next.fits(disks.size())) return false;
+  const size_t formatted = disks.cluster().disks;
+  if (!next.fits(formatted)) return false;
   // It would otherwise drop a promise, or rely on one, before the others are ready.
-  if (!next.is_within_a_notch_of(own) && scheduler.defends("a-member-moves-by-one-notch"))
+  if (!next.is_within_a_notch_of(own, formatted) &&
+      scheduler.defends("a-member-moves-by-one-notch"))
     return false;
   // A leader that ended before this host joined can say nothing of the hosts that have run since.
   if ((next.out & ~own.out).any() && next.term != own.term &&
       scheduler.defends("a-disk-goes-out-within-a-term"))
     return false;
   // A host that needs the disk carries on as it was, and the leader takes the step back.
-  const DiskSet reached = member.pulses().holders() & disks.taking_writes() & ~disks.disowned();
-  return (next.not_voting() & ~own.not_voting()).none() ||
-         disks.is_majority(reached & ~next.not_voting()) ||
+  DiskSet reached = member.pulses().holders() & disks.taking_writes() & ~disks.disowned();
+  const bool gains_a_voter = next.is_joint() && !own.is_joint() && !next.leaving;
+  // Its ballots would wait for a new disk that it does not trust yet.
+  if (gains_a_voter) reached &= disks.trusted() | ~next.moving;
+  return (!gains_a_voter && (next.not_voting() & ~own.not_voting()).none()) ||
+         is_majority_of(next.voting(formatted), reached) ||
          !scheduler.defends("a-step-needs-a-majority");
 }
 
@@ -41,13 +46,14 @@ Task<Step> await_next_step(Disks& disks, Board& board, const Membership& member)
 // A host that joins at an old step closes its door and then reads the records. This host has a
 // record and now reads the doors, so one of the two sees the other: see Promises. Most disputes
 // only come from a record that this host had not read since the round, and those end here too.
-Task<> look_for_disputes(Disks& disks, Roster& roster, bool has_just_joined) {
+Task<> look_for_disputes(Disks& disks, Roster& roster, bool is_first) {
   Scheduler& scheduler = disks.scheduler();
   Backoff backoff(scheduler, disks.timers().renew, kLongestRest);
-  for (bool must_look = has_just_joined;; must_look = false) {
+  for (bool must_look = is_first;; must_look = false) {
     co_await disks.changed().until([&] { return must_look || disks.disputed().any(); });
     co_await scheduler.sleep(scheduler.random_up_to(kSpreadPerId * roster.live_ids().size()));
     co_await roster.read(survey_of(disks.layout()), {From::kMajority, Lane::kHint});
+    disks.rule_out_a_fork();
     co_await scheduler.sleep(backoff.next());
   }
 }
@@ -85,11 +91,14 @@ Task<std::vector<HostId>> survey_holdouts(Disks& disks, Roster& roster, const St
 
 }  // namespace
 
-Task<> follow_steps(Disks& disks, Roster& roster, Membership& member) {
-  for (bool has_just_joined = !member.resumed();; has_just_joined = false) {
+Task<> follow_steps(Disks& disks, Roster& roster, Membership& member,
+                    std::function<void()> on_step) {
+  for (bool is_first = true;; is_first = false) {
     Tasks chores;
+    on_step();
     if (disks.step().is_taken()) chores.spawn(member.acknowledge_step());
-    if (disks.step().out.any()) chores.spawn(look_for_disputes(disks, roster, has_just_joined));
+    if (disks.step().out.none()) disks.rule_out_a_fork();
+    if (disks.step().out.any()) chores.spawn(look_for_disputes(disks, roster, is_first));
     const Step next = co_await await_next_step(disks, roster.board(), member);
     chores.cancel();
     disks.scheduler().reached("steps: a member adopted one");

@@ -12,8 +12,10 @@
 
 namespace tenure {
 
-// Adopts each newer step that this member may, and acknowledges it.
-Task<> follow_steps(Disks& disks, Roster& roster, Membership& member);
+// Adopts each newer step that this member may, and acknowledges it. What `on_step` writes is saved
+// before that.
+Task<> follow_steps(Disks& disks, Roster& roster, Membership& member,
+                    std::function<void()> on_step);
 
 // The IDs that keep the step's round from ending, or none if it has ended.
 Task<std::vector<HostId>> read_holdouts(Disks& disks, Roster& roster, Step step);

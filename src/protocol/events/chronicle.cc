@@ -74,8 +74,8 @@ void Chronicle::open(const Membership& member, const Roster& roster) {
   if (disks_.layout().events().count == 0) return;
   member_ = &member;
   tasks_.spawn(load());
-  for (size_t place = 0; place < disks_.size(); ++place)
-    tasks_.spawn(keep_idle_logs_up(place, roster));
+  disks_.for_each_link(
+      tasks_, [this, &roster](size_t place) { tasks_.spawn(keep_idle_logs_up(place, roster)); });
 }
 
 Task<bool> Chronicle::await_saved(Time deadline) {
@@ -91,7 +91,7 @@ Task<> Chronicle::load() {
   const std::vector<EventPage> heads = copies_in(co_await read({head}), disks_.cluster(), head);
   log_ = {member_->id(), newest_of(heads)};
   for (const Event& event : std::exchange(waiting_, {})) append(event);
-  for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
+  disks_.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_up(place)); });
 }
 
 void Chronicle::append(const Event& event) {

@@ -11,18 +11,63 @@ constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 600ms;
 
+// It never connects, so it is sent nothing.
+class UnlistedDisk : public Disk {
+ public:
+  void read(SectorNo, uint32_t, std::function<void(Result<Buffer>)>) override {}
+  void write(SectorNo, Buffer, std::function<void(Result<>)>) override {}
+  void abort() override {}
+  uint64_t connection() const override { return 0; }
+  void on_connection_change(std::function<void()>) override {}
+  SectorNo size() const override { return 0; }
+  std::string address() const override { return ""; }
+  std::string connection_error() const override { return "this host has no address for it"; }
+};
+
 }  // namespace
 
-Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks) : scheduler_(scheduler) {
+Disks::Disks(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskAt disk_at)
+    : scheduler_(scheduler), disk_at_(std::move(disk_at)), all_(first_places(disks.size())) {
   for (Disk* disk : disks) links_.emplace_back(scheduler, *disk, links_.size(), changed_);
 }
 
-void Disks::expect(const Cluster& cluster) {
+void Disks::link_up(DiskSet places) {
+  static UnlistedDisk unlisted;
+  while ((places >> size()).any()) {
+    const size_t place = size();
+    Link& link =
+        links_.emplace_back(scheduler_, disk_at_ ? disk_at_(place) : unlisted, place, changed_);
+    if (demands_identities_) link.demand_identity();
+    linked_.notify();
+    if (!identified()) {
+      all_.set(place);
+      continue;
+    }
+    link.expect(cluster_);
+    link.follow(step_);
+    link.keep_pace_with(timers_);
+    link.outlast(deepest_queue_);
+    link.queue().set_hurried(hurries_ > 0);
+    link.set_armed(links_.front().is_armed());
+    link.standing().withhold_trust(withholds_trust_);
+  }
+}
+
+void Disks::seat() {
+  all_ = step_.all(cluster_.disks);
+  link_up(all_);
+  for (Link& link : links_) link.follow(step_);
+}
+
+void Disks::expect(const Cluster& cluster, const Step& step) {
+  step_ = step;
+  stepped_at_ = step.is_taken() ? scheduler_.now() : kLongAgo;
   cluster_ = cluster;
   timers_ = cluster.timers;
   header_limit_ = cluster.fence_limit();
   deepest_queue_ = cluster.queue_bound;
   for (Link& link : links_) link.expect(cluster_);
+  seat();
 }
 
 void Disks::note_queue(uint32_t depth) {
@@ -43,17 +88,32 @@ void Disks::adopt(const TimerSetting& setting) {
 }
 
 void Disks::adopt(const Step& step) {
-  if (!scheduler_.check(step.follows(step_) && step.fits(size()), "steps fit, and only go forward"))
+  if (!scheduler_.check(step.follows(step_) && step.fits(cluster_.disks),
+                        "steps fit, and only go forward"))
     return;
-  for (const size_t place : places_in(all())) {
-    if (step.vote(place) == step_.vote(place)) continue;
-    constexpr std::array kWords{"votes again", "is on standby, and does not vote", "is voted out"};
-    scheduler_.log(LogLevel::kWarning, "disk {} {}", place,
-                   kWords[static_cast<size_t>(step.vote(place))]);
-  }
   const DiskSet before = in_use();
-  step_ = step;
+  const DiskSet had_places = all();
+  const Step last = std::exchange(step_, step);
   stepped_at_ = scheduler_.now();
+  seat();
+  for (const size_t place : places_in(all() | had_places)) {
+    constexpr std::array kWords{"votes again", "is on standby, and does not vote", "is voted out"};
+    const char* news = kWords[static_cast<size_t>(step.vote(place))];
+    if (last.moving[place] && !last.leaving && step.voting(cluster_.disks)[place]) news = "votes";
+    if (all()[place] != had_places[place]) {
+      news = had_places[place] ? "has left the cluster" : "has joined the cluster";
+    } else if (step.vote(place) == last.vote(place)) {
+      continue;
+    }
+    scheduler_.log(LogLevel::kWarning, "disk {} {}", place, news);
+  }
+  if (step.is_joint() != last.is_joint() ||
+      step.side(cluster_.disks) != last.side(cluster_.disks)) {
+    reseated_at_ = scheduler_.now();
+    ++reseatings_;
+    // A voucher says that each host's pages are on a majority, and that is now another.
+    for (Link& link : links_) link.standing().doubt_the_cache();
+  }
   note_change_of_use(before);
 }
 

@@ -13,14 +13,18 @@ namespace tenure {
 // The cluster's disks, as one host sees them: a link to each, and which of them may count.
 class Disks {
  public:
-  Disks(Scheduler& scheduler, const std::vector<Disk*>& disks);
+  // For a place beyond the list, once a step names it. Without it, such a disk is never reached.
+  using DiskAt = std::function<Disk&(size_t place)>;
+
+  Disks(Scheduler& scheduler, const std::vector<Disk*>& disks, DiskAt disk_at = {});
 
   // For a host with a real watchdog, before any disk is used: see Link::demand_identity.
   void demand_identities() {
+    demands_identities_ = true;
     for (Link& link : links_) link.demand_identity();
   }
   // Sets the cluster that the disks must belong to. A host that joins learns it by `identify`.
-  void expect(const Cluster& cluster);
+  void expect(const Cluster& cluster, const Step& step = {});
   bool identified() const { return cluster_.disks != 0; }
   const Cluster& cluster() const { return cluster_; }
   const Layout& layout() const { return cluster_.layout; }
@@ -50,6 +54,10 @@ class Disks {
   const Step& step() const { return step_; }
   void adopt(const Step& step);
   Time stepped_at() const { return stepped_at_; }
+  // When the step last went from one side of a change in the number of disks to the joint step, or
+  // on to a side. The count is of those times.
+  Time reseated_at() const { return reseated_at_; }
+  uint64_t reseatings() const { return reseatings_; }
   // The disks that are out, but on which some host may count a write all the same: see Promises.
   // They are treated as on standby.
   DiskSet disputed() const { return step_.out & counted_by_peers_; }
@@ -57,7 +65,16 @@ class Disks {
   bool is_unvouched() const { return is_unvouched_; }
   void set_unvouched(bool unvouched) { is_unvouched_ = unvouched; }
 
+  // It only grows. The link of a place that is not among `all` has no session.
   size_t size() const { return links_.size(); }
+  // Sees to it that those places have links.
+  void link_up(DiskSet places);
+  // Calls `start` for each link, and for each later one for as long as `tasks` live.
+  template <typename Start>
+  void for_each_link(Tasks& tasks, Start start) {
+    for (size_t place = 0; place < size(); ++place) start(place);
+    if (size() < kMaxDisks) tasks.spawn(for_each_later_link(std::move(start)));
+  }
   size_t majority() const { return majority_of(voting().count()); }
   Link& operator[](size_t place) { return links_[place]; }
   const Link& operator[](size_t place) const { return links_[place]; }
@@ -65,17 +82,22 @@ class Disks {
   template <typename Test>
   DiskSet where(Test test) const {
     DiskSet set;
-    for (size_t place = 0; place < size(); ++place) set[place] = test(place);
+    for (size_t place = 0; place < size(); ++place) set[place] = all_[place] && test(place);
     return set;
   }
   // Every place. Each is also an array that may have images, so drains go by this.
-  DiskSet all() const { return (1U << size()) - 1; }
+  DiskSet all() const { return all_; }
+  DiskSet by_turns(size_t turn) const {
+    return DiskSet().set(places_in(all_)[turn % all_.count()]);
+  }
+  // Whether some host may count on one disk alone.
+  bool has_only_one() const { return (all_ & ~step_.moving).count() == 1; }
   // The places that this host's majorities are made of.
   DiskSet voting() const { return all() & ~step_.not_voting(); }
   // Those, and any other on which some host may count a write. An audit needs them all.
   // For a read, give its start: a host may have counted on a disk that has gone out since.
   DiskSet in_use(Time since = kNever) const {
-    return since >= went_out_at_ ? all() & (~step_.out | disputed()) : all();
+    return since >= went_out_at_ ? all() & ~step_.waiting() & (~step_.out | disputed()) : all();
   }
   Time went_out_at() const { return went_out_at_; }
   // Connected, and labelled as this cluster's disk for their place.
@@ -96,6 +118,7 @@ class Disks {
   DiskSet vouched_for(bool fully) const;
   // See Probation. The time is for messages, and kLongAgo once the probation is served.
   void withhold_trust(bool withheld) {
+    withholds_trust_ = withheld;
     for (Link& link : links_) link.standing().withhold_trust(withheld);
   }
   Time probation_ends() const { return probation_ends_; }
@@ -147,8 +170,16 @@ class Disks {
   bool is_majority(DiskSet set) const { return (set & voting()).count() >= majority(); }
   // Whether they may be enough for any host. Doubts go by this: a write can be on these alone.
   bool could_be_a_majority(DiskSet set, Time since = kNever) const {
-    return (set & in_use(since)).count() >= majority();
+    return (set & in_use(since)).count() >= majority() ||
+           (step_.is_joint() && is_majority_of(all_ & ~step_.moving, set));
   }
+  // The same for a sign of a restore. A disk that is out may count for a host that has joined
+  // unseen, until this one has an ID and has looked for such hosts: see Promises.
+  bool could_have_forgotten(DiskSet set) const {
+    return could_be_a_majority(set) ||
+           (may_be_forked_ && step_.out.any() && is_majority_of(all_, set | step_.out));
+  }
+  void rule_out_a_fork() { may_be_forked_ = false; }
   // Whether every write that counted is on one of them. One of two disks will do.
   bool meets_every_majority(DiskSet set, Time since) const {
     return !could_be_a_majority(~set, since);
@@ -225,13 +256,27 @@ class Disks {
   Signal& changed() { return changed_; }
 
  private:
+  template <typename Start>
+  Task<> for_each_later_link(Start start) {
+    for (size_t place = size(); place < kMaxDisks; ++place) {
+      while (size() <= place) co_await linked_.wait();
+      start(place);
+    }
+  }
+  void seat();
   void note_change_of_use(DiskSet before);
   void count_hurries(int change);
   Task<> follow_gone_disk(size_t place);
 
   Scheduler& scheduler_;
   Signal changed_{scheduler_};
+  Signal linked_{scheduler_};
+  const DiskAt disk_at_;
   std::deque<Link> links_;
+  DiskSet all_;
+  bool demands_identities_ = false;
+  Time reseated_at_ = kLongAgo;
+  uint64_t reseatings_ = 0;
   Cluster cluster_;
   TimerSetting setting_;
   Duration header_limit_{};
@@ -253,6 +298,8 @@ class Disks {
   Time probation_ends_ = kLongAgo;
   int hurries_ = 0;
   bool is_unvouched_ = false;
+  bool withholds_trust_ = false;
+  bool may_be_forked_ = scheduler_.defends("a-newcomer-counts-an-out-disk");
   bool puts_off_audit_ = false;
   Tasks tasks_;
 };

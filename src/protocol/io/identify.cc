@@ -8,6 +8,31 @@ constexpr Duration kLabelPatience = 1s;
 constexpr std::string_view kLater =
     "has had maintenance that the others lack: run `tenure maintain` again";
 
+// The disks may have grown or shrunk since this host's list was written, and any one can tell.
+Step newest_step(const Disks& disks, const Cluster& cluster) {
+  Step step = disks.step();
+  for (size_t place = 0; place < disks.size(); ++place) {
+    const Label& label = disks[place].label();
+    if (label.cluster == cluster && label.step.follows(step)) step = label.step;
+  }
+  return step;
+}
+
+DiskSet places_of(const Disks& disks, const Cluster& cluster) {
+  const DiskSet places = newest_step(disks, cluster).places;
+  return places.any() ? places : disks.all();
+}
+
+bool is_majority(const Disks& disks, const Cluster& cluster, DiskSet some) {
+  const Step step = newest_step(disks, cluster);
+  return step.places.any() ? is_majority_of(step.voting(cluster.disks), some)
+                           : disks.is_majority(some);
+}
+
+bool is_miscounted(const Disks& disks, const Cluster& cluster) {
+  return newest_step(disks, cluster).places.none() && cluster.disks != disks.all().count();
+}
+
 std::optional<Cluster> majority_cluster(const Disks& disks) {
   for (size_t place = 0; place < disks.size(); ++place) {
     const Cluster& cluster = disks[place].label().cluster;
@@ -16,7 +41,7 @@ std::optional<Cluster> majority_cluster(const Disks& disks) {
       return label.kind == Label::Kind::kTenure && label.state == Label::State::kOpen &&
              label.cluster == cluster;
     });
-    if (disks.is_majority(agreeing)) return cluster;
+    if (is_majority(disks, cluster, agreeing)) return cluster;
   }
   return std::nullopt;
 }
@@ -39,12 +64,12 @@ Result<> check_labels(const Disks& disks) {
     const Label& label = disks[d].label();
     return label.kind == Label::Kind::kOtherData || label.is_old() || label.predates(cluster) ||
            disks[d].is_a_copy() ||
-           (label.cluster == cluster && label.place == d && cluster.disks == disks.size() &&
+           (label.cluster == cluster && label.place == d && !is_miscounted(disks, cluster) &&
             disks[d].disk().size() < cluster.layout.sectors());
   });
-  for (size_t place = 0; place < disks.size(); ++place) {
+  for (const size_t place : places_in(places_of(disks, cluster) & disks.all())) {
     const Link& link = disks[place];
-    if (unlabelled[place] && !disks.is_majority(unlabelled)) continue;
+    if (unlabelled[place] && !is_majority(disks, cluster, unlabelled)) continue;
     if (const auto why = misfit(disks, place, cluster)) {
       return failure("disk {} ({}) {}", place, link.disk().address(), *why);
     }
@@ -89,9 +114,16 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
   const auto read = [&] {
     return disks.where([&](size_t d) { return disks[d].label().kind != Label::Kind::kUnread; });
   };
+  const auto likeliest = [&] { return likeliest_cluster(disks).value_or(Cluster{}); };
+  const auto unread = [&] { return places_of(disks, likeliest()) & ~read(); };
+  const auto has_read_most = [&] {
+    disks.link_up(unread());
+    return is_majority(disks, likeliest(), read());
+  };
   for (;;) {
-    co_await changed.until([&] { return disks.is_majority(read()); });
-    co_await changed.until([&] { return read() == disks.all(); }, scheduler.now() + kLabelPatience);
+    co_await changed.until(has_read_most);
+    co_await changed.until([&] { return has_read_most() && unread().none(); },
+                           scheduler.now() + kLabelPatience);
     if (awaits_maintenance(disks)) {
       scheduler.reached("join: waited for maintenance");
       scheduler.log(LogLevel::kWarning, "waiting: {}", kClosedForMaintenance);
@@ -115,15 +147,19 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
           co_return known;
       }
       if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
-      disks.expect(*cluster);
+      disks.expect(*cluster, newest_step(disks, *cluster));
       co_return {};
     }
+    // Of an even number of voters, half may be the cluster's and half not.
+    if (unread().none()) co_await changed.wait();
   }
 }
 
 bool awaits_maintenance(const Disks& disks) {
   // No maintenance would let in a host whose list is too short.
-  const auto counts_more = [&](size_t d) { return disks[d].label().cluster.disks > disks.size(); };
+  const auto counts_more = [&](size_t d) {
+    return disks[d].label().step.places.none() && disks[d].label().cluster.disks > disks.size();
+  };
   return !disks.identified() && disks.closed().any() && !majority_cluster(disks) &&
          !disks.is_majority(disks.where(counts_more));
 }
@@ -180,7 +216,7 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
   }
   if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
   if (label.place == place && disks[place].replaced()) return was_replaced(place);
-  if (cluster.disks != disks.size() && label.cluster == cluster) {
+  if (is_miscounted(disks, cluster) && label.cluster == cluster) {
     return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
                        disks.size());
   }
@@ -189,8 +225,8 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
   }
   if (label.cluster != cluster) return std::string(kLater);
   if (label.place != place) {
-    const Label& other = disks[label.place].label();
-    if (other == label) return fmt::format("is disk {} listed twice", label.place);
+    if (label.place < disks.size() && disks[label.place].label() == label)
+      return fmt::format("is disk {} listed twice", label.place);
     return fmt::format("was formatted as disk {}: list each disk once, in that order", label.place);
   }
   if (disks[place].disk().size() < cluster.layout.sectors()) return "is smaller than its format";

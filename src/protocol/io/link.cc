@@ -112,6 +112,14 @@ void Link::expect(const Cluster& cluster) {
   update_session();
 }
 
+void Link::follow(const Step& step) {
+  step_ = step;
+  const bool has_a_place = step.all(cluster_->disks)[place_];
+  if (std::exchange(has_a_place_, has_a_place) == has_a_place) return;
+  label_ = {};
+  update_session();
+}
+
 void Link::keep_pace_with(const Timers& timers) {
   channel_.set_longest_stall(timers.fence);
   time_for_a_restore_ = time_for_a_restore(timers);
@@ -359,7 +367,7 @@ bool Link::needs_label() const {
 // If an answer is lost, the channel gives up on it.
 Task<> Link::keep_reading_label() {
   for (Backoff backoff(scheduler_, kFirstRetry, kLongestRetry);;) {
-    co_await label_wanted_.until([this] { return disk_.connection() != 0; });
+    co_await label_wanted_.until([this] { return disk_.connection() != 0 && has_a_place_; });
     const uint64_t connection = disk_.connection();
     const auto reconnected = [&] { return disk_.connection() != connection; };
     if (co_await insist_on_label() || reconnected()) {
@@ -416,6 +424,7 @@ Task<bool> Link::ask_for_label() {
   if (reading->label.kind == Label::Kind::kTenure) gate_.note_ours();
   if (reading->mend) mend_header(*reading->mend);
   if (armed_ && cluster_ && label_.serves_fewer_disks(*cluster_)) close_to_the_old_list();
+  tell_header_of_the_step();
   co_return true;
 }
 
@@ -424,6 +433,16 @@ void Link::mend_header(const Extent& headers) {
   if (!armed_ || !may_write(Layout::kHeaders)) return;
   scheduler_.reached("link: mended a header");
   send_write(headers, Lane::kPulse, [](bool) {});
+}
+
+// A restored disk has lost that too. Any host's write may land late, and the next look mends that.
+void Link::tell_header_of_the_step() {
+  if (session_ == 0 || label_.state != Label::State::kOpen || !step_.follows(label_.step) ||
+      step_.is_seated_as(label_.step) || !scheduler_.defends("headers-tell-of-the-places"))
+    return;
+  Label told = label_;
+  told.step = step_;
+  mend_header(encode_headers(told));
 }
 
 // With the present count in its label, no maintenance with the old list can open it either.
@@ -444,8 +463,9 @@ void Link::set_label(const Label& label) {
 }
 
 void Link::update_session() {
-  const bool ours = label_.kind == Label::Kind::kTenure && label_.cluster == cluster_ &&
-                    label_.place == place_ && disk_.size() >= cluster_->layout.sectors() &&
+  const bool ours = has_a_place_ && label_.kind == Label::Kind::kTenure &&
+                    label_.cluster == cluster_ && label_.place == place_ &&
+                    disk_.size() >= cluster_->layout.sectors() &&
                     label_.state != Label::State::kSealed && !replaced() && !is_a_copy();
   if (label_.kind != Label::Kind::kUnread) {
     later_ = cluster_ && label_.cluster.follows(*cluster_);

@@ -27,6 +27,8 @@ class Link {
 
   // From now on the disk is used only while it is this cluster's disk for this place.
   void expect(const Cluster& cluster);
+  // It is not used at all while the step has no such place. Its header is told of the others.
+  void follow(const Step& step);
   void keep_pace_with(const Timers& timers);
   // Checks for what a host has left behind outlast that many writes from now on.
   void outlast(size_t writes) { drain(Backlog::kAHosts).check.outlast(writes); }
@@ -38,6 +40,7 @@ class Link {
   Disk& disk() const { return disk_; }
   // A bad header is mended only while the watchdog is armed, or that could undo a maintenance.
   void set_armed(bool armed);
+  bool is_armed() const { return armed_; }
 
   // 0 while the disk is not usable. It changes whenever the disk may have lost writes.
   uint64_t session() const { return session_; }
@@ -199,6 +202,7 @@ class Link {
   Task<bool> insist_on_label();
   Task<bool> ask_for_label();
   void mend_header(const Extent& headers);
+  void tell_header_of_the_step();
   void close_to_the_old_list();
   void set_label(const Label& label);
   void update_session();
@@ -221,6 +225,8 @@ class Link {
   Channel channel_;
 
   std::optional<Cluster> cluster_;
+  Step step_;
+  bool has_a_place_ = true;
   Label label_;
   bool demands_identity_ = false;
   Time label_read_ = kLongAgo;

@@ -29,10 +29,10 @@ Extent join(std::span<const Extent> extents, Range range) {
 }  // namespace
 
 Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
-  for (size_t place = 0; place < disks.size(); ++place) {
+  disks.for_each_link(tasks_, [this](size_t place) {
     tasks_.spawn(keep_up(place));
     tasks_.spawn(keep_checking(place));
-  }
+  });
   tasks_.spawn(write_what_is_owed());
 }
 

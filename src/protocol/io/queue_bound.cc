@@ -25,13 +25,15 @@ Result<> check_queue_bound(const Result<size_t>& depth, uint32_t bound) {
 Result<> check_queue_bound(const Disks& disks) {
   if (!disks.identified() || !disks.scheduler().defends("deep-queues-are-refused")) return {};
   Result<> within;
-  for (size_t place = 0; within && place < disks.size(); ++place)
-    within = check_queue_bound(disks[place].disk().queue_depth(), disks.cluster().queue_bound);
+  for (size_t place = 0; within && place < disks.size(); ++place) {
+    if (disks.all()[place])
+      within = check_queue_bound(disks[place].disk().queue_depth(), disks.cluster().queue_bound);
+  }
   return within;
 }
 
 void note_own_queues(Disks& disks) {
-  for (size_t place = 0; place < disks.size(); ++place) {
+  for (const size_t place : places_in(disks.all())) {
     const size_t depth = disks[place].disk().queue_depth().value_or(0);
     if (depth > disks.deepest_queue()) disks.note_queue(bound_that_covers(depth));
   }

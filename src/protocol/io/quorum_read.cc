@@ -31,15 +31,17 @@ class QuorumRead {
         scheduler_(disks.scheduler()),
         options_(options),
         needed_(options.from == From::kOne ? 1 : disks.majority()),
-        wanted_(asks_all() ? disks.size() : needed_),
+        wanted_(asks_all() ? most_ : needed_),
         reading_(disks.cluster(), std::move(ranges), scheduler_.now()),
-        hedge_at_(reading_.started() + kLeastFirstHedge + least_hedge()) {}
+        hedge_at_(reading_.started() + kLeastFirstHedge + least_hedge()) {
+    reading_.count_among(voters_, disks.majority());
+  }
 
   Task<Reading> run() {
     for (;;) {
       const Time now = scheduler_.now();
       note_progress(now);
-      if (satisfied()) break;
+      if (satisfied() || disks_.reseatings() != reseatings_) break;
       ask_more(now);
       if (has_enough() && (awaited().none() || now >= settle_at_)) break;
       // Only a read that lacks a disk to ask cares about the disks' other news.
@@ -58,7 +60,7 @@ class QuorumRead {
   DiskSet places() const { return asks_all() ? disks_.all() : disks_.voting(); }
   size_t asked() const { return ((reading_.answered() | pending_) & counted()).count(); }
   size_t answers() const { return (reading_.answered() & counted()).count(); }
-  bool has_enough() const { return answers() >= needed_; }
+  bool has_enough() const { return (reading_.answered() & counted() & voters_).count() >= needed_; }
   // A disk that has long been silent is asked, but not waited for.
   DiskSet awaited() const {
     return pending_ & (asks_all() ? ~options_.passed_over : disks_.answering());
@@ -112,13 +114,13 @@ class QuorumRead {
     }
     if (has_enough() && settle_at_ == kNever) {
       settle_at_ = now + elapsed + patience();
-      wanted_ = disks_.size();
+      wanted_ = most_;
     }
     // After a freeze of this host, the last answers may only be waiting to be collected.
     if (has_enough() && scheduler_.defends("a-freeze-uses-up-no-patience"))
       settle_at_ = std::max(settle_at_, after_a_freeze_.end(now));
     if (now >= hedge_at_) {
-      if (is_worth_hedging()) wanted_ = std::min(wanted_ + 1, disks_.size());
+      if (is_worth_hedging()) wanted_ = std::min(wanted_ + 1, most_);
       hedge_at_ = now + std::min(elapsed / 2, kLookAgainWithin) + kLeastHedge;
     }
   }
@@ -207,7 +209,7 @@ class QuorumRead {
   }
 
   Time next_wake(Time now) const {
-    Time wake = std::min(settle_at_, wanted_ < disks_.size() ? hedge_at_ : kNever);
+    Time wake = std::min(settle_at_, wanted_ < most_ ? hedge_at_ : kNever);
     // A disk that falls silent brings no news.
     if (asks_all() && has_enough()) wake = std::min(wake, now + kLookAgainWithin);
     for (const Time retry : retry_at_) {
@@ -219,6 +221,10 @@ class QuorumRead {
   Disks& disks_;
   Scheduler& scheduler_;
   const ReadOptions options_;
+  const uint64_t reseatings_ = disks_.reseatings();
+  // While the number of disks changes, a majority of all the places is not enough.
+  const DiskSet voters_ = disks_.step().moving.any() ? disks_.voting() : ~DiskSet();
+  const size_t most_ = disks_.all().count();
   const size_t needed_;
   size_t wanted_;
   size_t answers_ = 0;
@@ -244,12 +250,14 @@ Task<std::optional<Reading>> read_without_audit(Disks& disks, Ranges ranges, Rea
     QuorumRead read(disks, ranges, {From::kEvery, options.lane});
     co_return co_await read.run();
   };
+  const uint64_t reseatings = disks.reseatings();
   Reading reading = co_await read_every_disk();
   if (co_await disks.outwait_a_late_disk() && !disks.is_everything(reading.answered())) {
     reading = co_await read_every_disk();
     co_await disks.outwait_a_late_disk();
   }
-  const bool counts = disks.counts_without_audit() && disks.is_everything(reading.answered()) &&
+  const bool counts = disks.counts_without_audit() && disks.reseatings() == reseatings &&
+                      disks.is_everything(reading.answered()) &&
                       (options.takes_any_copy || reading.is_intact_on(disks.all()));
   if (!counts && disks.scheduler().defends("untrusted-reads-all")) co_return std::nullopt;
   reading.rely_on(disks.all(), reading.settled(), true);
@@ -275,11 +283,13 @@ Task<Reading> read(Disks& disks, Ranges ranges, ReadOptions options) {
     return count;
   };
   // A voucher says that what a disk lost is on a majority again, which earlier answers may not
-  // show.
+  // show. Nor may they show what has been carried to a majority of another number of disks.
   for (;;) {
     const uint64_t before = vouchers_taken();
+    const uint64_t reseatings = disks.reseatings();
     QuorumRead read(disks, ranges, options);
     Reading reading = co_await read.run();
+    if (disks.reseatings() != reseatings) continue;
     if (!needs_votes(options.from) || vouchers_taken() == before) co_return reading;
     disks.scheduler().reached("read: began again after a voucher");
   }

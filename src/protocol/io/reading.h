@@ -19,6 +19,12 @@ class Reading {
   // Notes how far the disks could be relied on when the reading started.
   void rely_on(DiskSet trusted, DiskSet settled, bool everything);
 
+  // Only those disks count towards a proof, and that many of them make one.
+  void count_among(DiskSet voters, size_t majority) {
+    voters_ = voters;
+    majority_ = majority;
+  }
+
   const Ranges& ranges() const { return ranges_; }
   // For a reading of one range.
   Range range() const { return *ranges_.begin(); }
@@ -52,7 +58,7 @@ class Reading {
   // Whether the sector, taken with what the last audit saw, shows every write that was durable at
   // the start.
   bool proves(SectorNo sector, DiskSet excused = {}) const {
-    return ((intact(sector) | excused) & trusted_).count() >= majority_;
+    return ((intact(sector) | excused) & trusted_ & voters_).count() >= majority_;
   }
   bool proves(Range sectors) const;
   // Whether no disk can have a copy that it lacks.
@@ -65,6 +71,7 @@ class Reading {
   ClusterId origin_;
   Range wills_;
   Range head_;  // A bad sector there counts as stale or open, so it needs no proof.
+  DiskSet voters_ = ~DiskSet();
   size_t majority_;
   Ranges ranges_;
 

@@ -43,6 +43,11 @@ void Standing::vouch_for_cache(CacheVoucher voucher) {
   climb(voucher.word == Voucher::kFull ? State::kCached : State::kCachedBlind);
 }
 
+void Standing::doubt_the_cache() {
+  ++era_;
+  reached_ = std::min(reached_, State::kTrusted);
+}
+
 CacheVoucher Standing::cache_voucher() const {
   if (state() < State::kCachedBlind) return {};
   return {state() == State::kCached ? Voucher::kFull : Voucher::kBlind, laggards_};

@@ -58,6 +58,7 @@ class Standing {
   void vouch(bool fully);
   void take_voucher(bool fully);
   void vouch_for_cache(CacheVoucher voucher);
+  void doubt_the_cache();
   void withhold_trust(bool withheld);
 
   bool stale() const { return stale_; }

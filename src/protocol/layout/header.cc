@@ -20,10 +20,13 @@ bool is_sound(const Layout& layout) {
 
 bool is_sound(const Label& label) {
   const Cluster& cluster = label.cluster;
-  // A sealed disk may be one that is being added: see admin/new_disks.cc.
-  const size_t places = label.state == Label::State::kSealed ? kMaxDisks : cluster.disks;
-  return check_disk_count(cluster.disks) && label.place < places && cluster.timers.check() &&
-         is_sound(cluster.layout) && label.state <= Label::State::kSealed;
+  // A disk that is added has a place beyond the others. A maintenance seals it, and hosts give it a
+  // later copy number.
+  const bool may_be_added = label.state == Label::State::kSealed || label.copy > 0;
+  return check_disk_count(cluster.disks) &&
+         label.place < (may_be_added ? kMaxDisks : cluster.disks) && cluster.timers.check() &&
+         is_sound(cluster.layout) && label.state <= Label::State::kSealed &&
+         label.step.fits(cluster.disks);
 }
 
 // Every version's headers and signposts begin alike, and go on with the version.
@@ -90,6 +93,8 @@ Label decode_header(const Bytes& sectors, size_t copy) {
   label.guests_as_of = fields.get<Generation>();
   label.kept_ids = fields.get<HostId>();
   cluster.stated_limit = decode_tenths(fields);
+  label.step = decode_step(fields);
+  if (label.step.is_taken()) cluster.level = std::min(cluster.level, fields.get<uint8_t>());
   return is_sound(label) ? label : Label{Label::Kind::kOtherData};
 }
 
@@ -123,7 +128,9 @@ Extent encode_headers(const Label& label) {
   const Cluster& cluster = label.cluster;
   ExtentBuilder out(kAnyCluster, Layout::kHeaders.first);
   for (uint32_t copy = 0; copy < Layout::kHeaders.count; ++copy) {
-    out.begin_sector().put_text(kMagic).put(kFormatVersion).put(cluster.level);
+    // Release 0.4.1 would go by the disks that were formatted, so it must not read on.
+    out.begin_sector().put_text(kMagic).put(kFormatVersion);
+    out.put(label.step.is_taken() ? kFeatureLevel : cluster.level);
     out.put(cluster.id).put(cluster.disks).put(label.place);
     out.put<uint32_t>(cluster.timers.renew.count());
     out.put<uint32_t>(cluster.timers.expiry.count());
@@ -142,6 +149,9 @@ Extent encode_headers(const Label& label) {
     out.put_text(label.wwid);
     if (label.state == Label::State::kSealed) encode_seal(label.seal, out);
     out.put(label.guests_as_of).put(label.kept_ids).put(cluster.stated_limit.count());
+    if (!label.step.is_taken()) continue;
+    encode_step(label.step, out);
+    out.put(cluster.level);
   }
   return out.finish();
 }

@@ -7,6 +7,7 @@
 
 #include "protocol/layout/layout.h"
 #include "protocol/layout/sector.h"
+#include "protocol/layout/step.h"
 #include "protocol/layout/timer_setting.h"
 #include "protocol/timers.h"
 
@@ -22,7 +23,7 @@ inline constexpr uint32_t kMostQueueBound = 1 << 20;
 struct Cluster {
   // Every checksum depends on it. Maintenance picks a new one, so no older sector is believed.
   ClusterId id = 0;
-  uint8_t disks = 0;
+  uint8_t disks = 0;  // Steps can change their number since: see Label::step.
   Timers timers{};
   Layout layout;
   ClusterId origin = 0;   // The first ID, which names the cluster for good.
@@ -84,6 +85,7 @@ struct Label {
   bool serves_fewer_disks(const Cluster& current) const {
     return predates(current) && state == State::kOpen && cluster.disks < current.disks;
   }
+  DiskSet places() const { return step.all(cluster.disks); }
   // Whether it was written to another LUN than this, which is then a snapshot or a clone.
   bool was_copied_to(std::string_view lun) const;
   // Whether nothing shows that this is the LUN that it was written to, though the cluster wants
@@ -104,6 +106,9 @@ struct Label {
   // If the last maintenance kept lost guests, the highest generation on the disks that listed them.
   Generation guests_as_of = 0;
   HostId kept_ids = 0;  // Those that it left open, on every disk that can ever have this revision.
+  // The last that changed the cluster's places, as far as this disk has been told. Unlike the
+  // marks, it is seldom written, and any reader of the disk has it before all else.
+  Step step;
 
   bool operator==(const Label&) const = default;
 };

@@ -31,7 +31,7 @@ void check_header(const Bytes& sectors) {
   const Label label = decode_headers(sectors);
   if (label.kind != Label::Kind::kTenure) return;
   const Cluster& cluster = label.cluster;
-  demand(label.place < cluster.disks && cluster.disks <= kMaxDisks);
+  demand(label.place < kMaxDisks && cluster.disks <= kMaxDisks);
   demand(cluster.layout.host_ids <= kMaxHostIds && cluster.timers.expiry < cluster.timers.fence);
   demand(decode_headers(*encode_headers(label).data) == label);
 }

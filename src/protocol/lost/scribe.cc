@@ -6,7 +6,7 @@ namespace tenure::wills {
 
 Scribe::Scribe(Disks& disks, Pen& pen, Lane lane, Duration linger)
     : disks_(disks), pen_(pen), lane_(lane), linger_(linger) {
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_writing(place));
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_writing(place)); });
 }
 
 Task<> Scribe::write(std::vector<Extent> sectors) {

@@ -17,7 +17,7 @@ constexpr Duration kLongestRest = 20s;
 
 Sweeper::Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pen& pen)
     : disks_(disks), roster_(roster), reader_(reader), own_(own), pen_(pen) {
-  if (disks.size() > 1 && scheduler_.defends("wills-are-swept")) tasks_.spawn(keep_sweeping());
+  if (scheduler_.defends("wills-are-swept")) tasks_.spawn(keep_sweeping());
 }
 
 Task<bool> Sweeper::carry() {
@@ -32,6 +32,7 @@ Task<bool> Sweeper::carry() {
 }
 
 Task<> Sweeper::keep_sweeping() {
+  co_await disks_.changed().until([this] { return disks_.all().count() > 1; });
   // Each disk's session and count of losses.
   using Causes = std::array<std::pair<uint64_t, uint32_t>, kMaxDisks>;
   Causes covered{};

@@ -10,7 +10,7 @@ Task<> WillCopies::write(Head head, Parts parts, Slots slots, bool awaited) {
                                                  std::move(slots), awaited);
   if (!std::exchange(newest_, version)) {
     first_ = version->head.order();
-    for (size_t place = 0; place < disks_.size(); ++place) tasks_.spawn(keep_up(place));
+    disks_.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_up(place)); });
   }
   pushed_.notify();
   disks_.changed().notify();

@@ -130,7 +130,7 @@ Task<> FailureDetector::keep_sampling() {
 
     sampled_ = scheduler_.now();
     // A new host may lack any one disk.
-    const DiskSet by_turns = DiskSet().set((own_id_ + samples_) % disks_.size());
+    const DiskSet by_turns = disks_.by_turns(own_id_ + samples_);
     co_await watch(std::vector(1, own_block()), {From::kOne, Lane::kBallot, by_turns});
     ++samples_;
     has_sampled_.notify();
@@ -382,7 +382,7 @@ Task<> FailureDetector::adopt_stalled_drains() {
   // A dead host's last record says how long a check must be.
   for (HostId id = first; id < first + count; ++id) {
     const Notice notice = roster_.board()[id];
-    if (notice.drained != disks_.all() && roster_.record(id).highest < notice.highest)
+    if ((disks_.all() & ~notice.drained).any() && roster_.record(id).highest < notice.highest)
       co_await roster_.read(Range{disks_.layout().record(id)}, {From::kMajority, Lane::kHint});
   }
   // A check that is in no hurry is slow on a slow disk, and the other watchers would only slow it.

@@ -6,7 +6,7 @@
 namespace tenure {
 
 Bells::Bells(Disks& disks, HostId own_id) : disks_(disks), own_id_(own_id) {
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(write_due(place));
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(write_due(place)); });
 }
 
 Range Bells::span(Set wanted) const {

@@ -69,6 +69,9 @@ class Leases {
   // `done` runs once what has been done with the lease so far is on a majority.
   void await_written(const std::string& name, std::function<void()> done);
 
+  // Call it with each step.
+  void follow_the_places();
+
   Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
   Watches& watches() { return watches_; }
 
@@ -138,6 +141,7 @@ class Leases {
     Time holder_ended;
     Holder holder;             // The last that held it alone.
     DiskSet image_disks;       // Of that holder.
+    bool is_mapped = false;    // Its request named them.
     uint32_t user = 0;         // The same, as in AcquireRequest.
     std::string kept_until;    // See Node::keep_until.
     bool is_reserved = false;  // See AcquireRequest::reserves.
@@ -152,6 +156,7 @@ class Leases {
   };
 
   Result<> admit(const AcquireRequest& request) const;
+  Result<> check_image_disks(const AcquireRequest& request) const;
   void advance(RequestId id, Request::State next);
   bool is_pending(RequestId id) const;
   Task<> attend(RequestId id, Result<> admitted);
@@ -169,7 +174,7 @@ class Leases {
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
   DiskSet image_disks_of(RequestId id) const {
-    return requests_.at(id).asked.image_disks.value_or(disks_.all());
+    return requests_.at(id).asked.image_disks.value_or(disks_.all()) & disks_.all();
   }
 
   Need need_of(RequestId id) const {

@@ -49,9 +49,13 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
   const auto stands_aside = [&] {
     return bid.stage == Stage::kClaiming && !bid.urgent && pacer_->right_of_way().must_withdraw();
   };
+  const auto is_misplaced = [&] {
+    return disks_.step().places.any() && is_pending(id) &&
+           (bid.image_disks != image_disks_of(id) || !check_image_disks(requests_.at(id).asked));
+  };
   co_await lease.changed.until([&] {
     return end || stands_aside() || bid.lacks_wills || next_in_line(name, lease) != id ||
-           !lease.when_written.empty() ||
+           !lease.when_written.empty() || is_misplaced() ||
            (pacer_->voting().is_sidelined() && bid.stage >= Stage::kQueued);
   });
   contender.cancel();
@@ -73,6 +77,10 @@ Task<> Leases::pursue(const std::string& name, Lease& lease, RequestId id) {
 bool Leases::turn_away(const Lease& lease, RequestId id) {
   const AcquireRequest& asked = requests_.at(id).asked;
   const std::string& name = asked.lease;
+  if (const Result<> placed = check_image_disks(asked); !placed) {
+    withdraw(id)(refused(placed.error()));
+    return true;
+  }
   // A lease is never shared and on offer to a writer at once.
   const bool is_outdated =
       lease.state == (asked.shared ? LeaseState::kOffered : LeaseState::kShared);

@@ -13,6 +13,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder = member_->as_holder(bid.generation);
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
+  lease.is_mapped = requests_.at(id).asked.image_disks.has_value();
   lease.user = requests_.at(id).asked.user;
   lease.is_alias = requests_.at(id).asked.is_alias;
   lease.reserved_as = 0;
@@ -56,6 +57,31 @@ void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
                         requests_.at(id).asked.user);
     move(bid.lease, lease, State::kShared);
     withdraw(id)({AcquireResult::Outcome::kGranted, bid.generation});
+  }
+}
+
+// An unmapped holder may write to any array that has a lock disk, so also to one that gets its
+// first during the holding. A takeover would otherwise not wait for that array.
+void Leases::follow_the_places() {
+  const Step& step = disks_.step();
+  if (step.places.none()) return;
+  const auto names_the_rest = [&](DiskSet named) {
+    return step.moving.any() && !step.leaving && (disks_.all() & ~step.moving & ~named).none() &&
+           (step.moving & ~named).any() && scheduler_.defends("unmapped-leases-cover-new-disks");
+  };
+  for (auto& [name, lease] : leases_) {
+    lease.changed.notify();  // A bid may have to begin again.
+    if (lease.is_held() && !lease.is_mapped && names_the_rest(lease.image_disks)) {
+      lease.image_disks |= step.moving;
+      note(name, lease);
+    } else if (lease.state == State::kShared && names_the_rest(shares_->image_disks(name).all)) {
+      shares_->add_image_disks(name, step.moving);
+    } else {
+      continue;
+    }
+    Entry entry = *member_->ledger().find(name);
+    entry.image_disks |= step.moving;
+    member_->write(entry);
   }
 }
 

@@ -12,7 +12,7 @@ void Leases::note(const std::string& name, const Lease& lease) {
   if (!lease.is_held()) return notebook.erase(NoteKind::kHolding, name);
   notebook.put(NoteKind::kHolding, name, lease.holder.generation, lease.image_disks,
                lease.holder.pid, lease.user, lease.is_reserved, lease.took_back, lease.is_alias,
-               lease.reserved_as, lease.is_for_the_invited);
+               lease.reserved_as, lease.is_for_the_invited, lease.is_mapped);
 }
 
 // Each lease starts in the state that the notes show. Every request died with the last daemon, so
@@ -30,7 +30,7 @@ std::vector<Kept> Leases::resume() {
     lease.holder = member_->as_holder(0);
     note.get(lease.holder.generation, lease.image_disks, lease.holder.pid, lease.user,
              lease.is_reserved, lease.took_back, lease.is_alias, lease.reserved_as,
-             lease.is_for_the_invited);
+             lease.is_for_the_invited, lease.is_mapped);
     kept.push_back({name, lease.holder.generation});
     // The last daemon's ring may have died with it.
     if (lease.holder.generation > ring_from) watches_.ring(name);

@@ -68,13 +68,23 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   return id;
 }
 
+// The places may change, or not be known yet, so a request is looked at again in its turn.
+Result<> Leases::check_image_disks(const AcquireRequest& request) const {
+  const DiskSet named = request.image_disks.value_or(DiskSet());
+  const Step& step = disks_.step();
+  if ((named & ~disks_.all()).any() && disks_.identified())
+    return failure("no such image disk: the disks are numbered {}", describe_places(disks_.all()));
+  if (step.leaving && (named & step.moving).any() &&
+      scheduler_.defends("no-image-on-a-leaving-disk"))
+    return failure("disk {} is being removed", places_in(named & step.moving).front());
+  return {};
+}
+
 Result<> Leases::admit(const AcquireRequest& request) const {
   if (auto named = check_lease_name(request.lease); !named) return named;
   if (auto checked = check_value(request.value); !checked) return checked;
   if (request.shared && !request.value.empty()) return failure("a shared lease carries no value");
-  if (request.image_disks && (*request.image_disks & ~disks_.all()).any()) {
-    return failure("no such image disk: the disks are numbered 0 to {}", disks_.size() - 1);
-  }
+  if (auto placed = check_image_disks(request); !placed) return placed;
   if (leases_.size() >= kMostNamesInPlay && !leases_.contains(request.lease)) {
     return failure("this host already holds or waits for {} leases", kMostNamesInPlay);
   }

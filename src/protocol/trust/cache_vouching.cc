@@ -22,7 +22,7 @@ constexpr int kQuickLooks = 60;
 }  // namespace
 
 CacheVouching::CacheVouching(Disks& disks, Roster& roster) : disks_(disks), roster_(roster) {
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_listening(place));
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_listening(place)); });
 }
 
 // Every host may be waiting for a voucher at once, so each makes a few requests in this time.
@@ -41,7 +41,9 @@ DiskSet CacheVouching::worthwhile() const {
 
 Task<> CacheVouching::keep_listening(size_t place) {
   const Standing& standing = disks_[place].standing();
-  const auto wanted = [&] { return standing.state() >= kUnverified && !disks_.cached()[place]; };
+  const auto wanted = [&] {
+    return standing.state() >= kUnverified && !disks_.cached()[place] && !disks_.step().is_joint();
+  };
   for (;;) {
     co_await disks_.changed().until(wanted);
     const auto needless = [&, era = standing.era()] { return standing.era() != era || !wanted(); };
@@ -89,6 +91,8 @@ DiskSet CacheVouching::to_audit() const {
   const DiskSet cached = disks_.cached();
   // A holder that restored disks have forgotten may yet write its pages again.
   if (cached == disks_.trusted() || roster_.is_on_probation()) return {};
+  // Hosts on the old side may yet die with their pages on too few disks.
+  if (disks_.step().is_joint()) return {};
   DiskSet disks = disks_.trusted() & disks_.taking_writes() & worthwhile();
   const DiskSet quick = disks & ~disks_.slow();
   if (disks_.is_majority(quick) && (quick & ~cached).any()) disks = quick;

@@ -36,7 +36,7 @@ class CacheVouching {
   Roster& roster_;
   Scheduler& scheduler_ = disks_.scheduler();
   // When a peer was last seen to vouch for each, even if too lately to be believed.
-  std::vector<Time> heard_ = std::vector(disks_.size(), kLongAgo);
+  std::vector<Time> heard_ = std::vector(kMaxDisks, kLongAgo);
   Tasks tasks_;
 };
 

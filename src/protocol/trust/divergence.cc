@@ -18,7 +18,7 @@ constexpr size_t kFewWitnesses = 16;
 
 Divergence::Divergence(Disks& disks, Roster& roster)
     : disks_(disks), roster_(roster), scheduler_(disks.scheduler()) {
-  for (size_t place = 0; place < disks.size(); ++place) tasks_.spawn(keep_examining(place));
+  disks.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_examining(place)); });
   tasks_.spawn(keep_taking_sides());
 }
 

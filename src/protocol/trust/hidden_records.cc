@@ -54,15 +54,23 @@ void HiddenRecords::review(HostId id) {
   }
 }
 
+// Every majority of the old disks had a dead host's record, so an audit of those did not need it.
+// A majority of the new ones may have only the notice that was carried there.
+Time HiddenRecords::incomplete_since() const {
+  if (audited_ >= disks_.reseated_at() || !disks_.scheduler().defends("a-carried-record-is-hidden"))
+    return blind_since_;
+  return blind_since_ == kNever ? disks_.reseated_at() : blind_since_;
+}
+
 bool HiddenRecords::contains(HostId id) const {
   if (!is_behind_the_board(id)) return false;
-  return blind_since_ != kNever ||
+  return incomplete_since() != kNever ||
          (lost_.contains(id) && disks_.drained_since(audited_) != disks_.all());
 }
 
 std::vector<HostId> HiddenRecords::ids() const {
   std::vector<HostId> ids;
-  if (blind_since_ == kNever && lost_.empty()) return ids;
+  if (incomplete_since() == kNever && lost_.empty()) return ids;
   for (const HostId id : behind_) {
     if (contains(id)) ids.push_back(id);
   }
@@ -86,7 +94,8 @@ DiskSet HiddenRecords::drain(DiskSet wanted) {
       roster_.drain_for(id, wanted);
       undrained |= wanted & ~roster_.drained(id);
     } else {
-      undrained |= disks_.drain_since(blind_since_ != kNever ? blind_since_ : audited_, wanted);
+      const Time since = incomplete_since();
+      undrained |= disks_.drain_since(since != kNever ? since : audited_, wanted);
     }
   }
   return undrained;

@@ -50,6 +50,7 @@ class HiddenRecords {
   DiskSet drain(DiskSet wanted);
 
  private:
+  Time incomplete_since() const;
   bool is_behind_the_board(HostId id) const;
 
   Disks& disks_;

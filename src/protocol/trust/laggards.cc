@@ -154,7 +154,7 @@ bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, b
   // real watchdog use disks with no WWID only if the cluster allows that, so there they always
   // wait.
   if (has_reconnected && may_be_on_snapshots && disks.cluster().allows_no_wwid &&
-      disks.size() > 1 && scheduler.defends("no-wwid-outlasts-any-leave"))
+      disks.all().count() > 1 && scheduler.defends("no-wwid-outlasts-any-leave"))
     return true;
   // This host may have read the marks some time ago, and leave for a far disk keeps being renewed.
   const DiskSet dated = disks.where([&](size_t d) {

@@ -87,15 +87,17 @@ void Probation::look_for_an_outage() {
   DiskSet away;
   for (size_t place = 0; place < disks_.size(); ++place) {
     const Link& link = disks_[place];
-    const Time returned = disks_.size() == 1 ? link.session_opened() : link.returned();
-    if (link.session() != 0 && std::exchange(returns_seen_[place], returned) != returned)
+    const Time returned = disks_.has_only_one() ? link.session_opened() : link.returned();
+    if (link.session() != 0 && returned > returns_seen_[place]) {
+      returns_seen_[place] = returned;
       returned_[place] = has_a_new_return_ = true;
+    }
     const Time heard = link.last_heard().value_or(kLongAgo);
     away[place] = heard < lately && (link.session() == 0 || link.trouble());
     silent_since_[place] = away[place] ? heard : kNever;
   }
   if (!scheduler_.defends("absent-disks-count")) away.reset();
-  if (has_a_new_return_ && returned_.any() && disks_.could_be_a_majority(returned_ | away)) {
+  if (has_a_new_return_ && returned_.any() && disks_.could_have_forgotten(returned_ | away)) {
     has_a_new_return_ = false;
     if (scheduler_.defends("hosts-check-in") && !has_outlasted_on_a_majority())
       begin(Sign::kBreak, last_connected(returned_));
@@ -139,7 +141,7 @@ void Probation::look_for_a_break() {
   });
   DiskSet away = disks_.all() & ~disks_.answering();
   if (!scheduler_.defends("absent-disks-count")) away.reset();
-  const bool is_a_sign = is_new && disks_.could_be_a_majority(reconnected_ | in_turn | away) &&
+  const bool is_a_sign = is_new && disks_.could_have_forgotten(reconnected_ | in_turn | away) &&
                          !has_outlasted_on_a_majority() && scheduler_.defends("hosts-check-in") &&
                          scheduler_.defends("a-brief-break-is-a-sign");
   if (is_a_sign) begin(Sign::kBreak, scheduler_.now());
@@ -153,7 +155,7 @@ DiskSet Probation::caught() const {
 void Probation::look_for_losses() {
   const DiskSet caught = this->caught();
   if ((caught & ~std::exchange(caught_before_, caught)).any() &&
-      disks_.could_be_a_majority(caught) && scheduler_.defends("healing-outlasts-unseen-holders"))
+      disks_.could_have_forgotten(caught) && scheduler_.defends("healing-outlasts-unseen-holders"))
     begin(Sign::kLoss, scheduler_.now());
 }
 
@@ -366,7 +368,7 @@ Task<> Probation::admit_newcomer() {
   co_await disks_.changed().until([this] { return is_served(); });
   if (has_every_record_) co_await await_quick_drains();
   const DiskSet unnamed = disks_.unnamed();
-  if (!shown_.empty() && disks_.size() > 1 && disks_.could_be_a_majority(unnamed) &&
+  if (!shown_.empty() && disks_.all().count() > 1 && disks_.could_be_a_majority(unnamed) &&
       scheduler_.defends("newcomers-compare-the-disks-again")) {
     co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
     if (!have_all_shown_left()) {

@@ -40,10 +40,10 @@ Recovery::Recovery(Disks& disks, Roster& roster, Notebook& notebook)
                   [this] { return audits_first(); }, [this] { return audit_lane(); }}) {
   tasks_.spawn(keep_auditing());
   tasks_.spawn(keep_listening());
-  for (size_t place = 0; place < disks.size(); ++place) {
+  disks.for_each_link(tasks_, [this](size_t place) {
     tasks_.spawn(keep_hearing_vouchers(place));
     tasks_.spawn(keep_healing(place));
-  }
+  });
 }
 
 void Recovery::resume(Time renewed) {
@@ -229,7 +229,7 @@ void Recovery::note_roster_filled() {
 // A host that vouches fully for every disk knows that none has lost anything since it answered.
 Pulse::Comparison Recovery::last_comparison() const {
   Time sound_until = disks_.is_everything(disks_.vouched_for(true)) ? kNever : kLongAgo;
-  for (size_t place = 0; place < disks_.size(); ++place)
+  for (const size_t place : places_in(disks_.all()))
     sound_until = std::min(sound_until, disks_[place].last_answer());
   const auto [disks, began] =
       std::max(comparer_.last_posted(), {disks_.all(), sound_until},

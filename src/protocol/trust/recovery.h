@@ -63,9 +63,11 @@ class Recovery {
     Traces on_a_minority;
   };
 
-  DiskSet unaudited() const { return disks_.usable() & disks_.in_use() & ~disks_.audited(false); }
+  // A disk that waits to vote is trusted beforehand, so that no ballot waits for that.
+  DiskSet to_trust() const { return disks_.usable() & (disks_.in_use() | disks_.step().waiting()); }
+  DiskSet unaudited() const { return to_trust() & ~disks_.audited(false); }
   // Those, and the disks that are trusted only blind.
-  DiskSet unproved() const { return disks_.usable() & disks_.in_use() & ~disks_.audited(true); }
+  DiskSet unproved() const { return to_trust() & ~disks_.audited(true); }
   DiskSet sound() const {
     return disks_.where([this](size_t d) { return !disks_[d].stale(); });
   }

@@ -187,7 +187,7 @@ DiskSet worth_rushing(const Disks& disks, size_t rings) {
 
 Time hearing_out_due(const Disks& disks, const Roster& roster, HostId id) {
   const Time now = disks.scheduler().now();
-  if (disks.size() == 1 || !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
+  if (disks.all().count() == 1 || !speaks_of(roster, id, now) || lagging_disks(disks).none() ||
       !disks.scheduler().defends("a-slow-witness-hears-a-host-out"))
     return kNever;
   // While the other disks are down for all, every judge must hear the same ones as this host.

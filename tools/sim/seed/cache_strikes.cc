@@ -16,6 +16,9 @@ void Strikes::bad_cells(Target target) {
       random_.pick({layout.cells(), layout.cells(), layout.calls(), Range{layout.table_note(), 2}});
   const double share = random_.pick({0.3, 0.7, 1.0});
   for (const DiskNumber disk : disks_around(target.disk)) {
+    // On a disk that has yet to be added, that would be somebody else's data.
+    const Buffer header = world_.array(disk).storage().read(Layout::kHeaders.first, 1);
+    if (world_.setup().kept.any() && !world_.setup().kept[disk] && is_blank(*header)) continue;
     world_.context().trace("FAULT {:.0f}% of sectors {}+{} of disk {} are corrupted", 100 * share,
                            region.first, region.count, disk);
     for (SectorNo sector = region.first; sector < region.end(); ++sector) {

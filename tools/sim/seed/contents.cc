@@ -33,7 +33,7 @@ void ContentFaults::replace(DiskNumber disk, Storage contents, Step returned) {
 
 void ContentFaults::wrong_disk(DiskNumber disk, Duration length) {
   const uint32_t disks = world_.setup().disks;
-  if (busy_ || disks == 1) return;
+  if (busy_ || world_.setup().formatted() == 1 || may_have_no_place(disk)) return;
   busy_ = true;
   const bool foreign = context_.random.chance(0.5);
   const DiskNumber twin = (disk + context_.random.between(1, disks - 1)) % disks;
@@ -54,7 +54,7 @@ void ContentFaults::wrong_disk(DiskNumber disk, Duration length) {
 
 void ContentFaults::wrong_path(const Hosts& hosts, DiskNumber disk, Duration length) {
   // The operator may be about to repair whatever a host has in that place.
-  if (watch_ && watch_->follows(disk)) return;
+  if ((watch_ && watch_->follows(disk)) || may_have_no_place(disk)) return;
   context_.reach("sim: some hosts have the wrong disk");
   // Not another cluster's disk: a host that had a majority of those would rightly join that
   // cluster.
@@ -103,8 +103,13 @@ void ContentFaults::keep_moving(DiskNumber disk, size_t lun) {
   });
 }
 
+// The operator here looks after disks that are the cluster's. Resizing restores the others.
+bool ContentFaults::may_have_no_place(DiskNumber disk) const {
+  return world_.setup().kept.any() && !world_.setup().kept[disk];
+}
+
 bool ContentFaults::may_forget(DiskNumber disk) {
-  return !busy_ && MinorityWatch(world_, {disk}).assumption_holds();
+  return !busy_ && !may_have_no_place(disk) && MinorityWatch(world_, {disk}).assumption_holds();
 }
 
 // The cache may go back without the rest, or stay without it.
@@ -149,7 +154,7 @@ void ContentFaults::two_old_disks(DiskNumber first, DiskNumber second, Duration 
 }
 
 void ContentFaults::restore(DiskNumber disk, const Storage& copy, const Faults::Notice& notice) {
-  if (!may_forget(disk)) return;
+  if (busy_ || !MinorityWatch(world_, {disk}).assumption_holds()) return;
   faults_.restore_disk(disk, torn(disk, copy), notice);
   returned_ = true;
   follow(disk, true);
@@ -178,7 +183,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   if (!may_forget(disk) && !context_.random.chance(0.2)) return;
   Storage& storage = world_.array(disk).storage();
   if (busy_ && !catching_up()) return;
-  if (storage.blank()) return;
+  if (storage.blank() || may_have_no_place(disk)) return;
   const SectorNo sector =
       context_.random.chance(0.6) ? storage.last_written() : any_sector(storage);
   context_.trace("FAULT sector {} of disk {} is corrupted", sector, disk);
@@ -189,7 +194,7 @@ void ContentFaults::corrupt_sector(DiskNumber disk) {
   if (sector >= layout.doors(1).first && sector < layout.doors(layout.host_ids).end())
     bad_doors_.emplace_back(disk, sector, *storage.read(sector, 1));
   // Outages end, so only damage to the sole disk, or to a second one, may be beyond mending.
-  if (world_.setup().disks == 1 || (watch_ && watch_->disks() != Disks{disk})) {
+  if (world_.setup().minority() == 0 || (watch_ && watch_->disks() != Disks{disk})) {
     return waive_progress(disk, sector);
   }
   if (watch_) {

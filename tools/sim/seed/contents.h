@@ -44,6 +44,7 @@ class ContentFaults {
   std::vector<HostId> ids_with_bad_doors() const;
 
  private:
+  bool may_have_no_place(DiskNumber disk) const;
   bool may_forget(DiskNumber disk);
   Storage torn(DiskNumber disk, Storage old);
   SectorNo any_sector(Storage& storage);

@@ -58,6 +58,7 @@ Ask Load::make_ask(const std::string& lease) {
   ask.shared = sharing_ > 0 && !ask.election && random_.chance(sharing_);
   if (watching_ && !ask.shared && random_.chance(0.8)) ask.value = fresh_value(random_);
   if (rare_ && random_.chance(0.3)) ask.more_disks = random_.below(1U << world_.setup().disks);
+  if (world_.setup().kept.any()) ask.more_disks &= world_.setup().kept;
   if (world_.setup().seed % kPausingOneIn == 0 && random_.chance(0.5))
     ask.pause = random_.any_scale(1ms, 100ms);
   return ask;

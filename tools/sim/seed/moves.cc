@@ -74,8 +74,8 @@ void Load::migrate(HostNumber from, const Clients::Holding& guest) {
     });
   };
   if (faults_ != nullptr && random_.chance(0.5)) {
-    faults_->cut({from}, {judge::image_disk(lease, world_.setup().disks)}, Cut::kErrorsThatLand,
-                 every, Traffic::kWrites);
+    faults_->cut({from}, {world_.context().image_disk(lease)}, Cut::kErrorsThatLand, every,
+                 Traffic::kWrites);
   }
   const Duration begins = random_.pick<Duration>({0s, every});
   if_still_there(begins, [lease, multipath = random_.chance(0.5)](Clients& clients) {

@@ -62,6 +62,20 @@ void add_votes(Random& random, Plan& plan) {
   if (random.chance(0.3)) plan.setup.vote_out_after = random.up_to(2 * plan.setup.timers.fence);
 }
 
+// Now and then disks are voted out too, between the changes and during them.
+void add_resizing(Random& random, Plan& plan) {
+  Setup& setup = plan.setup;
+  plan.resizing = true;
+  plan.voting = random.chance(0.15);
+  plan.maintenance = false;
+  setup.disks = random.chance(0.2) ? 3 : 5;
+  setup.starts_small = setup.disks == 3 || random.chance(0.5);
+  setup.kept = first_places(setup.disks - 2);
+  if (setup.starts_small) return;
+  setup.kept.reset();
+  for (const DiskNumber disk : random.some(3, 5)) setup.kept.set(disk);
+}
+
 }  // namespace
 
 Plan make_plan(uint64_t seed, Tracing tracing) {
@@ -97,6 +111,7 @@ Plan make_plan(uint64_t seed, Tracing tracing) {
   if (seed >= kFirstVotingSeed) add_votes(random, plan);
   plan.setup.hostility.moves_disks =
       seed >= kFirstReplacingSeed && seed < kFirstReplacingSeed + 1'000'000;
+  if (seed - kFirstResizingSeed < kResizingSeeds) add_resizing(random, plan);
   return plan;
 }
 
@@ -110,7 +125,7 @@ std::string describe(const Plan& plan) {
   const Setup& setup = plan.setup;
   return fmt::format(
       "{} hosts, {} disks, {} leases; renew {} s, expiry {} s, fence {} s; latency {} "
-      "s; {} queues{}{}{}{}{}{}{}{}{}{}",
+      "s; {} queues{}{}{}{}{}{}{}{}{}{}{}",
       setup.hosts, setup.disks, plan.leases.size(), to_seconds(setup.timers.renew),
       to_seconds(setup.timers.expiry), to_seconds(setup.timers.fence),
       to_seconds(setup.speed.latency), name_of(setup.queue), plan.drills ? "; drills" : "",
@@ -118,6 +133,7 @@ std::string describe(const Plan& plan) {
       plan.watching ? "; watching" : "", plan.restarting ? "; restarting" : "",
       plan.maintenance ? "; maintenance" : "", plan.rare ? "; rare" : "",
       plan.dense ? "; dense" : "", plan.voting ? "; voting" : "",
+      plan.resizing ? fmt::format("; resizing around {}", setup.kept.to_string()) : "",
       plan.has_cache() ? "; cache" : "");
 }
 

@@ -30,6 +30,7 @@ struct Plan {
   // it.
   bool voting = false;
   bool only_voting = false;
+  bool resizing = false;  // Whether their number changes. `only_voting` goes for that too.
 
   // If so, it also draws bad and late cells, torn restores, wide batches and full rows.
   bool has_cache() const { return setup.layout().has_cache(); }
@@ -38,6 +39,8 @@ struct Plan {
 inline constexpr uint64_t kFirstDenseSeed = 1'000'000;
 inline constexpr uint64_t kFirstVotingSeed = 2'000'000;
 inline constexpr uint64_t kFirstReplacingSeed = 9'000'000;
+inline constexpr uint64_t kFirstResizingSeed = 8'000'000;
+inline constexpr uint64_t kResizingSeeds = 1'000'000;
 
 Plan make_plan(uint64_t seed, Tracing tracing);
 // Makes the disks block devices: hosts look before they write, and cannot abort a write.

@@ -6,6 +6,7 @@
 
 #include "protocol/layout/pulse.h"
 #include "protocol/time_to_ripen.h"
+#include "sim/seed/resizing.h"
 #include "sim/seed/voting.h"
 
 namespace tenure::sim {
@@ -78,9 +79,13 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (plan_.setup.longer_fence > 0s && plan_.forgetting) world_.run_for(2 * round());
   const Duration to_join = kSlowestReset + kClaimRounds * round();
   const auto unvoting = [&] {
-    return contents.progress_waived() ? "" : disk_without_a_vote(world_);
+    if (contents.progress_waived()) return std::string();
+    const std::string wrong = disk_without_a_vote(world_);
+    return wrong.empty() && plan_.resizing ? array_without_a_place(world_) : wrong;
   };
-  if (plan_.voting && !demand(unvoting, to_join + 5min, round())) return;
+  // A command may still be waiting for its turn.
+  if (plan_.resizing) world_.run_for(2 * round() + 15s);
+  if ((plan_.voting || plan_.resizing) && !demand(unvoting, to_join + 5min, round())) return;
   if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door) {
     // The first claim behind a gate needs every disk. All later ones must do with a majority.
     if (caretaker.demands_the_last_gate() && !demand([&] { return unclaimed_gate(); }, to_join))
@@ -242,7 +247,7 @@ std::vector<std::string> Recovery::usable_leases() {
   std::erase_if(leases, [&](const std::string& lease) {
     const DiskSet undrainable = lost_ & ~gone_;
     if (undrainable.none() || !has_image(lease)) return false;
-    return undrainable[judge::image_disk(lease, plan_.setup.disks)] ||
+    return undrainable[world_.context().image_disk(lease)] ||
            std::ranges::any_of(world_.hosts_up(), [&](HostNumber host) {
              return world_.boot(host)->clients().releasing().contains(lease);
            });

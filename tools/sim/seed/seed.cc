@@ -10,6 +10,7 @@
 #include "sim/seed/nemesis.h"
 #include "sim/seed/overhaul.h"
 #include "sim/seed/recovery.h"
+#include "sim/seed/resizing.h"
 #include "sim/seed/retiming.h"
 #include "sim/seed/voting.h"
 #include "sim/world/instant_rival.h"
@@ -34,6 +35,8 @@ void play(World& world, Story& story, const Plan& plan) {
   if (plan.only_voting) nemesis->stop();
   std::optional<Voting> voting;
   if (plan.voting) voting.emplace(world, story, contents);
+  std::optional<Resizing> resizing;
+  if (plan.resizing) resizing.emplace(world, story, contents);
   Caretaker caretaker(world, !plan.drills, [&](HostNumber host) {
     if (nemesis) nemesis->host_is_starting(host);
   });
@@ -48,6 +51,7 @@ void play(World& world, Story& story, const Plan& plan) {
       world.run_for(longer + 45s);  // An order to reset may wait its turn.
     }
     world.run_for(world.context().random.between(fence, 5 * fence));
+    if (resizing) resizing->run_and_stop();
     if (voting) {
       world.run_for(kRenewalsForVotes * plan.setup.timers.renew);
       voting->stop();
@@ -138,6 +142,8 @@ void run_guests(const Plan& plan, SeedResult& result) {
   if (plan.only_voting) nemesis.stop();
   std::optional<Voting> voting;
   if (plan.voting) voting.emplace(world, story, contents);
+  std::optional<Resizing> resizing;
+  if (plan.resizing) resizing.emplace(world, story, contents);
   Guests guests(world);
   guests.start();
   const Duration fence = plan.setup.timers.fence;
@@ -146,6 +152,7 @@ void run_guests(const Plan& plan, SeedResult& result) {
     world.run_for(random.up_to(2 * fence));
     if (!world.halted()) story.kill_host(random.below(plan.setup.hosts));
   }
+  if (resizing) resizing->run_and_stop();
   if (voting) world.run_for(kRenewalsForVotes * plan.setup.timers.renew);
   nemesis.stop();
   if (voting) voting->stop();
@@ -162,7 +169,7 @@ void run_guests(const Plan& plan, SeedResult& result) {
 
 void run_more_votes(uint64_t seed, Plan plan, SeedResult& result) {
   if (result.failures.empty() && seed % 3 == 0) run_guests(plan, result);
-  if (!result.failures.empty() || seed % kRetimedOneIn != 0) return;
+  if (!result.failures.empty() || seed % kRetimedOneIn != 0 || plan.setup.kept.count() == 1) return;
   plan_retiming(plan);
   run_plan(seed, plan, result);
 }
@@ -179,7 +186,7 @@ SeedResult run_seed(uint64_t seed, const SeedOptions& options) {
     return result;
   }
   run_plan(seed, plan, result);
-  if (plan.voting) {
+  if (plan.voting || plan.resizing) {
     run_more_votes(seed, plan, result);
     return result;
   }

@@ -228,8 +228,7 @@ void Strikes::die_with_writes_queued(Target target) {
   const Timers& timers = world_.setup().timers;
   const auto& holdings = boot->clients().holdings();
   const std::string lease = holdings.empty() ? "" : holdings.begin()->first;
-  const DiskNumber disk =
-      lease.empty() ? target.disk : judge::image_disk(lease, world_.setup().disks);
+  const DiskNumber disk = lease.empty() ? target.disk : world_.context().image_disk(lease);
   faults_.stall({disk}, random_.between(timers.fence, 2 * timers.fence + 2 * kDrain),
                 any_traffic());
   later(random_.up_to(timers.fence / 5), [=, this] {

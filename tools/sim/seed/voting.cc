@@ -81,7 +81,7 @@ void Voting::ambush_the_dead() {
 void Voting::keep_watching() {
   for (const HostNumber host : world_.hosts_up()) {
     const tenure::Step step = world_.boot(host)->step();
-    for (const DiskNumber disk : places_in(step.not_voting()))
+    for (const DiskNumber disk : places_in(step.moving.any() ? DiskSet() : step.not_voting()))
       story_.note_no_vote(disk, 2 * kLookEvery);
     if (!step.follows(newest_)) continue;
     const DiskSet moved = step.not_voting() | newest_.not_voting();
@@ -137,8 +137,9 @@ void Voting::lose_power() {
 
 void Voting::restore_a_voter(DiskNumber voter) {
   const auto backup = backups_.find(voter);
-  if (backup == backups_.end() || backup->second.label() != world_.array(voter).storage().label() ||
-      !world_.array(voter).up())
+  const DiskSet kept = world_.setup().kept;
+  if (backup == backups_.end() || (kept.any() && !kept[voter]) ||
+      backup->second.label() != world_.array(voter).storage().label() || !world_.array(voter).up())
     return;
   contents_.restore(voter, backup->second,
                     [this](HostNumber) { return random_.any_scale(1ms, 1s); });

@@ -261,6 +261,54 @@ TEST(Fork, GivesNoLeaseToTwoHosts) {
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 20s), Not(granted()));
 }
 
+// The rival boots on B and C, and loses B. B goes back to before the vote for as long as the holder
+// needs to join on A and B, and then forward again.
+TEST(Fork, IsNotHiddenFromAHostThatWaitsToJoin) {
+  ForgedSteps cluster({.hostility = kHostile});
+  cluster.wait(1min);
+  const Storage before_the_vote = cluster.contents(kB);
+  cluster.kill_disk(kA);
+  cluster.vote_a_out();
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.wait(1min);
+  cluster.start_disk(kA);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kA});
+  cluster.world.start(kRival);
+  cluster.wait(5s);
+  const Storage after_the_vote = cluster.contents(kB);
+  const Instant returns = cluster.now() + 90s;
+  cluster.cut({kRival}, {kB}, Cut::kErrors, 90s);
+  cluster.swap_disk(kB, before_the_vote);
+  cluster.world.start(kHolder);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kB), 80s), granted());
+
+  cluster.wait(returns - 1s - cluster.now());
+  cluster.hide(kHolder, {kB});
+  cluster.swap_disk(kB, after_the_vote);
+  ASSERT_THAT(cluster.acquire(kRival, image_on(kB), 3min), granted());
+  EXPECT_TRUE(cluster.reset_at(kHolder));
+}
+
+// Until it has read every door, B may just have forgotten a host that joined at the old step.
+TEST(Fork, IsSuspectedByAHostThatHasJustJoined) {
+  ForgedSteps cluster;
+  cluster.kill_disk(kA);
+  cluster.vote_a_out();
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+  cluster.world.start(kRival);
+  ASSERT_TRUE(
+      cluster.world.run_until([&] { return cluster.id_of(kRival).has_value(); }, 5min, 20us));
+  cluster.hold_up(kRival, cluster.layout().open_doors(), Traffic::kAll);
+  cluster.crash_disk(kB, 1ms, 100ms);
+  cluster.wait(50ms);
+  cluster.let_go(kRival);
+  cluster.wait(1s);
+  EXPECT_TRUE(cluster.world.context().reached.contains("probation: saw a sign of a restore"));
+  cluster.wait(1min);
+  EXPECT_LT(cluster.wait_after_b_restarts(kRival, image_on(kB)), 1s);
+}
+
 TEST(Fork, IsSuspectedOfAClaimantUntilItWouldHaveARecord) {
   ForgedSteps cluster;
   cluster.kill_disk(kA);

@@ -15,7 +15,7 @@ void Clients::prepare_to_leave(const std::string& lease, bool resends) {
     if (holding == nullptr || holding->writer == nullptr || holding->ask.shared ||
         std::exchange(holding->is_leaving, true))
       return;
-    const auto break_path = [this, disk = judge::image_disk(lease, arrays_.size())] {
+    const auto break_path = [this, disk = context_.image_disk(lease)] {
       context_.reach("sim: a leaving guest's write is sent again");
       daemon_->break_a_path(disk);
     };

@@ -57,7 +57,7 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
   } else if (ask.names_disk) {
-    request.image_disks = DiskSet(ask.more_disks).set(judge::image_disk(ask.lease, arrays_.size()));
+    request.image_disks = DiskSet(ask.more_disks).set(context_.image_disk(ask.lease));
   }
   if (ask.pause && ask.presents == 0) {
     request.on_winning = [this, pause = *ask.pause](const std::function<void()>& go_on) {
@@ -119,7 +119,7 @@ void Clients::hold(const Ask& ask, Generation generation) {
   if (context_.rival != nullptr && daemon_->id())
     context_.rival->note_grant(name_, *daemon_->id(), ask, generation);
   if (ask.write_every) {
-    Array& array = arrays_[judge::image_disk(ask.lease, arrays_.size())];
+    Array& array = arrays_[context_.image_disk(ask.lease)];
     const ImageTag tag{ask.lease, generation, ask.shared};
     if (const std::optional<Generation> old = array.straggler_before(tag)) {
       context_.fail(
@@ -294,6 +294,22 @@ void Clients::replace_disk(DiskNumber disk, std::string address, bool vacated,
   context_.trace("host {} is told to replace disk {} with {}", name_.host, disk, address);
   ask([=, this, address = std::move(address), done = std::move(done)](Call call) {
     daemon_->node().replace_disk(disk, address, vacated, wanted(call), reply_to(call, done));
+  });
+}
+
+void Clients::add_disks(DiskSet arrays, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to add disks {}", name_.host, arrays.to_string());
+  ask([this, arrays, done = std::move(done)](Call call) {
+    std::vector<Disk*> fresh;
+    for (const DiskNumber disk : places_in(arrays)) fresh.push_back(&daemon_->connection(disk));
+    daemon_->node().add_disks(fresh, wanted(call), reply_to(call, done));
+  });
+}
+
+void Clients::remove_disks(DiskSet disks, bool vacated, std::function<void(Result<>)> done) {
+  context_.trace("host {} is told to remove disks {}", name_.host, disks.to_string());
+  ask([this, disks, vacated, done = std::move(done)](Call call) {
+    daemon_->node().remove_disks(disks, vacated, wanted(call), reply_to(call, done));
   });
 }
 

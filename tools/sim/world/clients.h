@@ -133,6 +133,8 @@ class Clients {
   void limit_timers(Duration ride_out, std::function<void(Result<>)> done);
   void remove_disk(DiskNumber disk, bool keep_out, std::function<void(Result<>)> done);
   void add_disk(DiskNumber disk, std::function<void(Result<>)> done);
+  void add_disks(DiskSet arrays, std::function<void(Result<>)> done);
+  void remove_disks(DiskSet disks, bool vacated, std::function<void(Result<>)> done);
   void declare_disk_gone(DiskNumber disk, std::function<void(Result<>)> done);
   // The operator presses Ctrl-C on those commands.
   void interrupt_commands() { interrupted_ = last_call_; }

@@ -123,11 +123,12 @@ bool Conduct::has_drained_predecessors(size_t disk) const {
 template <typename Predicate>
 bool Conduct::on_a_majority(Predicate holds_for) const {
   const std::deque<Connection>& disks = runtime_->connections();
-  size_t counted = 0;
-  for (size_t disk = 0; disk < disks.size(); ++disk) {
-    if (holds_for(disks[disk]) && has_drained_predecessors(disk)) ++counted;
-  }
-  return 2 * counted > disks.size();
+  DiskSet counted;
+  for (size_t disk = 0; disk < disks.size(); ++disk)
+    counted[disk] = holds_for(disks[disk]) && has_drained_predecessors(disk);
+  return 2 * counted.count() > disks.size() ||
+         std::ranges::any_of(context_.sides,
+                             [&](DiskSet side) { return is_majority_of(side, counted); });
 }
 
 void Conduct::check_saved(Time deadline) {

@@ -4,6 +4,10 @@
 
 namespace tenure::sim {
 
+DiskNumber Context::image_disk(std::string_view lease) const {
+  return image_arrays[judge::image_disk(lease, image_arrays.size())];
+}
+
 void Context::reach(std::string_view branch) {
   if (!reached.contains(branch)) reached.emplace(branch);
 }

@@ -72,6 +72,7 @@ struct Context {
   void fail(fmt::format_string<Args...> format, Args&&... args) {
     add_failure(fmt::format(format, std::forward<Args>(args)...));
   }
+  DiskNumber image_disk(std::string_view lease) const;
   // Notes that a rare branch ran.
   void reach(std::string_view branch);
 
@@ -93,6 +94,9 @@ struct Context {
   std::array<std::vector<std::shared_ptr<Storage>>, kMaxDisks> retired_luns;
   std::map<std::pair<HostNumber, std::string>, std::shared_ptr<Storage>> wrong_luns;
   std::set<std::pair<HostNumber, uint64_t>> clusters_joined;
+  std::vector<DiskNumber> image_arrays;
+  // If the number of disks changes: those that were formatted, and each smaller set that may vote.
+  std::vector<DiskSet> sides;
   std::set<std::string_view> defences_off;
   std::vector<std::string> failures;
   std::set<std::string, std::less<>> reached;

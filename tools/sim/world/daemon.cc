@@ -46,9 +46,13 @@ void Daemon::make_node() {
   if (context_.hostility.moves_disks)
     places_ = make_places(context_, name_.host, runtime_, runtime_.connections().size());
   config_.places = places_.get();
-  node_ =
-      std::make_unique<Node>(runtime_.scheduler(), places_ ? places_->pointers() : runtime_.disks(),
-                             watchdog, config_, events());
+  std::vector<Disk*> listed = places_ ? places_->pointers() : runtime_.disks();
+  // A host's list stays as it was at the format.
+  if (!context_.sides.empty()) {
+    listed.resize(context_.sides.front().count());
+    config_.disk_at = [this](size_t place) -> Disk& { return connection(place); };
+  }
+  node_ = std::make_unique<Node>(runtime_.scheduler(), listed, watchdog, config_, events());
   together_.emplace(runtime_.scheduler(), watched_calls());
 }
 

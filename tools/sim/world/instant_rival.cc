@@ -22,7 +22,7 @@ SectorView view(const Buffer& sector) { return sector_at(*sector, 0); }
 
 InstantRival::InstantRival(World& world)
     : world_(world), layout_(world.setup().layout()), cluster_(cluster_on(world.array(0))) {
-  if (layout_.has_cache()) world.context().rival = this;
+  if (layout_.has_cache() && world.setup().kept.none()) world.context().rival = this;
 }
 
 InstantRival::~InstantRival() { world_.context().rival = nullptr; }

@@ -12,8 +12,8 @@ namespace tenure::sim {
 // that has joined is up.
 class Maintainer {
  public:
-  Maintainer(World& world, HostNumber host, MaintenanceOptions options)
-      : world_(world), host_(host), runtime_(world.start_tool(host)) {
+  Maintainer(World& world, HostNumber host, MaintenanceOptions options, size_t listed = kMaxDisks)
+      : world_(world), host_(host), listed_(listed), runtime_(world.start_tool(host)) {
     world.context().trace("maintenance starts on host {}", host);
     options.on_step = [this](const std::string& step) { note(step); };
     process().run([&] { task_.emplace(run(std::move(options))).start(); });
@@ -62,13 +62,16 @@ class Maintainer {
     options.give_head_start = [this](ClusterId id) {
       if (world_.setup().head_start) world_.context().head_starts[id] = world_.now();
     };
-    result_ = co_await maintain(runtime_.scheduler(), runtime_.disks(), std::move(options));
+    std::vector<Disk*> disks = runtime_.disks();
+    disks.resize(std::min(disks.size(), listed_));
+    result_ = co_await maintain(runtime_.scheduler(), disks, std::move(options));
     note(*result_ ? "done" : result_->error().reason);
     runtime_.process().emit([this] { kill(); });
   }
 
   World& world_;
   const HostNumber host_;
+  const size_t listed_;
   Runtime& runtime_;
   std::optional<Chore<Maintained>> result_;
   std::optional<Task<>> task_;

@@ -38,7 +38,7 @@ class StateAudit {
 
  private:
   std::optional<Generation> straggler(const std::string& lease) const {
-    return world_->array(judge::image_disk(lease, world_->setup().disks))
+    return world_->array(world_->context().image_disk(lease))
         .straggler_before({lease, std::numeric_limits<Generation>::max()});
   }
 

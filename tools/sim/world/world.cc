@@ -15,6 +15,8 @@ World::World(const Setup& setup)
     : setup_(setup),
       context_(setup.seed, setup.hosts, setup.hostility, setup.tracing),
       hosts_(setup.hosts) {
+  context_.image_arrays = places_in(setup.kept.any() ? setup.kept : first_places(setup.disks));
+  if (setup.kept.any()) context_.sides = {first_places(setup.formatted()), setup.kept};
   const SectorNo size =
       layout_for(
           {.hosts = setup.hosts + kRoomToGrow, .ids = 2 * setup.ids, .grouping = setup.grouping})
@@ -49,8 +51,9 @@ void World::format() {
   Runtime& formatter = start_tool(0);
   run_for(5ms);
   std::optional<Result<>> result;
-  Task<> task = store_result(
-      format_disks(formatter.scheduler(), formatter.disks(), format_options()), result);
+  std::vector<Disk*> disks = formatter.disks();
+  disks.resize(setup_.formatted());
+  Task<> task = store_result(format_disks(formatter.scheduler(), disks, format_options()), result);
   task.start();
   if (!run_until([&] { return result.has_value(); }, 1h)) {
     context_.fail("formatting did not end");

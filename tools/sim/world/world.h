@@ -34,12 +34,16 @@ struct Setup {
   bool head_start = true;  // Whether the disks are formatted on the first host that starts.
   Duration fence_limit{};  // If it is to be more than the timers can need.
   std::optional<Duration> vote_out_after;
+  // If the number of disks is to change: the arrays that always have one, and all the images.
+  DiskSet kept;
+  bool starts_small = false;  // Only those are formatted, and they come first.
 
   // As formatted, but for the wills.
   Layout layout() const { return layout_of_ids(hosts, ids, grouping); }
   Duration longest_fence() const { return std::max(timers.claim_span().fence, longer_fence); }
   // The most disks that the cluster can do without.
-  uint32_t minority() const { return disks / 2; }
+  uint32_t minority() const { return (kept.any() ? kept.count() : disks) / 2; }
+  uint32_t formatted() const { return starts_small ? kept.count() : disks; }
 };
 
 // Formatted disks, and hosts that can be started on them.

@@ -1,0 +1,190 @@
+// How a leader adds two disks, or removes two. Step has the stages, and model/places.pml the rules.
+
+#include "base/on_exit.h"
+#include "protocol/admin/repair.h"
+#include "protocol/admin/step_leader.h"
+#include "protocol/admin/vacancy.h"
+#include "protocol/admin/vote_checks.h"
+#include "protocol/core/drain_wording.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kRestBetweenLooks = 500ms;
+
+DiskSet two_free_places(DiskSet taken) {
+  DiskSet free;
+  for (const size_t place : places_in(~taken)) free[place] = free.count() < 2;
+  return free;
+}
+
+Step joint_step(Step step) {
+  step.standby = DiskSet().set(places_in(step.moving).back());
+  return step;
+}
+
+// The places with the moving disks, or without.
+DiskSet origin_of(const Step& step) {
+  return step.leaving ? step.places : step.places & ~step.moving;
+}
+DiskSet goal_of(const Step& step) { return origin_of(step) ^ step.moving; }
+
+}  // namespace
+
+Task<Chore<>> StepLeader::grow(std::vector<Disk*> fresh, Wanted wanted) {
+  return run({.wish = Wish::kMore, .wanted = std::move(wanted), .fresh = std::move(fresh)});
+}
+
+Task<Chore<>> StepLeader::shrink(DiskSet places, bool vacated, Wanted wanted) {
+  return run(
+      {.wish = Wish::kFewer, .wanted = std::move(wanted), .leaving = places, .vacated = vacated});
+}
+
+// A dead leader's last step may lie unseen on one disk. Whatever that is, the one before it is safe
+// beside it, so a term first ends a round of the newest step that it knows.
+Task<Chore<>> StepLeader::change_places(Job job) {
+  if (const Step found = newest(); found.moving.any()) {
+    about_ = found.moving;
+    scheduler_.reached("places: took over a change");
+    Chore<> done = co_await see_through(found, !found.is_joint());
+    const bool was_asked_for =
+        found.leaving ? job.leaving == found.moving : job.wish == Wish::kMore;
+    if (job.wish == Wish::kNone || was_asked_for) co_return done;
+    co_return setback(Setback::kBusy, "the number of disks was changing: try again");
+  }
+  const bool grows = job.wish == Wish::kMore;
+  about_ = grows ? two_free_places(disks_.all()) : job.leaving;
+  const Step step{
+      .places = disks_.all() | about_, .moving = about_, .leaving = !grows, .vacated = job.vacated};
+  Chore<> done = grows ? check_growth(disks_, roster_, job.fresh.size())
+                       : check_shrinking(disks_, roster_, job.leaving);
+  if (done && !grows) done = check_joint(disks_, roster_, joint_step(step));
+  if (done && !grows) done = co_await while_wanted(scheduler_, job.wanted, check_no_images(step));
+  if (done && !grows) done = co_await take_step({});
+  if (done && grows) done = co_await format_new_disks(job);
+  co_return done ? co_await see_through(step, true) : done;
+}
+
+Task<Chore<>> StepLeader::format_new_disks(const Job& job) {
+  const std::vector<uint32_t> places = places_in(about_);
+  is_formatting_ = true;
+  const OnExit formatted([this] { is_formatting_ = false; });
+  // Whatever disk has had such a place counts as replaced, so it can be given the place again.
+  Marks marks = roster_.board().marks();
+  for (const size_t place : places) marks.set_gone(place);
+  roster_.board().post(marks);
+  Chore<> done;
+  for (size_t index = 0; done && index < places.size(); ++index)
+    done = co_await check_fresh(disks_, roster_, places[index], *job.fresh[index]);
+  for (size_t index = 0; done && index < places.size(); ++index) {
+    progress_ = fmt::format("formatting disk {}", places[index]);
+    disks_.link_up(DiskSet().set(places[index]));
+    done = co_await adopt_disk(disks_, roster_, parts_.areas, places[index], *job.fresh[index],
+                               true, job.wanted);
+  }
+  co_return done;
+}
+
+// `is_at_origin` says that no round of the joint step can have ended before this term. No host can
+// then be on the far side, until this leader says so.
+Task<Chore<>> StepLeader::see_through(Step step, bool is_at_origin) {
+  Chore<> done;
+  if (!step.leaving && !step.is_joint()) {
+    done = co_await take_step(step);
+    if (done) done = co_await in_time(await_new_disks(step));
+  }
+  if (done) done = co_await take_step(joint_step(step));
+  const Step joint = newest();
+  if (done) done = co_await make_ready_for(goal_of(step), joint);
+  if (done && step.leaving) {
+    done = co_await check_no_images(step);
+    if (!done && !is_at_origin)
+      is_at_origin = (co_await make_ready_for(origin_of(step), joint)).has_value();
+  }
+  if (done) {
+    scheduler_.reached(step.leaving ? "places: removed two disks" : "places: added two disks");
+    parts_.record(
+        fmt::format("{} were {}", list_disks(step.moving), step.leaving ? "removed" : "added"));
+    co_return co_await settle_on(goal_of(step));
+  }
+  // A host that renews on one side, and cannot leave it, shows that no host is on the other.
+  const DiskSet side = is_at_origin ? origin_of(step) : side_of_a_holdout_;
+  if (side.none() || !scheduler_.defends("a-change-is-taken-back")) co_return done;
+  scheduler_.reached("places: took a change back");
+  const Chore<> settled = co_await settle_on(side);
+  if (side == goal_of(step) || !settled) co_return side == goal_of(step) ? settled : done;
+  co_return setback(Setback::kRefused, "the disks stay as they were: " + done.error().reason);
+}
+
+Task<Chore<>> StepLeader::settle_on(DiskSet places) {
+  Chore<> done = co_await take_step({.places = places});
+  // Programs that read the disks with no ID go by the headers.
+  disks_.ping_all();
+  co_return done;
+}
+
+// A new disk is stale, as after a repair, until a fence time has passed and it has caught up.
+Task<Chore<>> StepLeader::await_new_disks(Step step) {
+  for (const size_t place : places_in(step.moving)) parts_.welcome(place);
+  for (;; co_await scheduler_.sleep(disks_.timers().renew)) {
+    co_await hear_every_host(disks_, roster_, Lane::kHint);
+    Chore<> ready = check_joint(disks_, roster_, joint_step(step));
+    if (ready || !scheduler_.defends("new-disks-catch-up-before-they-vote")) co_return {};
+    progress_ = "waiting for the new disks, as " + ready.error().reason;
+  }
+}
+
+// A host that boots with an old list, or reads old copies, may find only a majority of the side
+// that is left. It must learn of the joint step even if one of those disks has been restored:
+//
+//     the joint step is on A, B and D, and its round ends
+//     B is restored                        J reads B and C, and joins with three disks
+//     the hosts count on C, D and E        J counts on A and B
+//
+// So each of them has the step first. A second round then finds whoever has joined without it.
+Task<Chore<>> StepLeader::make_ready_for(DiskSet side, Step joint) {
+  Chore<> done;
+  if (scheduler_.defends("every-old-disk-hears-of-a-change")) {
+    done = co_await in_time(tell_disks(joint, side ^ joint.moving));
+    if (done) done = co_await in_time(hold_round(joint));
+  }
+  if (done) done = co_await in_time(carry());
+  // No later takeover waits for these arrays, so the writes of hosts that are dead by now must end.
+  if (done && side != joint.places && scheduler_.defends("leaving-arrays-are-drained"))
+    done = co_await in_time(drain(joint.moving));
+  co_return done;
+}
+
+Task<Chore<>> StepLeader::tell_disks(Step joint, DiskSet disks) {
+  for (;; co_await scheduler_.sleep(kRestBetweenLooks)) {
+    disks_.ping_all();
+    const DiskSet untold =
+        disks & ~(co_await read_disks_with_the_board(joint) & disks_.where([&](size_t d) {
+          return disks_[d].label().step.is_seated_as(joint) ||
+                 !scheduler_.defends("headers-tell-of-the-places");
+        }));
+    if (untold.none()) co_return {};
+    roster_.board().mend();
+    progress_ = fmt::format("waiting for {} to take the news", list_disks(untold));
+  }
+}
+
+Task<Chore<>> StepLeader::drain(DiskSet disks) {
+  progress_ = "waiting for the writes of dead hosts to drain";
+  co_await disks_.changed().until(
+      [&, since = scheduler_.now()] { return disks_.drain_since(since, disks).none(); });
+  co_return {};
+}
+
+Task<Chore<>> StepLeader::check_no_images(Step step) {
+  progress_ = "looking for leases with images on those arrays";
+  for (const size_t place : places_in(step.vacated ? DiskSet() : step.moving)) {
+    if (!scheduler_.defends("a-leaving-array-has-no-image")) break;
+    if (Chore<> empty = co_await in_time(check_no_image(disks_, roster_, parts_.areas, place));
+        !empty)
+      co_return empty;
+  }
+  co_return {};
+}
+
+}  // namespace tenure
