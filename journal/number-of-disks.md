@@ -43,11 +43,12 @@ A model of five disks was not made. `Steps.WithinANotchHaveMajoritiesThatMeet` g
 
 - No host came to trust a disk that waits, as only disks in use were audited. Every growth was taken back.
 - A host's first look at its disks spun for ever when two of four voters had bad headers. With an odd count one side always had a majority. Two seeds in 800 found that.
+- At first only the side that is left had to take the news. But a gate that is opened while new disks wait needs only the old ones, and a new majority could have shown it closed. That was found by reading.
 - A leader could leave while it was formatting, and disarm with a write in flight. It now stays, as for a repair.
 - The first story of a carried record passed without its rule: a host that has taken a voucher for a new disk already treats such records as hidden. Only a removal shows it.
 
 ## What is left
 
-- If a disk of the side that is left dies in the joint step, and the leader dies too, the cluster stays there until that disk is back or repaired. It has one disk to spare at most meanwhile.
+- If a disk dies in the joint step, and the leader dies too, the cluster stays there until that disk is back or repaired. It has one disk to spare at most meanwhile.
 - With a cache, ballots read the table from the joint step until the pages have been audited again.
 - A share that names every disk is widened even if its reader named them.

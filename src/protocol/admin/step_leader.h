@@ -101,7 +101,7 @@ class StepLeader {
   Task<Chore<>> settle_on(DiskSet places);
   Task<Chore<>> await_new_disks(Step step);
   Task<Chore<>> make_ready_for(DiskSet side, Step joint);
-  Task<Chore<>> tell_disks(Step joint, DiskSet disks);
+  Task<Chore<>> tell_disks(Step joint);
   Task<Chore<>> drain(DiskSet disks);
   Task<Chore<>> check_no_images(Step step);
 

@@ -141,28 +141,32 @@ Task<Chore<>> StepLeader::await_new_disks(Step step) {
 //     B is restored                        J reads B and C, and joins with three disks
 //     the hosts count on C, D and E        J counts on A and B
 //
-// So each of them has the step first. A second round then finds whoever has joined without it.
+// So each of them has the step first. A second round then finds whoever has joined without it. New
+// disks get the whole board too, as a gate that was opened while they waited must be open on them.
 Task<Chore<>> StepLeader::make_ready_for(DiskSet side, Step joint) {
   Chore<> done;
-  if (scheduler_.defends("every-old-disk-hears-of-a-change")) {
-    done = co_await in_time(tell_disks(joint, side ^ joint.moving));
+  if (scheduler_.defends("every-disk-hears-of-a-change")) {
+    done = co_await in_time(tell_disks(joint));
     if (done) done = co_await in_time(hold_round(joint));
   }
   if (done) done = co_await in_time(carry());
+  // A disk that leaves may then be all that shows some dead holder.
+  if (done && disks_.blind_since() != kLongAgo)
+    done = setback(Setback::kUnavailable, "this host could not compare every disk");
   // No later takeover waits for these arrays, so the writes of hosts that are dead by now must end.
   if (done && side != joint.places && scheduler_.defends("leaving-arrays-are-drained"))
     done = co_await in_time(drain(joint.moving));
   co_return done;
 }
 
-Task<Chore<>> StepLeader::tell_disks(Step joint, DiskSet disks) {
-  for (;; co_await scheduler_.sleep(kRestBetweenLooks)) {
+Task<Chore<>> StepLeader::tell_disks(Step joint) {
+  for (DiskSet untold = joint.places;; co_await scheduler_.sleep(kRestBetweenLooks)) {
     disks_.ping_all();
-    const DiskSet untold =
-        disks & ~(co_await read_disks_with_the_board(joint) & disks_.where([&](size_t d) {
-          return disks_[d].label().step.is_seated_as(joint) ||
-                 !scheduler_.defends("headers-tell-of-the-places");
-        }));
+    const DiskSet told = disks_.where([&](size_t d) {
+      return disks_[d].label().step.is_seated_as(joint) || !scheduler_.defends("headers-tell-of-the-places");
+    });
+    const DiskSet whole = co_await read_disks_with_the_board(joint);
+    untold &= ~(told & whole & disks_.audited(true));
     if (untold.none()) co_return {};
     roster_.board().mend();
     progress_ = fmt::format("waiting for {} to take the news", list_disks(untold));

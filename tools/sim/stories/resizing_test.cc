@@ -293,13 +293,15 @@ TEST(Resizing, ADeadHolderIsDrainedForThoughTheNewMajorityLacksItsRecord) {
   }
 }
 
-TEST(Resizing, EndsOnlyOnceEachOldDiskHasHeardOfIt) {
-  ResizeStage cluster;
-  cluster.change_until(kWaiting);
-  cluster.wait(10s);
-  cluster.kill_disk(kC);
-  EXPECT_THAT(cluster.await_outcome(), HasSubstr("waiting for disk 2 to take the news"));
-  EXPECT_TRUE(cluster.all_come_to(kSmall));
+TEST(Resizing, EndsOnlyOnceEachDiskHasHeardOfIt) {
+  for (const DiskNumber disk : {kC, kE}) {
+    ResizeStage cluster;
+    cluster.change_until(kJoint);
+    cluster.kill_disk(disk);
+    EXPECT_THAT(cluster.await_outcome(), HasSubstr(fmt::format("disk {} to take the news", disk)));
+    EXPECT_TRUE(cluster.all_come_to(kSmall));
+    EXPECT_EQ(cluster.resets(), 0U);
+  }
 }
 
 // A late write takes the step off the marks of A, as it may, and no record of a live host tells.
