@@ -163,7 +163,8 @@ Task<Chore<>> StepLeader::tell_disks(Step joint) {
   for (DiskSet untold = joint.places;; co_await scheduler_.sleep(kRestBetweenLooks)) {
     disks_.ping_all();
     const DiskSet told = disks_.where([&](size_t d) {
-      return disks_[d].label().step.is_seated_as(joint) || !scheduler_.defends("headers-tell-of-the-places");
+      return disks_[d].label().step.is_seated_as(joint) ||
+             !scheduler_.defends("headers-tell-of-the-places");
     });
     const DiskSet whole = co_await read_disks_with_the_board(joint);
     untold &= ~(told & whole & disks_.audited(true));

@@ -30,7 +30,8 @@ void HiddenRecords::note_bad_record() {
 
 HiddenRecords::LostClaims HiddenRecords::lost_claims() const {
   const auto [ended_by, undrained] = lost_claims_;
-  return {ended_by, undrained.any() ? undrained & disks_.all() & ~disks_.checked_since(ended_by) : undrained};
+  return {ended_by,
+          undrained.any() ? undrained & disks_.all() & ~disks_.checked_since(ended_by) : undrained};
 }
 
 DiskSet HiddenRecords::drained_of_the_unseen() const {
