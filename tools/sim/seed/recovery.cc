@@ -84,7 +84,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
     return wrong.empty() && plan_.resizing ? array_without_a_place(world_) : wrong;
   };
   // A command may still be waiting for its turn.
-  if (plan_.resizing) world_.run_for(2 * round() + 15s);
+  if (plan_.resizing || plan_.setup.hostility.moves_disks) world_.run_for(2 * round() + 15s);
   if ((plan_.voting || plan_.resizing) && !demand(unvoting, to_join + 5min, round())) return;
   if (contents.idle() && random_.chance(plan_.rare ? 0.5 : 0.2) && !needs_a_bad_door) {
     // The first claim behind a gate needs every disk. All later ones must do with a majority.
