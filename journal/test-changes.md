@@ -989,3 +989,10 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | Test | Kind | Why |
 | --- | --- | --- |
 | `scripts/guests chaos`, and its case in `tests/test_ha.py` | Workload | It now also drains, parks, cordons, reloads and votes on a disk, and half its guests have the leases of libvirt's. A guest that has been named in a park is no longer stopped on purpose, since that stop could park it. No limit or seed changed, and the check gains two rules. |
+
+## Changing the number of disks
+
+| Test | Change | Why |
+| --- | --- | --- |
+| Seeds from 9,000,000 on | After the faults, two rounds and 15 s pass before every disk must vote. No later limit has changed. | A command to vote a disk out could still be waiting. It then kept that disk out after the check, and another's replacement was rightly refused: 9,000,126 and 9,000,129. |
+| `protocol_sector_fuzz` | A header's place may be any of the five. | A disk that is added has a place beyond the count of the format. |
