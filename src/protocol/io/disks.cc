@@ -152,7 +152,9 @@ DiskSet Disks::taking_writes() const {
 }
 
 DiskSet Disks::keeping_up() const {
-  const DiskSet up = in_use() & where([this](size_t d) { return links_[d].keeps_up(); });
+  // A ballot that went without the new disks would have to run again if it met the joint step.
+  const DiskSet soon = step_.waiting().any() ? step_.waiting() & trusted() : DiskSet();
+  const DiskSet up = (in_use() | soon) & where([this](size_t d) { return links_[d].keeps_up(); });
   return leave() ? up & (leave_.needed | ~laggards_) : up;
 }
 
