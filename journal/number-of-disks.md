@@ -47,6 +47,21 @@ A model of five disks was not made. `Steps.WithinANotchHaveMajoritiesThatMeet` g
 - A leader could leave while it was formatting, and disarm with a write in flight. It now stays, as for a repair.
 - The first story of a carried record passed without its rule: a host that has taken a voucher for a new disk already treats such records as hidden. Only a removal shows it.
 
+## What it takes
+
+In the simulator, with the default timers, an idle fleet and ten acquires a second. Each is one run, and no host was reset.
+
+| Hosts | Three to five | Of that, until the joint step | Five to three | A grant's p99 on the way up, and down |
+| --: | --: | --: | --: | --: |
+| 20 | 54 s | 47 s | 14 s | 2.0 and 1.4 ms |
+| 200 | 70 s | 48 s | 42 s | 2.1 and 1.4 ms |
+| 800 | 81 s | 57 s | 48 s | 4.5 and 2.7 ms |
+
+At first the p99 of a growth was 102 ms. A host mostly hears of a step in a ballot's own read. That ballot had gone without the new disks, so under the joint step its claim had to be written and searched again.
+Ballots now use a disk that waits once it is trusted. A host that hears of both at once still takes 102 ms: one grant of the 521 on 20 hosts.
+
+A cluster that takes no step writes what it did: the traces of 60 seeds were identical.
+
 ## What is left
 
 - If a disk dies in the joint step, and the leader dies too, the cluster stays there until that disk is back or repaired. It has one disk to spare at most meanwhile.
