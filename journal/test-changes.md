@@ -995,4 +995,5 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | Test | Change | Why |
 | --- | --- | --- |
 | Seeds from 9,000,000 on | After the faults, two rounds and 15 s pass before every disk must vote. No later limit has changed. | A command to vote a disk out could still be waiting. It then kept that disk out after the check, and another's replacement was rightly refused: 9,000,126 and 9,000,129. |
+| The simulator's check of a takeover's least drain | It finds a lease's array as the clients do. | In seeds from 8,000,000 on it looked at another array than the image's, so it demanded a drain of one that was declared gone: 8,000,124. For other seeds the two are the same. |
 | `protocol_sector_fuzz` | A header's place may be any of the five. | A disk that is added has a place beyond the count of the format. |

@@ -68,9 +68,8 @@ Task<> merge_marks(RawDisk disk, Cluster cluster, Marks& marks) {
 
 void judge(Check& check, const Disk& disk, size_t place, const std::vector<Result<Label>>& labels,
            const std::map<ClusterId, Marks>& marks) {
-  if (!labels[place] && labels[place].error().ends_with(std::strerror(EACCES))) {
+  if (!labels[place] && labels[place].error().ends_with(std::strerror(EACCES)))
     return check.warn(labels[place].error(), "Run this as root");
-  }
   if (!labels[place])
     return check.fail(labels[place].error(), "Mend the disk, the path to it, or its address");
   const Label& label = *labels[place];
@@ -101,9 +100,8 @@ void judge(Check& check, const Disk& disk, size_t place, const std::vector<Resul
            other->cluster.origin != label.cluster.origin &&
            disks_of(other->cluster.origin, labels) >= disks_of(label.cluster.origin, labels);
   };
-  if (std::ranges::any_of(labels, outvotes)) {
+  if (std::ranges::any_of(labels, outvotes))
     return check.fail(name + " is not of the same cluster as the others", replace);
-  }
   const Step& step = marks.at(label.cluster.id).step;
   if (!step.has_place(place))
     return check.warn(name + " has left the cluster", "Unmap it, and list it as \"-\"");

@@ -18,6 +18,13 @@ Bytes bytes_of(std::string_view text, size_t sectors) {
   return bytes;
 }
 
+// The last daemon may have promised to count no write on some disk.
+Marks with_step(Marks marks, const Notebook& notebook, const Scheduler& scheduler) {
+  if (scheduler.defends("a-step-outlasts-a-restart"))
+    marks.step = Membership::identity_in(notebook)->step;
+  return marks;
+}
+
 }  // namespace
 
 std::optional<Membership::Identity> Membership::identity_in(const Notebook& notebook) {
@@ -121,9 +128,7 @@ void Membership::resume(Notebook& notebook) {
   ordered_ = obeys_ = obeys_ || hastened_;
   span_choice_.set_shortest_reset(shortest_reset);
   // A disk that this host has said it knows to be replaced must not count for one more renewal.
-  // The last daemon may also have promised to count no write on some disk.
-  if (scheduler_.defends("a-step-outlasts-a-restart")) marks.step = identity_in(notebook)->step;
-  roster_.board().learn(marks);
+  roster_.board().learn(with_step(marks, notebook, scheduler_));
   inherited.copy(reinterpret_cast<char*>(&inherited_), sizeof inherited_);
   // An empty roster would take this ID for one that never had another holder.
   roster_.board().learn(id_, {.retired = epoch() - 1, .drained = drained_});

@@ -51,6 +51,10 @@ bool awaits_its_host(const Outcome& refusal) {
 
 Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   const RequestId id = ++requests_made_;
+  // A node lease names every disk only to override the map of images, so it covers later ones too.
+  if (request.lease.starts_with(kNodeLeasePrefix) && request.image_disks == disks_.all() &&
+      scheduler_.defends("a-node-lease-covers-new-disks"))
+    request.image_disks.reset();
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
   const bool is_a_step = request.gives_up_at.has_value();

@@ -1,5 +1,6 @@
 // Two disks are added, or two are removed, while hosts run.
 
+#include "protocol/node_lease.h"
 #include "sim/stories/resize_stage.h"
 #include "sim/stories/rings.h"
 #include "sim/world/maintainer.h"
@@ -224,6 +225,23 @@ TEST(Resizing, AnUnmappedRequestThatWaitsComesToCoverTheNewDisks) {
   ASSERT_THAT(cluster.await(call), granted());
   cluster.wait(1s);
   EXPECT_EQ(cluster.view(kWitness, {"vm"}).leases.at(0).image_disks, kAToE);
+}
+
+TEST(Resizing, ACertainFenceWaitsForTheNewDisks) {
+  ResizeStage cluster;
+  const std::string node = cluster.name_of(kHolder);
+  const Ask lease{
+      .lease = node_lease_of(node), .more_disks = kAToC, .value = std::string(kOnATrialWatchdog)};
+  ASSERT_THAT(cluster.await(cluster.ask(kHolder, lease)), granted());
+  ASSERT_EQ(cluster.change(), "");
+  const auto fence = [&](auto done) {
+    cluster.clients(kRival).fence_for_certain(node, true, done);
+  };
+  cluster.stall({kD}, 5min, Traffic::kWrites);
+  cluster.kill_host(kHolder);
+  EXPECT_FALSE(cluster.command(fence));
+  cluster.wait(5min);
+  EXPECT_TRUE(cluster.command(fence));
 }
 
 TEST(Resizing, RemovesNoDiskWhoseArrayMayHaveAnImage) {

@@ -140,7 +140,7 @@ void Conduct::check_saved(Time deadline) {
 }
 
 Duration Conduct::least_drain(const AcquireRequest& request) const {
-  const DiskNumber array = judge::image_disk(request.lease, runtime_->connections().size());
+  const DiskNumber array = context_.image_disk(request.lease);
   return request.image_disks == DiskSet() || context_.destroyed[array] ? 0s : kQuickestDrain;
 }
 
