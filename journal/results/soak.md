@@ -86,3 +86,21 @@ Seed 1, 800 hosts and 12 rounds, on 12 of 32 virtual cores while the other 20 we
 | 4 | On a cut from one disk, while another was empty | The repair had not begun 38 s after it was asked for, as one of the other two was slow for 26 s. The host that ran it was then cut off: [K107](../bugs/K107.md). |
 
 Between 50 s and 1,000 s, two idle daemons' live heaps grew by 0.4 and 1.1 MiB. Part was blocks that stop at one for each 32 host IDs, and part was buffers of reads under way.
+
+## With ripening, votes and the census
+
+Seed 1, 800 hosts and 12 rounds, on a virtual machine of 32 cores that lost about 1.5 to its neighbours. The code was that of `bcf08cf9`, with the census and the drain for a lock disk's port.
+The library that skews clocks was missing, so every clock ran true. Two earlier tries ended at 101 s for that set-up's sake. **It failed, and every host was reset at 2,042 s.**
+
+| Check | Result |
+| --- | --- |
+| Promises | Held, over 516,355 grants and 1,857,304 image writes |
+| Needless resets before 2,042 s | **1 of 108.** Its daemon was dead for 29.5 s, just after all arrays had been slow: [Z1](../bugs/Z1.md). |
+| p50 in the first ten calms | 6.0 to 7.4 ms |
+| p99 | 10 to 32 ms in eight, and **413 and 917 ms** |
+| Memory, descriptors and the last repair | Not judged, as no process lived to the end |
+
+The lab was at fault. It asked for disk 0 to be voted out, which was rightly refused for 170 s, as some hosts were cut off from another. It went on asking after it had added that disk again.
+So a working disk was kept out for good, and a stall of 52 s on another was then the loss of a majority. The lab now gives such commands in turn, and drops one that a later one has overtaken.
+
+An operator can make the same mistake. A disk that is kept out saves nobody, though every host can reach it.

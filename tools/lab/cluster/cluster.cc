@@ -195,7 +195,7 @@ void Cluster::apply(const Event& event, Duration due, Done done) {
     case Action::kRemoveDisk:
     case Action::kAddDisk:
       return arrays_.in_turn([this, &event, done](Done next) {
-        for_all(event.disks, [&](auto disk, Done over) { run_command(event, disk, over); }, done);
+        for_all(event.disks, [&](auto disk, Done over) { give_command(event, disk, over); }, done);
         next();
       });
     case Action::kReplaceDisk:
@@ -301,6 +301,20 @@ void Cluster::freeze_hosts(const Event& event, Duration due) {
   });
 }
 
+// A removal that is still being tried would undo a later addition, and keep its disk out for good.
+void Cluster::give_command(const Event& event, judge::DiskNumber disk, Done done) {
+  if (event.action == Action::kRepairDisk) return run_command(event, disk, std::move(done));
+  const auto vote = [=, this, &event] {
+    run_command(event, disk, [=, this] {
+      votes_.pop_front();
+      if (!votes_.empty()) Done(votes_.front())();
+      done();
+    });
+  };
+  votes_.emplace_back(vote);
+  if (votes_.size() == 1) vote();
+}
+
 // As an operator would, it tries the next host if this one is cut off or dies meanwhile.
 // The array stays the same, which a daemon that has only just started must be told.
 void Cluster::run_command(const Event& event, judge::DiskNumber disk, Done done, HostNumber first,
@@ -322,7 +336,8 @@ void Cluster::run_command(const Event& event, judge::DiskNumber disk, Done done,
       if (code == kRefused && repairs && !vacated)
         return run_command(event, disk, done, number, true);
       bench_.say("{}", exit_error("tenure disk " + verb, code, at->file("tenure.log")).what());
-      run_command(event, disk, done, number + 1, vacated);
+      const bool is_overtaken = !repairs && votes_.size() > 1;
+      run_command(event, disk, done, is_overtaken ? description_.hosts : number + 1, vacated);
     });
   }
   bench_.records.write(judge::SkippedRecord{now(), event.line});

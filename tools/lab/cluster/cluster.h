@@ -55,10 +55,12 @@ class Cluster {
   void kill_daemons(const judge::Event& event, Duration due);
   void upgrade(const judge::Event& event, Host& host);
   void freeze_hosts(const judge::Event& event, Duration due);
+  void give_command(const judge::Event& event, judge::DiskNumber disk, Done done);
   void run_command(const judge::Event& event, judge::DiskNumber disk, Done done,
                    judge::HostNumber first = 0, bool vacated = false);
 
   Bench& bench_;
+  std::deque<Done> votes_;  // The first is under way.
   const judge::Cluster& description_;
   Options options_;
   Arrays arrays_;
