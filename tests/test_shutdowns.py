@@ -73,7 +73,7 @@ def test_a_shutdown_finds_a_mount_among_many_leases(cluster, hosts):
 
 @pytest.mark.parametrize("stopping", [False, True])
 @pytest.mark.parametrize("package, step", [("tenure", "run_new_programs"),
-                                           ("tenure-libvirt", "restart_users")])
+                                           ("tenure-libvirt", "restart_users libvirtd lvmlockd")])
 def test_an_upgrade_restarts_nothing_while_a_stop_waits(tmp_path, package, step, stopping):
     jobs = "7 tenured.service stop running" if stopping else ""
     stand_in(tmp_path, "systemctl", f'[ "$1" != list-jobs ] || echo {jobs}')
