@@ -984,6 +984,8 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | `test_the_package_for_libvirt_names_the_oldest_release` | It no longer demands an upper limit on libvirt's version. | A newer libvirt is now [qualified](qualifying-libvirt.md). |
 | `test_an_untested_release_of_libvirt_is_refused…`, `test_no_pool_is_mounted_without_its_lease` | They expect "is not qualified". | The refusal was reworded. |
 | `test_a_dump_keeps_no_guest_from_coming_back` | From libvirt 12.9 on, it makes no live dump. | That libvirt refuses the flag itself: "unsupported flags (0x2)". |
+| `test_a_guest_is_saved_to_a_device_only_on_the_operators_word` | The restore may report that libvirt's helper got SIGPIPE. The guest must still write, and must now also keep another host out. | libvirt 12.9 does that with no preloaded library, hook or lock manager too, and the guest runs. |
+
 ## The guests' chaos gains planned work
 
 | Test | Kind | Why |

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hypervisors import file_disk, guest, lease, network_disk
 from lab import wait_until
-from steps import REFUSED, await_free, migration, start, turns, with_leases
+from steps import (HELD_BY, REFUSED, assert_kept_out, await_free, migration, start, turns,
+                   with_leases)
 
 SAVED = "/var/lib/vm.saved"
 NOTES = "/var/lib/tenure/saved-guests"
@@ -222,5 +223,9 @@ def test_a_guest_is_saved_to_a_device_only_on_the_operators_word(defined_site):
     assert alpha.state("vm") == "running"
     alpha.shell(f"mkdir -p {NOTES} && touch {NOTES}/vm.trusted")
     alpha.virsh("save", "vm", device)
-    alpha.virsh("restore", device)
+    # Even with no Tenure, libvirt 12.9 restores the guest and then reports that its helper got
+    # SIGPIPE, as it went on to read the rest of the device.
+    restored = alpha.attempt("restore", device)
+    assert restored.returncode == 0 or "unexpected fatal signal 13" in restored.stderr
     site.boot.await_writes(alpha)
+    assert_kept_out(site, site.hosts[1], HELD_BY)
