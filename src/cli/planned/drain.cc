@@ -272,8 +272,12 @@ class Drain {
     const std::string turn = fmt::format("tenure: drain to {}", route.berth.id);
     const Expected<uint64_t> taken =
         site_.client.acquire({turn, std::vector<uint32_t>()}, kWaitForATurn);
-    if (!taken)
-      return taken.error().code == ErrorCode::kTimeout ? Expected<>() : taken.map([](auto) {});
+    if (!taken && taken.error().code != ErrorCode::kTimeout) return tl::unexpected(taken.error());
+    if (!taken) {
+      progress_.step(trip.guest, "waiting",
+                     "waits for another drain's guest to reach " + route.name, route.name);
+      return {};
+    }
     const Expected<> sent = Survey::take(site_).map([&](const std::unique_ptr<Survey>& survey) {
       if (still_fits(ha::Wants(trip.guest), route, *survey)) move(trip, route);
     });
