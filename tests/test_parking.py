@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from lab import wait_until
+from small_cluster import descriptors
 from test_ha import fleet  # noqa: F401
 
 
@@ -109,6 +110,20 @@ def test_it_outlasts_a_crash_and_a_reload_of_the_daemon(site):
     assert site.tenure(0, "restart").returncode == 0
     assert site.guests(1)["vm"]["state"] == "parked"
     assert site.ask(0, "unpark", "vm") == {"vm": ("running", "host-0")}
+
+
+def test_the_last_release_cannot_take_over_from_a_daemon_that_has_parked_a_guest(site):
+    """It reads only a notebook whose first word is 3."""
+    def first_word():
+        files = descriptors(site.lab.host(0)["pids"]["daemon"])
+        [link, *_] = (link for link, target in files.items() if "tenure-notebook" in target)
+        with open(link, "rb") as notebook:
+            return int.from_bytes(notebook.read(4), "little")
+
+    site.fleet.run(0, "vm")
+    assert first_word() == 3
+    site.tenure(0, "park", "vm")
+    assert first_word() != 3
 
 
 @pytest.mark.parametrize("end", ["stop_host", "kill_host"])

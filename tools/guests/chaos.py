@@ -60,12 +60,28 @@ class Operator:
                     boot.start_service()
 
 
+def add_a_replacement(cluster: Json, events: list[Json], disk: int, draw: random.Random) -> None:
+    """The lab can then have no clones."""
+    cluster["spare_luns"] = True
+    for event in events:
+        if isinstance(event.get("state"), dict):
+            del event["state"]
+    place = draw.randrange(len(events) // 2)
+    events.insert(place, {"at": events[place]["at"], "do": "replace_disk", "disks": [disk]})
+
+
 def run(out: Path, hosts: int, seed: int, fence: float) -> tuple[str, list[str]]:
     """Returns what happened, and what was wrong with it."""
     text = subprocess.check_output([BIN / "tenure-lab", "generate", "chaos", f"--hosts={hosts}",
                                     f"--seed={seed}", "--renew=1", f"--fence={fence}"])
     cluster, *events = map(json.loads, text.splitlines())
     del cluster["duration"]
+    # One disk may lose its contents, and a cluster bears only one such loss.
+    weak = [event["disks"][0] for event in events if event["do"] == "corrupt"
+            or (event["do"] == "start_disk" and event.get("state", "intact") != "intact")]
+    disk = [*weak, seed % 3][0]
+    if seed % 2 == 0:
+        add_a_replacement(cluster, events, disk, random.Random(seed))
     draw = random.Random(seed)
     gold = draw.sample(range(hosts), hosts - hosts // 3)
     labels = [[GOLD] * (host in gold) for host in range(hosts)]
@@ -79,10 +95,7 @@ def run(out: Path, hosts: int, seed: int, fence: float) -> tuple[str, list[str]]
 
     with Fleet(out, cluster, settings, fail_one_in=8) as fleet:
         fleet.create_guests(guests)
-        # One disk may lose its contents, and a cluster bears only one such loss.
-        weak = [event["disks"][0] for event in events if event["do"] == "corrupt"
-                or (event["do"] == "start_disk" and event.get("state", "intact") != "intact")]
-        operator = Operator(fleet, seed, [*weak, seed % 3][0])
+        operator = Operator(fleet, seed, disk)
         operator.follow()
         # The faults begin with some guests parked, and a drain under way.
         if parking := operator.planner.do("park", fleet.boots[0]):

@@ -7,7 +7,7 @@
 // - To start one here is a rescue with no lost item. The mark goes when that is settled, so a start
 //   that fails or is cut short leaves the guest parked.
 //
-// Release 0.4.1 passes over the mark. It would start such a guest early, and lose none.
+// Another host of release 0.4.1 passes over the mark. It would start such a guest early, and lose none.
 
 #include "protocol/lost/lost_leases.h"
 
@@ -63,6 +63,8 @@ Task<Answered<>> LostLeases::mark_parked(std::string lease, Generation generatio
   }
   if (stage == Stage::kNone && holdings_.at(lease).rests && !migrations_.stays_listed(lease))
     will_.rest(lease);
+  // A daemon of release 0.4.1 that took over here would release the lease, and forget the guest.
+  member_.notebook().bar_older_releases();
   // The guest may stop before the change is made, so a stage that stands is not written again.
   std::optional<ParkMark> mark;
   if (stage != item->parked.stage) mark = {stage, stage == Stage::kNone ? 0 : estates_.clock()};
