@@ -42,8 +42,22 @@ I killed the command, and `tenured`, libvirtd or the host at either end, at thre
 
 The copy cannot be resumed in the last case, as nothing proves that the guest did not write at its destination. And the wills are not enough to destroy it: they show the doomed guest as running until its libvirtd is back. So the drain asks that libvirtd.
 
+## Times
+
+From one run each on 24 lab hosts, beside a load average of 100 on 32 cores. The guests and `virsh` are stand-ins, a start takes 1 s, and eight start at once.
+
+| | 1 guest | 150 guests |
+| --- | --: | --: |
+| `tenure park --all` | 0.6 s | 10.7 s |
+| `tenure unpark --all` | 3.6 s | 22.6 s |
+| `tenure drain --dry-run` | 0.1 s | 0.2 s |
+| `tenure drain`, of which the cordon is 3 s | 4.1 s | 18.7 s for 75 |
+
+A drain lists the fleet's guests once for each migration, which takes 0.5 s at 800 hosts. It has not been run at that size.
+
 ## Left open
 
 - A change of `--hosts` or `--will-size` empties the wills, and parked guests with them. `tenure maintain` refuses it without `--forget-lost`.
+- If a migration breaks although its guest has arrived, and the guest is stopped before the drain has seen it run, the drain boots it. Only its destination's libvirtd knew how it ended.
 - `tenure-ha` does not know of a guest that is on its way, and can give its room away.
 - A guest with no definition has no size in any will, so only the drain that moved it counts it.

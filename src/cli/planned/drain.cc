@@ -65,11 +65,15 @@ class Drain {
   // Each round packs the guests that are left. A guest is in the next if its host has filled up
   // meanwhile, or has refused it.
   int run() {
-    for (;; std::this_thread::sleep_for(kLookEvery)) {
+    for (Time last_round = host_now();; std::this_thread::sleep_for(kLookEvery)) {
       const Expected<bool> is_over = Survey::take(site_).and_then(
           [this](const std::unique_ptr<Survey>& survey) { return play_a_round(*survey); });
-      if (!is_over) return report(is_over.error());
+      // A broken migration may need mending, so it waits for libvirtd or the disks to return.
+      if (!is_over && (trips_.empty() || host_now() > last_round + kPatience))
+        return report(is_over.error());
+      if (!is_over) continue;
       if (*is_over || wishes_.is_dry) break;
+      last_round = host_now();
     }
     return progress_.sum_up(wishes_.is_dry ? "would be moved" : "moved");
   }
@@ -91,12 +95,14 @@ class Drain {
 
   // Returns whether every guest has had its last word.
   Expected<bool> play_a_round(const Survey& survey) {
-    Result<std::set<std::string>> qemus = migrator_.guests();
-    if (!qemus && !wishes_.is_dry && host_now() < libvirtd_answered_ + kPatience) return false;
+    // One that has been seen to run elsewhere may then be stopped on purpose.
+    for (auto& [lease, trip] : trips_) {
+      if (!progress_.has_ended(trip.guest) && runs_elsewhere(survey.find(lease))) trip.xml.clear();
+    }
+    const Result<std::set<std::string>> qemus = migrator_.guests();
     if (!qemus)
       return tl::unexpected(
           Error{ErrorCode::kUnavailable, "cannot ask libvirtd: " + qemus.error()});
-    libvirtd_answered_ = host_now();
     const Expected<std::vector<LostLease>> here = site_.guests_here();
     if (!here) return tl::unexpected(here.error());
     std::set<std::string> elsewhere;  // By lease.
@@ -129,6 +135,12 @@ class Drain {
     return is_over;
   }
 
+  bool runs_elsewhere(const LostLease* listed) const {
+    return listed != nullptr && listed->host_id != site_.status.host_id &&
+           listed->state == GuestState::kRunning &&
+           migrator_.runs_on(uuid_of(*listed), listed->host_name);
+  }
+
   void fail_after(Duration patience, const LostLease& guest, std::string_view why) {
     if (host_now() > unsettled_.try_emplace(guest.name, host_now()).first->second + patience)
       progress_.fail(guest, why);
@@ -140,12 +152,14 @@ class Drain {
     const std::string pause = is_libvirts && guest.state == GuestState::kPaused
                                   ? migrator_.reason_for_pause(uuid_of(guest))
                                   : "";
+    const bool is_the_migrations =
+        pause == "(migrating)" ||
+        (trips_.contains(guest.name) && (pause == "(api error)" || pause == "(unknown)"));
     if (!is_libvirts) {
       progress_.fail(guest, "only libvirt's guests can migrate: stop it, or run `tenure park`");
     } else if (guest.parked_at != 0) {
       progress_.fail(guest, "it is being parked");
-    } else if (!pause.empty() && pause != "(migrating)" &&
-               (pause == "(user)" || !trips_.contains(guest.name))) {
+    } else if (!pause.empty() && !is_the_migrations) {
       progress_.fail(guest, kIsPaused);
     } else if (guest.state != GuestState::kRunning && !wishes_.is_dry) {
       // A libvirtd that restarts at the switch leaves this to others. The lease makes it safe.
@@ -172,8 +186,7 @@ class Drain {
     const std::string uuid = uuid_of(trip.guest);
     const bool is_stale = has_a_copy && !migrator_.reason_for_pause(uuid).empty();
     if (listed != nullptr && listed->host_id != site_.status.host_id) {
-      const bool runs =
-          listed->state == GuestState::kRunning && migrator_.runs_on(uuid, listed->host_name);
+      const bool runs = runs_elsewhere(listed);
       const bool is_lost = listed->state == GuestState::kLost;
       if (is_stale && (runs || is_lost)) has_a_copy = !site_.virsh({"destroy", "--domain", uuid});
       if (has_a_copy || !(runs || is_lost)) {
@@ -310,7 +323,7 @@ class Drain {
                       route.name, moved.error());
       return progress_.step(trip.guest, "setback", "has had a setback", route.name, trip.failure);
     }
-    if (trip.must_boot) return;  // Its copy here has yet to go.
+    if (trip.must_boot) return trip.xml.clear();  // Its copy here has yet to go.
     if (trip.guest.defined == Defined::kNone) {
       const std::scoped_lock lock(mutex_);
       unlisted_memory_[route.berth.id] += trip.guest.guest.memory_bytes;
@@ -353,7 +366,6 @@ class Drain {
   Site& site_;
   const Wishes& wishes_;
   const Migrator migrator_{site_, wishes_.uri, wishes_.options};
-  Time libvirtd_answered_ = host_now();
   Progress progress_;
   std::map<std::string, Trip> trips_;      // By lease.
   std::map<std::string, Time> unsettled_;  // Since when each has been awaited.

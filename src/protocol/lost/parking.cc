@@ -7,7 +7,8 @@
 // - To start one here is a rescue with no lost item. The mark goes when that is settled, so a start
 //   that fails or is cut short leaves the guest parked.
 //
-// Another host of release 0.4.1 passes over the mark. It would start such a guest early, and lose none.
+// Another host of release 0.4.1 passes over the mark. It would start such a guest early, and lose
+// none.
 
 #include "protocol/lost/lost_leases.h"
 
