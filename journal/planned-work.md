@@ -42,6 +42,8 @@ I killed the command, and `tenured`, libvirtd or the host at either end, at thre
 
 The copy cannot be resumed in the last case, as nothing proves that the guest did not write at its destination. And the wills are not enough to destroy it: they show the doomed guest as running until its libvirtd is back. So the drain asks that libvirtd.
 
+The lab's chaos once sent a guest to a host that lacked its label: a clone bore that host's name, and the drain had packed for the clone. A name that two hosts bear is now no destination.
+
 ## Times
 
 From one run each on 24 lab hosts, beside a load average of 100 on 32 cores. The guests and `virsh` are stand-ins, a start takes 1 s, and eight start at once.

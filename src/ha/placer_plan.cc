@@ -19,6 +19,7 @@ constexpr Duration kKeepRoomFor = 10s;
 constexpr int kReporters = 3;
 constexpr Duration kReportAfter = 3s;
 constexpr Duration kReportEvery = 10min;
+constexpr Duration kCheckParkedEvery = 25s;
 constexpr Duration kLookForRoomEvery = 1s;
 constexpr Duration kViewLastsPerPlace = 2s;
 // Generations rise by at least one each microsecond.
@@ -202,8 +203,9 @@ Placer::Obstacle Placer::obstacle_to(const Guest& guest, const Means& means) con
 void Placer::report(Obstacle obstacle, Guest& guest, const Means& means, Time now,
                     Plan& plan) const {
   if (obstacle == Obstacle::kParked) {
-    // Only a check shows that `tenure unpark` has let it go.
-    if (guest.checked == kLongAgo) ask_about(guest.lost, plan.check);
+    // Only a check shows that `tenure unpark` has let it go, or that the last verdicts have.
+    const bool is_due = guest.place < kReporters && now > guest.checked + kCheckParkedEvery;
+    if (guest.checked == kLongAgo || is_due) ask_about(guest.lost, plan.check);
     return;
   }
   if (obstacle == Obstacle::kRoom) plan.next = std::min(plan.next, now + kLookForRoomEvery);

@@ -40,7 +40,11 @@ struct Survey {
       status = tl::unexpected(
           Error{ErrorCode::kUnavailable, "the disks cannot be read: " + status->problem});
     if (!status) return tl::unexpected(status.error());
-    for (Status::Host& host : status->hosts) host.cordoned |= host.id == status->host_id;
+    // A host is reached by its name. If a clone bears it too, that may lead to the other.
+    std::map<std::string, size_t> bearers;
+    for (const Status::Host& host : status->hosts) bearers[host.name] += has_id(host) ? 1 : 0;
+    for (Status::Host& host : status->hosts)
+      host.cordoned |= host.id == status->host_id || bearers[host.name] > 1;
     return site.client.lost({.scope = LostQuery::Scope::kGuests}).map([&](LostList&& fleet) {
       return std::make_unique<Survey>(std::move(*status), std::move(fleet));
     });

@@ -75,15 +75,16 @@ Task<Answered<>> LostLeases::mark_parked(std::string lease, Generation generatio
 }
 
 // It stays parked until its host has joined again, or two thirds of the hosts that run have. So the
-// guests of the first host to stop do not start on those that have yet to.
+// guests of the first host to stop do not start on those that have yet to. A silent host counts
+// until its verdict, as it may be riding out an outage.
 void LostLeases::hold_back_parked(std::vector<LostLease>& lost) const {
   if (std::ranges::none_of(lost, &LostLease::parked_at)) return;
   std::vector<Generation> joins;
   std::map<std::string, Generation> by_name;
   for (const HostStatus& host : roster_.hosts()) {
-    if (host.id == member_.id() ||
-        (host.state == HostStatus::State::kLive && host.silence < host.span.fence / 2))
-      joins.push_back(by_name[host.name] = host.joined_at);
+    if (host.state != HostStatus::State::kLive) continue;
+    joins.push_back(host.joined_at);
+    by_name[host.name] = std::max(by_name[host.name], host.joined_at);
   }
   std::ranges::sort(joins);
   for (LostLease& guest : lost) {

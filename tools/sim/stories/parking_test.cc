@@ -52,6 +52,19 @@ TEST(Parking, NobodyGetsTheLeaseWhileItsHostRunsAndItIsHeldBackAfterwards) {
   EXPECT_EQ(cluster.lost(kRival).value().hosts_lost, 0);
 }
 
+// S953.
+TEST(Parking, HostsThatRideOutAnOutageStillHoldItBack) {
+  Parked cluster;
+  cluster.clients(kHolder).crash_holder(kVm);
+  cluster.bury(kHolder);
+  cluster.reboot(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  cluster.wait(2 * kFailover);
+  cluster.cut({kWitness, 3}, cluster.world.all_disks(), Cut::kHoldRequests, 27s);
+  cluster.wait(25s);
+  EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked);
+}
+
 TEST(Parking, TheHookOfAGuestThatStopsLeavesItsDefinition) {
   Parked cluster;
   EXPECT_TRUE(cluster.finish<void>(cluster.start<void>(
