@@ -28,6 +28,8 @@ Expected<Status> look(const std::string& socket, uint32_t disk) {
           Error{ErrorCode::kRefused, fmt::format("there is no disk {}: the disks are 0 to {}", disk,
                                                  status.disks.size() - 1)});
     }
+    if (!is_present(status.disks[disk]))
+      return tl::unexpected(Error{ErrorCode::kRefused, fmt::format("there is no disk {}", disk)});
     if (status.state != "joined")
       return tl::unexpected(Error{ErrorCode::kUnavailable, "this host is " + status.state});
     if (!status.problem.empty())

@@ -42,7 +42,9 @@ Expected<uint32_t> place_of(const std::string& socket, const std::string& word) 
       const std::string& address = status.disks[place].address;
       if (address == word || std::filesystem::equivalent(address, word, ignored)) return place;
     }
-    return refuse(in_quotes(word) + " is none of this host's disks: see `tenure status`");
+    return refuse(
+        in_quotes(word) +
+        " is none of this host's disks: see `tenure status`. New disks are added two at a time");
   });
 }
 
@@ -98,36 +100,61 @@ Expected<> change(const std::string& socket, const Words& leaving, const Words& 
 }
 
 void add_removal(CLI::App& disk, Invocation& invocation) {
-  CLI::App& command = *disk.add_subcommand("remove", "Vote a disk out, with guests running");
-  const auto word = std::make_shared<std::string>();
-  command.add_option("DISK", *word, "Its number or address")->required();
-  const auto keep_out = std::make_shared<bool>();
-  command.add_flag("--keep-out", *keep_out, "Do not vote it back in when its array returns");
+  CLI::App& command =
+      *disk.add_subcommand("remove", "Vote a disk out, or take two away, with guests running");
+  struct Arguments {
+    Words disks;
+    bool keep_out = false;
+    bool vacated = false;
+  };
+  const auto given = std::make_shared<Arguments>();
+  command.add_option("DISK", given->disks, "Its number or address")->required()->expected(1, 2);
+  command.add_flag("--keep-out", given->keep_out, "Do not vote one back in when its array returns");
+  command.add_flag("--vacated", given->vacated, "No image is left on the arrays of the two");
   command.footer(
-      "A restart of another array then holds up no grant. Leases with images on its array still\n"
-      "wait for that to drain. A disk that some host still uses stays out until `tenure disk "
-      "add`.\n"
-      "With three disks, every host is reset if another fails while this one is out.\n\n"
-      "Example:\n  tenure disk remove 2\n\n"
-      "Exit status: 0 done, 2 some host needs the disk or another is out, 69 it failed or there\n"
-      "is no majority, 75 another command is changing the disks.");
-  with_chore(command, invocation, [word, keep_out](const std::string& socket) {
-    return place_of(socket, *word).and_then([&](uint32_t place) {
-      return vote_out(socket, place, *keep_out);
+      "One disk is voted out, and keeps its place. A restart of another array then holds up no\n"
+      "grant. Leases with images on its array still wait for that to drain. A disk that some host\n"
+      "still uses stays out until `tenure disk add`. With three disks, every host is reset if\n"
+      "another fails while this one is out.\n"
+      "Two of five leave for good, and the others keep their numbers.\n\n"
+      "Examples:\n  tenure disk remove 2\n  tenure disk remove 0 1\n\n"
+      "Exit status: 0 done, 2 some host needs a disk, another is out or an image may be on the\n"
+      "arrays, 69 it failed or there is no majority, 75 another command is changing the disks.");
+  with_chore(command, invocation, [given](const std::string& socket) -> Expected<std::string> {
+    const Words& disks = given->disks;
+    if (disks.size() == 1 ? given->vacated : given->keep_out)
+      return refuse("--keep-out is for one disk, and --vacated for two");
+    if (disks.size() == 1) {
+      return place_of(socket, disks[0]).and_then([&](uint32_t place) {
+        return vote_out(socket, place, given->keep_out);
+      });
+    }
+    return change(socket, disks, {}, given->vacated).map([] {
+      return std::string(
+          "The two disks have left. Hosts close them within two fence times. Then unmap them.");
     });
   });
 }
 
 void add_addition(CLI::App& disk, Invocation& invocation) {
-  CLI::App& command = *disk.add_subcommand("add", "Vote a disk back in, with guests running");
-  const auto word = std::make_shared<std::string>();
-  command.add_option("DISK", *word, "Its number or address")->required();
+  CLI::App& command =
+      *disk.add_subcommand("add", "Vote a disk back in, or add two new ones, with guests running");
+  const auto words = std::make_shared<Words>();
+  command.add_option("DISK", *words, "Its number or address, or two blank disks' addresses")
+      ->required()
+      ->expected(1, 2);
   command.footer(
-      "Example:\n  tenure disk add 2\n\n"
-      "Exit status: 0 done, 2 the disk does not work here, 69 it failed or there is no majority,\n"
-      "75 another command is changing the disks.");
-  with_chore(command, invocation, [word](const std::string& socket) {
-    return place_of(socket, *word).and_then(std::bind_front(vote_in, socket));
+      "New disks get the lowest free numbers, and every host finds them by itself.\n\n"
+      "Examples:\n  tenure disk add 2\n  tenure disk add /dev/mapper/array-d "
+      "/dev/mapper/array-e\n\n"
+      "Exit status: 0 done, 2 a disk has data or does not work for some host, 69 it failed or\n"
+      "there is no majority, 75 another command is changing the disks.");
+  with_chore(command, invocation, [words](const std::string& socket) -> Expected<std::string> {
+    if (words->size() == 1)
+      return place_of(socket, words->front()).and_then(std::bind_front(vote_in, socket));
+    return change(socket, {}, *words, false).map([] {
+      return std::string("Every host now uses the two new disks, and they vote.");
+    });
   });
 }
 

@@ -13,7 +13,8 @@ Expected<std::vector<Status::Lease>> leases_in(Status status) {
   if (status.problem.empty()) return std::move(status.leases);
   Error error{ErrorCode::kUnavailable, std::move(status.problem)};
   for (uint32_t disk = 0; disk < status.disks.size(); ++disk) {
-    if (status.disks[disk].state != "ok") error.disks.push_back(disk);
+    const std::string& state = status.disks[disk].state;
+    if (state != "ok" && state != "absent") error.disks.push_back(disk);
   }
   return tl::make_unexpected(std::move(error));
 }

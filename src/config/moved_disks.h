@@ -24,6 +24,11 @@ class MovedDisks {
   // A move counts only while the list still has the address from which the disk moved.
   List apply_to(List listed) const;
 
+  bool exist() const {
+    std::error_code ignored;
+    return exists(for_this_boot_, ignored) || exists(for_good_, ignored);
+  }
+
   Result<> note_for_this_boot(const List& listed, const List& present) const;
   // It waits for the local disk.
   Result<> note_for_good(const List& listed, const List& present) const;

@@ -18,6 +18,7 @@ Host::Host(EventLoop& loop, LockDisks addresses, Watchdog& watchdog, const NodeC
       name_(config.host_name),
       succeeds_(config.succeeds),
       notebook_(*config.notebook),
+      places_(*config.places),
       node_(loop.scheduler(), config.places->pointers(), watchdog, config, node_events()),
       monitor_(loop.scheduler(), node_, *config.places),
       image_finder_(loop.io(), std::move(addresses)) {}
@@ -194,6 +195,46 @@ const char* Host::state() const {
   if (expired_) return "expired";
   if (leaving_) return "leaving";
   return node_.live() ? "joined" : "joining";
+}
+
+Result<Host::Errand> Host::change_of_disks(const wire::ChangeDisks& request) {
+  const auto [leaving, joining] = std::pair(request.leaving.size(), request.joining.size());
+  if (leaving == 1 && joining == 1) {
+    return [request](Node& node, auto... rest) {
+      node.replace_disk(request.leaving[0], request.joining[0], request.vacated,
+                        std::move(rest)...);
+    };
+  }
+  if (leaving == 0 && joining == 2 && request.joining[0] != request.joining[1]) {
+    return [this, request](Node&, auto... rest) {
+      errands_.spawn(add_disks(request.joining, std::move(rest)...));
+    };
+  }
+  DiskSet places;
+  for (const uint32_t place : request.leaving) {
+    if (place >= kMaxDisks) return failure("there is no disk {}", place);
+    places.set(place);
+  }
+  if (places.count() != 2 || leaving != 2 || joining != 0)
+    return failure(
+        "a cluster has 1, 3 or 5 disks, so add or remove two different ones, or replace one");
+  return [places, vacated = request.vacated](Node& node, auto... rest) {
+    node.remove_disks(places, vacated, std::move(rest)...);
+  };
+}
+
+Task<> Host::add_disks(std::vector<std::string> addresses, Wanted wanted,
+                       std::function<void(Chore<>)> done) {
+  co_await scheduler().yield();
+  std::vector<std::unique_ptr<Disk>> opened;
+  std::vector<Disk*> fresh;
+  for (const std::string& address : addresses) {
+    DiskPlaces::Opened disk = co_await places_.open(fresh.size(), address);
+    if (!disk) co_return done(setback(Setback::kRefused, disk.error()));
+    fresh.push_back(opened.emplace_back(std::move(*disk)).get());
+  }
+  done(co_await await_callback<Chore<>>(
+      scheduler(), [&](auto ended) { node_.add_disks(fresh, wanted, ended); }));
 }
 
 Result<> Host::run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done) {

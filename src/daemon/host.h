@@ -161,8 +161,12 @@ class Host {
   // Such as Node::repair_disk.
   using Errand = std::function<void(Node&, Wanted, std::function<void(Chore<>)>)>;
   Result<> run_errand(const Errand& errand, Wanted wanted, std::function<void(Chore<>)> done);
+  // The errand of a wire::ChangeDisks.
+  Result<Errand> change_of_disks(const wire::ChangeDisks& request);
 
  private:
+  Task<> add_disks(std::vector<std::string> addresses, Wanted wanted,
+                   std::function<void(Chore<>)> done);
   NodeEvents node_events();
   const char* state() const;
   Result<> open_report();
@@ -183,6 +187,8 @@ class Host {
   size_t open_reports_ = 0;
   size_t open_leases_ = 0;
   Notebook& notebook_;
+  DiskPlaces& places_;
+  Tasks errands_;  // The node may have their disks, so it ends first.
   Node node_;
   std::multiset<Kept> unclaimed_{node_.kept().begin(), node_.kept().end()};
   monitor::Monitor monitor_;

@@ -83,9 +83,12 @@ void describe(CLI::App& app, Options& options, BadKeys bad_keys) {
       "Exit status: 0 after leaving, 1 if it cannot start or join, 2 for bad options.");
   app.callback([&app, &options] {
     if (app.count("disk") > 0) options.listed_disks = options.disks;
-    options.disks = MovedDisks(options.socket, options.state_dir).apply_to(options.listed_disks);
+    const MovedDisks moves(options.socket, options.state_dir);
+    options.disks = moves.apply_to(options.listed_disks);
     if (options.disks.empty()) throw CLI::RequiredError("A list of disks, here or in tenure.toml,");
-    if (const Result<> fits = options.image_disks.check(options.disks.size()); !fits)
+    // The map may name a disk that has left since, and a daemon must still be able to resume.
+    const size_t places = moves.exist() ? kMaxDisks : options.disks.size();
+    if (const Result<> fits = options.image_disks.check(places); !fits)
       throw CLI::ValidationError(printable(fits.error()));
   });
 }

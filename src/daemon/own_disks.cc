@@ -26,9 +26,12 @@ OwnDisks::OwnDisks(EventLoop& loop, Settings settings, Routes routes, Notebook& 
 }
 
 Result<> OwnDisks::open() {
-  Result<DiskList> list = DiskList::open(routes_.addresses, [this](size_t place) {
+  const auto opener = [this](size_t place) {
     return open_at(place, routes_.addresses[place], routes_.targets[place], Use::kOwn);
-  });
+  };
+  Result<DiskList> list = routes_.addresses == settings_.listed
+                              ? DiskList::open(routes_.addresses, opener)
+                              : DiskList::open_moved(routes_.addresses, opener);
   if (!list) return tl::unexpected(list.error());
   const auto knows = [this](const Cluster& cluster) {
     return settings_.state_dir && SeenClusters(*settings_.state_dir).knows(cluster);

@@ -32,7 +32,9 @@ class OwnDisks {
   const LockDisks& addresses() const { return addresses_; }
   const Routes& routes() const { return routes_; }
   void check_sessions(size_t disk, std::function<void(bool)> done) {
-    sessions_.check(routes_.addresses.at(disk), routes_.targets.at(disk), std::move(done));
+    const std::string address = (*places_)[disk].address();
+    sessions_.check(address, address == kNoDisk ? Route{address} : routes_.targets.at(disk),
+                    std::move(done));
   }
   void on_move(std::function<void()> listener) { on_move_ = std::move(listener); }
 

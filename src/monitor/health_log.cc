@@ -22,7 +22,8 @@ std::string condition_of(const Vitals::Disk& disk) {
 std::string conditions_of(const Vitals& vitals) {
   std::string text;
   for (size_t place = 0; place < vitals.disks.size(); ++place) {
-    text += fmt::format("; disk {} {}", place, condition_of(vitals.disks[place]));
+    if (vitals.places[place])
+      text += fmt::format("; disk {} {}", place, condition_of(vitals.disks[place]));
   }
   return text;
 }
@@ -47,6 +48,7 @@ void HealthLog::log_disks(const Vitals& vitals) {
   logged_.resize(vitals.disks.size(), State::kUnverified);
   for (size_t place = 0; place < logged_.size(); ++place) {
     const DiskStatus& disk = vitals.disks[place].status;
+    if (!vitals.places[place]) continue;
     if (std::exchange(logged_[place], disk.state) == disk.state) continue;
     const bool ok = disk.state == State::kOk;
     scheduler_.log(ok ? LogLevel::kInfo : LogLevel::kWarning, "disk {} ({}) is {}{}{}", place,

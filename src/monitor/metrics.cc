@@ -124,14 +124,14 @@ Labels disk_labels(size_t place, Labels more = {}) {
 void add_disks(const Figures& figures, Exposition& out) {
   const std::vector<Vitals::Disk>& disks = figures.vitals.disks;
   const auto each = [&](auto figure) {
-    for (size_t d = 0; d < disks.size(); ++d) out.add(figure(d), disk_labels(d));
+    for (const size_t d : places_in(figures.vitals.places)) out.add(figure(d), disk_labels(d));
   };
   out.gauge("disk_info", "Each disk's address.");
-  for (size_t d = 0; d < disks.size(); ++d) {
+  for (const size_t d : places_in(figures.vitals.places)) {
     out.add(1, disk_labels(d, {{"address", disks[d].status.address}}));
   }
   out.gauge("disk_state", "1 for the state that this host sees the disk in.");
-  for (size_t d = 0; d < disks.size(); ++d) {
+  for (const size_t d : places_in(figures.vitals.places)) {
     for (size_t number = 0; number < DiskStatus::kStates; ++number) {
       const auto state = static_cast<DiskStatus::State>(number);
       out.add(disks[d].status.state == state, disk_labels(d, {{"state", name_of(state)}}));
@@ -148,9 +148,10 @@ void add_disks(const Figures& figures, Exposition& out) {
   each([&](size_t d) { return disks[d].traffic.disconnections; });
 }
 
-void add_traffic(const std::vector<Vitals::Disk>& disks, Exposition& out) {
+void add_traffic(const Vitals& vitals, Exposition& out) {
+  const std::vector<Vitals::Disk>& disks = vitals.disks;
   const auto each = [&](auto figure) {
-    for (size_t d = 0; d < disks.size(); ++d) {
+    for (const size_t d : places_in(vitals.places)) {
       out.add(disks[d].traffic.reads.*figure, disk_labels(d, {{"op", "read"}}));
       out.add(disks[d].traffic.writes.*figure, disk_labels(d, {{"op", "write"}}));
     }
@@ -172,7 +173,7 @@ std::string as_metrics(const Figures& figures) {
   add_cluster(figures, out);
   add_leases(figures, out);
   add_disks(figures, out);
-  add_traffic(figures.vitals.disks, out);
+  add_traffic(figures.vitals, out);
   return out.text();
 }
 

@@ -83,6 +83,7 @@ Task<> Monitor::complete_later(Status status, std::function<void(Status)> done) 
                          });
   for (size_t place = 0; place < std::min(vitals.disks.size(), status.disks.size()); ++place) {
     // The check's own reads may have failed since the status was made.
+    if (!vitals.places[place]) continue;
     if (const DiskStatus& now = vitals.disks[place].status;
         status.disks[place].state == name_of(DiskStatus::State::kOk)) {
       status.disks[place].state = name_of(now.state);

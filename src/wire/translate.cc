@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "protocol/io/disk_status.h"
 #include "protocol/requests/silences.h"
 
 #include "images/leases.h"
@@ -173,7 +174,19 @@ Status to_client(ClusterStatus cluster) {
                      to_seconds(cluster.ride_out),   to_seconds(cluster.wanted_ride_out),
                      to_seconds(cluster.fence_limit)};
   }
+  // An entry's index is its disk's number, so a place that is vacant keeps one.
+  const auto is_absent = [](const DiskStatus& disk) { return disk.detail == kNoSuchDisk; };
+  while (!cluster.disks.empty() && is_absent(cluster.disks.back()) &&
+         cluster.disks.back().progress.empty())
+    cluster.disks.pop_back();
   for (DiskStatus& disk : cluster.disks) {
+    if (is_absent(disk)) {
+      status.disks.push_back({.address = std::string(kNoDisk),
+                              .state = "absent",
+                              .vote = "none",
+                              .progress = disk.progress});
+      continue;
+    }
     status.disks.push_back({.address = std::move(disk.address),
                             .state = name_of(disk.state),
                             .detail = std::move(disk.detail),

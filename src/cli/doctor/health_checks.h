@@ -12,6 +12,7 @@ inline void check_disk_health(const Status& status, Findings& findings) {
   bool well = true;
   for (size_t place = 0; place < status.disks.size(); ++place) {
     const Status::Disk& disk = status.disks[place];
+    if (!cli::is_present(disk)) continue;
     if (!cli::votes(disk)) {
       well = false;
       check.warn(cli::describe_vote(disk, place), "Take no other disk down until it votes again");

@@ -196,6 +196,10 @@ Cluster check_labels(const std::vector<std::string>& disks, const std::string& s
   std::vector<Result<Label>> labels;
   labels.reserve(opened.size());
   for (Disk* disk : opened) {
+    if (disk->address() == kNoDisk) {
+      labels.emplace_back(failure("there is no such disk"));
+      continue;
+    }
     labels.push_back(loop.complete(read_label({loop.scheduler(), *disk, labels.size()})));
   }
   std::map<ClusterId, Marks> marks;
@@ -209,6 +213,7 @@ Cluster check_labels(const std::vector<std::string>& disks, const std::string& s
     if (cluster.floor >= newest.floor) newest = cluster;
   }
   for (size_t place = 0; place < opened.size(); ++place) {
+    if (disks[place] == kNoDisk) continue;
     judge(check, *opened[place], place, labels, marks);
     if (labels[place] && labels[place]->kind == Label::Kind::kTenure)
       loop.complete(look_for_stray_write(check, {loop.scheduler(), *opened[place], place}));

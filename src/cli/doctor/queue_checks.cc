@@ -27,6 +27,7 @@ void check_queues(const Machine& machine, const Config& config, const Devices& d
                       "Until then this host joins no cluster and is granted nothing");
 
   for (size_t place = 0; place < locks.size(); ++place) {
+    if (locks[place].address == kNoDisk) continue;
     const size_t depth = queues.depth(place) + config.uncounted_queue.value_or(0);
     if (depth == 0) continue;
     const std::string summary = fmt::format(

@@ -57,15 +57,16 @@ std::optional<std::string> standstill(const Status& status) {
 }  // namespace
 
 Health health_of(const Status& status) {
-  const size_t all = status.disks.size();
+  const size_t all = std::ranges::count_if(status.disks, is_present);
   const size_t ok = std::ranges::count(status.disks, "ok", &Status::Disk::state);
   const auto counts = [](const Status::Disk& disk) {
     return votes(disk) && (disk.state == "ok" || disk.state == "degraded");
   };
   const auto voting = std::ranges::count_if(status.disks, votes);
   std::string disks = fmt::format("{} of {} disks are ok", ok, all);
-  for (size_t place = 0; place < all; ++place) {
-    if (!votes(status.disks[place])) disks += fmt::format(", and disk {} has no vote", place);
+  for (size_t place = 0; place < status.disks.size(); ++place) {
+    if (is_present(status.disks[place]) && !votes(status.disks[place]))
+      disks += fmt::format(", and disk {} has no vote", place);
   }
   if (status.state == "expired") return {"unavailable", "this host has expired, and will be reset"};
   if (2 * std::ranges::count_if(status.disks, counts) <= voting)
@@ -74,7 +75,7 @@ Health health_of(const Status& status) {
   if (const auto why = standstill(status)) return {"unavailable", *why + "; " + disks};
   if (const auto troubles = troubles_of_peers(status); !troubles.empty())
     return {"degraded", fmt::format("{} here; {}", disks, fmt::join(troubles, "; "))};
-  return {ok < all || voting < std::ssize(status.disks) ? "degraded" : "healthy", disks};
+  return {ok < all || std::cmp_less(voting, all) ? "degraded" : "healthy", disks};
 }
 
 std::string guest_name_of(const LostLease& lease) {
@@ -127,6 +128,7 @@ std::vector<std::string> troubles_of_peers(const Status& status) {
     const auto has_it = [&](const Status::Host& host) {
       return has_id(host) && host.id != status.host_id && !lacks_it(host);
     };
+    if (!is_present(status.disks[disk])) continue;
     // A disk that nobody has is no trouble of any one host's.
     if (status.disks[disk].state != "ok" && std::ranges::none_of(status.hosts, has_it)) continue;
     if (const std::string hosts = peers_that(status, lacks_it, "lacks", "lack"); !hosts.empty())

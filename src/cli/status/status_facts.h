@@ -38,6 +38,8 @@ Health with_guests(Health health, const Expected<GuestsDown>& down);
 // that are silent.
 std::vector<std::string> troubles_of_peers(const Status& status);
 
+// False for a number that the cluster has no disk with.
+inline bool is_present(const Status::Disk& disk) { return disk.state != "absent"; }
 bool votes(const Status::Disk& disk);
 // For one that does not: a sentence with no full stop, which says how it comes to vote again.
 std::string describe_vote(const Status::Disk& disk, size_t place);

@@ -133,6 +133,7 @@ std::string disk_table(const Status& status) {
   std::string footer;
   for (size_t number = 0; number < status.disks.size(); ++number) {
     const Status::Disk& disk = status.disks[number];
+    if (!is_present(disk)) continue;
     const bool timed = disk.latency_s && disk.state != "unreachable";
     text += fmt::format("{:<4}  {:<11}  {:>9}  {}{}\n", number, disk.state,
                         timed ? fmt::format("{:.1f} ms", *disk.latency_s * 1000) : "-",

@@ -116,6 +116,8 @@ void draw_map(std::span<const Cell> cells, size_t columns, size_t rows, Lines& l
 
 void list_disks(const Status& status, Lines& lines) {
   for (size_t number = 0; const Status::Disk& disk : status.disks) {
+    number += is_present(disk) ? 0 : 1;
+    if (!is_present(disk)) continue;
     const bool timed = disk.latency_s && disk.state != "unreachable";
     lines.push_back(
         {{fmt::format("Disk {}:  ", number++)},

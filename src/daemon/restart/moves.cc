@@ -105,7 +105,7 @@ Task<Result<bool>> is_a_copy(EventLoop& loop, Disks& disks, size_t place, Place 
 
 std::vector<std::string> describe_places(const Vitals& vitals, const Routes& routes) {
   std::vector<std::string> variables;
-  for (size_t place = 0; place < vitals.disks.size(); ++place) {
+  for (size_t place = 0; place < std::min(vitals.disks.size(), routes.targets.size()); ++place) {
     const Vitals::Disk& disk = vitals.disks[place];
     variables.push_back(fmt::format("{}={} {} {} {} {}", variable_for(place), vitals.id,
                                     vitals.epoch, disk.pulse, disk.pulse_copy,
@@ -118,10 +118,10 @@ std::vector<std::string> describe_places(const Vitals& vitals, const Routes& rou
 
 Task<Result<>> check_moves(EventLoop& loop, Disks& disks, std::vector<Route> routes) {
   const Time deadline = disks.scheduler().now() + kPatience;
-  for (size_t place = 0; place < disks.size(); ++place) {
+  for (size_t place = 0; place < std::min(disks.size(), routes.size()); ++place) {
     const Place old = described(place);
     const bool has_moved = std::ranges::find_first_of(old.route, routes[place]) == old.route.end();
-    if (!has_moved || old.pulse.count() == 0) continue;
+    if (!has_moved || old.pulse.count() == 0 || !disks.all()[place]) continue;
     const auto answer = co_await with_deadline(
         disks.scheduler(), deadline,
         is_a_copy(loop, disks, place, old, undoes_the_last_move(place, routes[place])));

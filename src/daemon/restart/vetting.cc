@@ -72,15 +72,16 @@ std::optional<std::string> doubt_about(const Disks& disks, size_t place) {
 
 Result<> check_majority(const Disks& disks) {
   std::string doubts;
-  size_t sound = 0;
-  for (size_t place = 0; place < disks.size(); ++place) {
+  DiskSet sound;
+  for (const size_t place : places_in(disks.all())) {
     const std::optional<std::string> doubt = doubt_about(disks, place);
     if (doubt)
       doubts += fmt::format("; disk {} ({}): {}", place, disks[place].disk().address(), *doubt);
-    sound += doubt ? 0 : 1;
+    sound[place] = !doubt;
   }
-  if (sound >= disks.majority()) return {};
-  return failure("no majority of disks: {} of {} would take writes{}", sound, disks.size(), doubts);
+  if (disks.is_majority(sound)) return {};
+  return failure("no majority of disks: {} of {} would take writes{}",
+                 (sound & disks.voting()).count(), disks.voting().count(), doubts);
 }
 
 Task<Result<>> find_majority(Disks& disks) {
@@ -130,7 +131,7 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const H
   if (asked == describe(own)) return {};
   // Opened as the daemon will open them, which shows an address that takes no durable writes.
   Routes routes{disks};
-  const auto list = DiskList::open(disks, [&](size_t place) {
+  const auto list = DiskList::open_moved(disks, [&](size_t place) {
     return find_route(disks[place]).and_then([&](const Route& route) {
       return open_disk(loop, disks[place], routes.targets.emplace_back(route), {});
     });
@@ -172,7 +173,8 @@ void Heritage::take_from(const Vitals& vitals) {
         (disk.status.is_usable() && disk.writable))
       working_copies[place] = disk.copy;
   }
-  if (!vitals.renewed || working_copies.size() < majority_of(vitals.disks.size()))
+  if (!vitals.renewed ||
+      working_copies.size() < majority_of((vitals.places & ~vitals.step.not_voting()).count()))
     working_copies.clear();
 }
 

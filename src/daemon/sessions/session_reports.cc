@@ -158,10 +158,9 @@ void Session::handle(wire::ChangeVote& request) {
 }
 
 void Session::handle(wire::ChangeDisks& request) {
-  if (request.leaving.size() != 1 || request.joining.size() != 1)
-    return refuse_if_failed(request.id, failure("disks are replaced one at a time"));
-  run_errand(request.id,
-             errand(&Node::replace_disk, request.leaving[0], request.joining[0], request.vacated));
+  const Result<Host::Errand> change = host_.change_of_disks(request);
+  if (!change) return refuse_if_failed(request.id, tl::unexpected(change.error()));
+  run_errand(request.id, *change);
 }
 
 void Session::run_errand(wire::Id id, const Host::Errand& errand) {

@@ -13,9 +13,14 @@ Result<DiskList> DiskList::open(EventLoop& loop, const std::vector<std::string>&
 
 Result<DiskList> DiskList::open(const std::vector<std::string>& addresses, const Opener& opener) {
   const size_t count = addresses.size() - std::ranges::count(addresses, kNoDisk);
-  if (count % 2 == 0 || addresses.size() > kMaxDisks)
-    return failure("a cluster has 1, 3 or 5 disks, not {}",
-                   count % 2 == 0 ? count : addresses.size());
+  if (count % 2 == 0) return failure("a cluster has 1, 3 or 5 disks, not {}", count);
+  return open_moved(addresses, opener);
+}
+
+Result<DiskList> DiskList::open_moved(const std::vector<std::string>& addresses,
+                                      const Opener& opener) {
+  if (addresses.size() > kMaxDisks)
+    return failure("a cluster has 1, 3 or 5 disks, not {}", addresses.size());
   DiskList list;
   for (const std::string& address : addresses) {
     // The protocol finds the same disk under two spellings, from what is written on it.

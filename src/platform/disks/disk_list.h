@@ -17,6 +17,9 @@ class DiskList {
   // For a caller that opens each place's disk in its own way.
   using Opener = std::function<Result<std::unique_ptr<Disk>>(size_t place)>;
   static Result<DiskList> open(const std::vector<std::string>& addresses, const Opener& opener);
+  // The same for a list that may have followed only one of two disks that were added or removed.
+  static Result<DiskList> open_moved(const std::vector<std::string>& addresses,
+                                     const Opener& opener);
 
   std::vector<Disk*> pointers() const;
   std::vector<std::unique_ptr<Disk>> release() && { return std::move(disks_); }

@@ -57,9 +57,31 @@ Generation next_version(Roster& roster, const AddressBook& book) {
 
 Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t place) {
   AddressBook book = co_await read_addresses(disks);
-  book.disks.at(place) = {next_version(roster, book), fresh.address()};
+  AddressBook::Entry& entry = book.disks.at(place);
+  // An attempt that failed may have left this address, and with it the old disk's.
+  if (entry.address != fresh.address() && disks.all()[place]) {
+    const bool has_name = entry.address.find("{name}") != std::string::npos;
+    entry.retired = has_name ? entry.address : disks[place].disk().address();
+    if (entry.retired.size() > AddressBook::kLongestAddress) entry.retired.clear();
+  }
+  entry.version = next_version(roster, book);
+  entry.address = fresh.address();
   if (!co_await fresh.write(book.encode(disks.cluster().origin))) co_return false;
   co_return co_await write_addresses(disks, std::move(book));
+}
+
+// A leader that dies as a change ends may have left a step that the next one takes back. So a disk
+// is closed only once the next has had time to begin.
+Task<> keep_closing_disks_that_left(Disks& disks, DiskPlaces& places) {
+  for (Step seen;;) {
+    co_await disks.changed().until([&] { return disks.step() != seen; });
+    seen = disks.step();
+    if (seen.places.none() || seen.moving.any()) continue;
+    const auto has_moved_on = [&] { return !disks.step().is_seated_as(seen); };
+    const Time end = disks.scheduler().now() + 2 * disks.time_to_settle();
+    if (co_await disks.changed().until(has_moved_on, end)) continue;
+    for (const size_t place : places_in(~seen.places)) places.vacate(place);
+  }
 }
 
 Task<> keep_following(Disks& disks, const std::optional<Roster>& roster, DiskPlaces& places,

@@ -18,6 +18,9 @@ Generation next_version(Roster& roster, const AddressBook& book);
 // `fresh` gets the book too, and need not have its header yet.
 Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t place);
 
+// For a member. Their LUNs can then be unmapped.
+Task<> keep_closing_disks_that_left(Disks& disks, DiskPlaces& places);
+
 // Has `places` follow the book for as long as this host lacks a disk that may have moved. It reads
 // nothing in a cluster that has never had a disk replaced. `roster` is unset until the host
 // has found its cluster.

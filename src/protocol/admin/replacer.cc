@@ -101,8 +101,6 @@ void Replacer::let_go() {
 Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   place_ = plan.place;
   progress_ = "looking at " + plan.address;
-  if (plan.address.size() > AddressBook::kLongestAddress)
-    co_return setback(Setback::kRefused, "an address has at most 255 bytes");
   const Plan last = (co_await read_addresses(disks_)).plan;
   const bool goes_on = is_under_way(last);
   if (goes_on && last.place != plan.place) {

@@ -55,6 +55,8 @@ std::string DiskPlaces::spell(std::string address) const {
 }
 
 Task<DiskPlaces::Opened> DiskPlaces::open(size_t place, std::string address) {
+  if (address.size() > AddressBook::kLongestAddress)
+    co_return failure("an address has at most {} bytes", AddressBook::kLongestAddress);
   Opened opened = co_await host_.open(place, spell(address), Use::kLook);
   if (!opened) co_return opened;
   auto disk = std::make_unique<MovableDisk>(scheduler_, address);
@@ -71,6 +73,8 @@ void DiskPlaces::vacate(size_t place) {
 void DiskPlaces::Survey::add(const Sight& sight) {
   if (sight.label.cluster.origin != origin) return;
   book.absorb(*sight.book, origin);
+  if (sight.step.follows(step)) step = sight.step;
+  places = step.places.any() ? step.places : places | first_places(sight.label.cluster.disks);
   for (size_t place = 0; place < kMaxDisks; ++place)
     copies[place] = std::max(copies[place], sight.copies[place]);
 }
@@ -96,8 +100,10 @@ Task<Result<DiskPlaces::Sight>> DiskPlaces::look_at(Disk& disk, std::shared_ptr<
   const SectorNo address = cluster.layout.marks();
   const Result<Buffer> marks = co_await read_once(scheduler_, disk, {address}, is_asked);
   if (!marks) co_return tl::unexpected(marks.error());
-  if (const SectorView sector = sector_at(**marks, 0); is_intact(sector, cluster.id, address))
-    sight.copies = decode_marks(sector).copies;
+  const SectorView sector = sector_at(**marks, 0);
+  const Marks seen = is_intact(sector, cluster.id, address) ? decode_marks(sector) : Marks();
+  sight.copies = seen.copies;
+  sight.step = seen.step.follows(sight.label.step) ? seen.step : sight.label.step;
   const Result<Buffer> book = co_await read_once(scheduler_, disk, Layout::kAddresses, is_asked);
   co_return book.map([&](const Buffer& sectors) {
     sight.book = sectors;
@@ -155,10 +161,10 @@ Task<Result<DiskPlaces::Sight>> DiskPlaces::visit(size_t place, std::string addr
   co_return co_await look_at(**disk, std::make_shared<bool>());
 }
 
-Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
+Task<DiskSet> DiskPlaces::follow(std::optional<ClusterId> origin) {
   const Sights own = co_await look_at_own(origin);
   if (!origin) origin = origin_of(own);
-  if (!origin) co_return;
+  if (!origin) co_return DiskSet();
   Survey survey{*origin};
   for (const std::optional<Sight>& sight : own) {
     if (sight) survey.add(*sight);
@@ -166,7 +172,7 @@ Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
   // A host may have an address of its own for the newest disk.
   const auto may_have_moved = [&](size_t place) {
     const std::string& address = survey.book.disks[place].address;
-    return !address.empty() && !is_at(place, address) &&
+    return survey.places[place] && !address.empty() && !is_at(place, address) &&
            !(own[place] && survey.is_newest(own[place]->label, place));
   };
 
@@ -192,6 +198,7 @@ Task<> DiskPlaces::follow(std::optional<ClusterId> origin) {
     if (std::exchange(places_[place].trouble, trouble) != trouble && !moved)
       scheduler_.log(LogLevel::kWarning, "disk {}: {}", place, trouble);
   }
+  co_return survey.step.places;
 }
 
 Task<Result<>> DiskPlaces::move(size_t place, const Survey& survey, const Result<Sight>& there) {

@@ -45,7 +45,8 @@ class DiskPlaces {
 
   // Moves each place whose newest disk is found elsewhere. `origin` is the cluster's, if known.
   // While a majority answers and none has moved, that takes three small reads of each.
-  Task<> follow(std::optional<ClusterId> origin);
+  // Returns the places that the cluster seems to have, or none if that cannot be told.
+  Task<DiskSet> follow(std::optional<ClusterId> origin);
   // For a place that the cluster no longer has.
   void vacate(size_t place);
   // Why this host has not gone where the book says that the disk is, if so.
@@ -65,12 +66,15 @@ class DiskPlaces {
     Label label;
     Buffer book;
     std::array<uint32_t, kMaxDisks> copies{};  // As in its marks.
+    Step step;                                 // The newest there.
   };
   // What all the cluster's disks that were seen say.
   struct Survey {
     ClusterId origin = 0;
     AddressBook book;
     std::array<uint32_t, kMaxDisks> copies{};
+    Step step;
+    DiskSet places;  // Under that step.
 
     void add(const Sight& sight);
     bool is_newest(const Label& label, size_t place) const;

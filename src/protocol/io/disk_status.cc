@@ -9,7 +9,8 @@ using State = DiskStatus::State;
 static DiskStatus health_of(const Disks& disks, size_t place) {
   const Link& link = disks[place];
   const std::string address = link.disk().address();
-  if (!disks.all()[place]) return {address, State::kUnreachable, "the cluster has no such disk"};
+  if (!disks.all()[place])
+    return {std::string(kNoDisk), State::kUnreachable, std::string(kNoSuchDisk)};
   if (disks.gone()[place] && disks.reached()[place] && !disks.blank()[place]) {
     return {address, State::kForeign,
             fmt::format(

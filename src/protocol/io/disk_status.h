@@ -10,6 +10,9 @@
 
 namespace tenure {
 
+// The detail of a place that the cluster does not have.
+inline constexpr std::string_view kNoSuchDisk = "the cluster has no such disk";
+
 DiskStatus status_of(const Disks& disks, size_t place);
 // For a disk in Membership::draining.
 std::string describe_own_drain(const Disks& disks);

@@ -9,7 +9,8 @@ void AddressBook::absorb(const Bytes& sectors, ClusterId origin) {
     const SectorView sector = sector_at(sectors, index);
     if (!is_intact(sector, origin, Layout::kAddresses.first + index)) continue;
     FieldReader fields(sector);
-    const Entry entry{fields.get<Generation>(), std::string(fields.get_text())};
+    const Entry entry{fields.get<Generation>(), std::string(fields.get_text()),
+                      std::string(fields.get_text())};
     if (index < kMaxDisks && entry.version > disks[index].version) disks[index] = entry;
     if (index < kMaxDisks || entry.version <= plan.version) continue;
     const Plan read{entry,
@@ -24,8 +25,9 @@ void AddressBook::absorb(const Bytes& sectors, ClusterId origin) {
 
 Extent AddressBook::encode(ClusterId origin) const {
   ExtentBuilder out(origin, Layout::kAddresses.first);
-  for (const Entry& entry : disks) out.begin_sector().put(entry.version).put_text(entry.address);
-  out.begin_sector().put(plan.version).put_text(plan.address);
+  for (const Entry& entry : disks)
+    out.begin_sector().put(entry.version).put_text(entry.address).put_text(entry.retired);
+  out.begin_sector().put(plan.version).put_text(plan.address).put_text("");
   out.put(plan.place).put(plan.old_copy).put(plan.term);
   out.put<uint8_t>(plan.vacated ? 1 : 0).put<uint8_t>(plan.old_voted ? 1 : 0);
   return out.finish();

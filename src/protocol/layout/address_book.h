@@ -14,11 +14,12 @@ namespace tenure {
 // disk for the place: see DiskPlaces. Its checksums go by Cluster::origin, so it outlasts
 // maintenance.
 struct AddressBook {
-  static constexpr size_t kLongestAddress = 255;
+  static constexpr size_t kLongestAddress = 230;
 
   struct Entry {
     Generation version = 0;
     std::string address;  // Empty if the disk has never moved.
+    std::string retired;  // Of the disk before it: see keep_telling_retired_disks.
 
     bool operator==(const Entry&) const = default;
   };

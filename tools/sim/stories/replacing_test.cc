@@ -115,6 +115,27 @@ TEST(Replacing, TheOldDisksNeverCountAgain) {
   EXPECT_TRUE(cluster.start_all(3min));
 }
 
+// S903.
+TEST(Replacing, ADiskThatWasDeadIsToldOnceItAnswers) {
+  Replacing cluster;
+  cluster.kill_host(kWitness);
+  cluster.wait(1min);
+  const Storage old_a = cluster.contents(kA);
+  const Storage old_b = cluster.contents(kB);
+  const std::string address = cluster.plug_in(kA);
+  for (const HostNumber host : {kHolder, kRival, kLeader}) cluster.mislead(host, "disk-0/0");
+  ASSERT_EQ(cluster.replace(kA, address), "done");
+  cluster.old(kA) = old_a;
+  cluster.world.context().wrong_luns.clear();
+  cluster.wait(15s);
+
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.mislead(kWitness, address);
+  cluster.divert({kWitness}, kB, old_b, 1h);
+  cluster.cut({kWitness}, {kC}, Cut::kErrors, 1h);
+  EXPECT_FALSE(cluster.start_all(5min));
+}
+
 TEST(Replacing, OneOldDiskLeadsNoNewHostIntoItsCluster) {
   Replacing cluster;
   cluster.kill_host(kWitness);

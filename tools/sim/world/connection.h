@@ -53,6 +53,7 @@ class Connection final : public Disk {
   void hang_up();
   // It leads to that LUN whatever its host's path does. Null is the array's own.
   void pin(std::shared_ptr<Storage> lun) { pinned_ = std::move(lun); }
+  bool is_closed() const { return closed_; }
   Array& array() { return array_; }
   // Breaks the connection. The process notices after `delay`, and connects again.
   void sever(Duration delay);

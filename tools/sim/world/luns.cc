@@ -54,6 +54,16 @@ class Opening final : public Disk {
   const std::shared_ptr<bool> open_ = std::make_shared<bool>();
 };
 
+void connect(Context& context, const std::pair<HostNumber, std::string>& where, Runtime& runtime,
+             Connection& connection, const std::shared_ptr<Storage>& storage) {
+  const auto wrong = context.wrong_luns.find(where);
+  connection.pin(wrong != context.wrong_luns.end() ? wrong->second : storage);
+  if (wrong == context.wrong_luns.end() || wrong->second) return connection.open();
+  runtime.process().after(5s, [=, &context, &runtime, &connection] {
+    if (!connection.is_closed()) connect(context, where, runtime, connection, storage);
+  });
+}
+
 DiskPlaces::Opened open(Context& context, HostNumber host, Runtime& runtime, DiskNumber place,
                         const std::string& address, DiskPlaces::Use use) {
   Connection& own = runtime.connections().at(place);
@@ -68,10 +78,9 @@ DiskPlaces::Opened open(Context& context, HostNumber host, Runtime& runtime, Dis
     return std::make_unique<Opening>(own, address, true, [] {});
   }
   Connection& connection = runtime.add_connection(own.array());
-  const auto wrong = context.wrong_luns.find({host, address});
-  connection.pin(wrong != context.wrong_luns.end() ? wrong->second : storage);
-  if (wrong == context.wrong_luns.end() || wrong->second)
-    runtime.process().after(1ms, [&connection] { connection.open(); });
+  runtime.process().after(1ms, [=, &context, &runtime, &connection] {
+    connect(context, {host, address}, runtime, connection, storage);
+  });
   return std::make_unique<Opening>(connection, address, false, [&] { connection.hang_up(); });
 }
 
