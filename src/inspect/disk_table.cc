@@ -152,6 +152,10 @@ std::vector<Status::Disk> disk_table(const Snapshot& snapshot) {
     table[place].vote = name_of(step.vote(place));
     table[place].is_kept_out = step.kept_out[place];
   }
+  for (size_t place = 0; place < std::min(table.size(), kMaxDisks); ++place) {
+    if (!step.has_place(place) && (table[place].address.empty() || table[place].address == kNoDisk))
+      table[place] = {.address = std::string(kNoDisk), .state = "absent", .vote = "none"};
+  }
   return table;
 }
 

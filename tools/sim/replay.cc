@@ -44,12 +44,14 @@ Setup setup_for(const judge::Workload& workload, Tracing tracing, bool luns) {
   hostility.moves_disks = cluster.spare_luns;
   return {.seed = cluster.seed,
           .hosts = cluster.hosts,
-          .disks = cluster.disks,
+          .disks = cluster.disks + cluster.spare_disks,
           .timers = cluster.timers,
           .speed = speed_of(cluster.disk),
           .queue = cluster.queue,
           .hostility = hostility,
-          .tracing = tracing};
+          .tracing = tracing,
+          .kept = cluster.spare_disks > 0 ? first_places(cluster.disks) : DiskSet(),
+          .starts_small = cluster.spare_disks > 0};
 }
 
 void count_from(Instant origin, judge::History& history) {
@@ -317,6 +319,9 @@ class Replayer {
     Clients& clients = change->asked->clients();
     if (event->action == Action::kReplaceDisk)
       return clients.replace_disk(disk, newest_address(context(), disk), true, done);
+    const DiskSet spare = first_places(world_.setup().disks) & ~world_.setup().kept;
+    if (event->action == Action::kGrow) return clients.add_disks(spare, done);
+    if (event->action == Action::kShrink) return clients.remove_disks(spare, true, done);
     done({});  // The simulator has only this release.
   }
 
@@ -334,6 +339,8 @@ class Replayer {
 }  // namespace
 
 Result<Replayed> replay(const judge::Workload& workload, Tracing tracing, bool luns) {
+  if (workload.cluster.spare_luns && workload.cluster.spare_disks > 0)
+    return failure("the simulator plays spare disks or spare LUNs, but not both");
   return Replayer(workload, tracing, luns).run();
 }
 

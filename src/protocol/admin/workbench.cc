@@ -30,7 +30,7 @@ bool supersedes(const Label& label, const Label& format1) {
 DiskSet listed_places(const std::vector<Disk*>& disks) {
   DiskSet places;
   for (size_t place = 0; place < std::min(disks.size(), kMaxDisks); ++place)
-    places[place] = !disks[place]->address().empty();
+    places[place] = !disks[place]->address().empty() && disks[place]->address() != kNoDisk;
   return places;
 }
 
