@@ -47,3 +47,32 @@ A host with an old list first followed any one disk. But a retired LUN that has 
 - **Asking every host to reach the new disk before the old one is retired.** A LUN that was presented to one host only is found out too late, and leaves the others on two disks until it is presented, or replaced with the old one. None is left without a majority. The question needs a field in the pulse.
 - **Sparing the new disk its fence time as stale.** All that counts is on both other disks by then, so it may well be safe, and would save 38 s. Dead hosts' records and wills were not modelled for that.
 - **Filling the new disk before the vote.** That would shorten the time on two disks, but a host that takes over could not tell how far it had got.
+
+## What it takes
+
+40 real hosts with 6,000 leases and 200 acquires a second, on a machine that was busy with other work. Each is one run. No host was reset, and no request failed.
+
+| Change | Seconds | p99 of an answer |
+| --- | --: | --: |
+| Replace a disk, three times | 70, 70, 70 | 74 ms |
+| Three disks to five, and back | 54, 10 | RESIZE |
+| Reload every host from 0.4.1, ten a second, and raise the level | 4, 5 | 1,053 ms |
+
+More than half of a replacement is the new disk's fence time as stale. **The upgrade misses its aim of 100 ms.** A daemon that has reloaded grants nothing for up to two renewals, and each host does so once.
+That is over 1% of the requests in any run of under 150 s, at any size. It is the price of counting a restart as a sign of a restore, so it was left.
+
+An opening of a block device that hangs keeps a thread. A host whose new LUN is mapped but hangs tries again every 8 s, and so gathers threads until that ends.
+
+## The older commands are not steps
+
+The aim was to make `disk repair`, `disk gone`, `--add-disks` and `timers set` steps, and delete about 770 lines. None of that was done, as each would have narrowed a promise.
+
+| Command | What a step cannot do | So this stays |
+| --- | --- | --- |
+| `disk repair` | Run beside a host of 0.4.1, or under `quick`. Save a host that has no majority until the repair ([R242](bugs/R242.md)), which would hold up the round. | Admission. Replacements and new disks use it too: a step travels in pulses, so a host can adopt "all vote" before it has read that its disk is retired. |
+| The same, without `--vacated` | Show that every host finds a blank LUN at the old address. | The summons. It could go if `--vacated` were always demanded, which would break the documented command. |
+| `disk gone` | Show that no host gets an answer at that address. An acknowledgement says nothing of that. | The canvass |
+| `maintain --add-disks` | Run with no host, and so with no leader. | Its copy. `disk add` now does the same with guests running, so it can go once its users have had a release's notice. |
+| `timers set` | Run beside 0.4.1, which has the same rounds. | The retimer |
+
+Once 0.4.1 need not be a peer, the first thing to try is a step that carries the sum of the copy numbers. Admission could then go.
