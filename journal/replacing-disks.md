@@ -55,7 +55,7 @@ A host with an old list first followed any one disk. But a retired LUN that has 
 | Change | Seconds | p99 of an answer |
 | --- | --: | --: |
 | Replace a disk, three times | 70, 70, 70 | 74 ms |
-| Three disks to five, and back | 54, 10 | RESIZE |
+| Three disks to five, and back | 54, 10 | 30 ms |
 | Reload every host from 0.4.1, ten a second, and raise the level | 4, 5 | 1,053 ms |
 
 More than half of a replacement is the new disk's fence time as stale. **The upgrade misses its aim of 100 ms.** A daemon that has reloaded grants nothing for up to two renewals, and each host does so once.
