@@ -46,6 +46,10 @@ def test_three_disks_become_five_and_then_three_others(cluster):
     assert "3 of 3 disks are ok" in alpha.tenure("status").stdout
     assert 'disk="0"' not in alpha.tenure("metrics").stdout
     assert alpha.tenure("disk", "can-stop", "0").returncode == 2
+    node = alpha.start_tenure("node", "--trial-watchdog")
+    assert "has its node lease" in node.stdout.readline(), node.stderr.read()
+    node.terminate()
+    node.wait(ROUND)
 
     listed = [f"--disk={address}" for address in cluster.disks]
     assert disks_of(json.loads(cluster.tenure("status", "--json", *listed).stdout)) == whole(left)

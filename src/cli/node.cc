@@ -2,12 +2,12 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <numeric>
 
 #include "base/in_quotes.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/connect.h"
+#include "cli/status/status_facts.h"
 #include "config/option.h"
 #include "platform/ready.h"
 #include "protocol/node_lease.h"
@@ -45,8 +45,10 @@ int hold_node_lease(const Config& config, bool is_a_trial) {
     return report({ErrorCode::kUnavailable, "the daemon is of release 0.4: run `tenure restart`"});
 
   // The map of images must not narrow the disks.
-  std::vector<uint32_t> every_disk(status->disks.size());
-  std::iota(every_disk.begin(), every_disk.end(), 0);
+  std::vector<uint32_t> every_disk;
+  for (uint32_t place = 0; place < status->disks.size(); ++place) {
+    if (is_present(status->disks[place])) every_disk.push_back(place);
+  }
   const LeaseRequest lease{.name = node_lease_of(status->host_name),
                            .image_disks = every_disk,
                            .value = std::string(is_a_trial ? kOnATrialWatchdog : "")};

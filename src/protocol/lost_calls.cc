@@ -28,7 +28,9 @@ tl::unexpected<AcquireResult> refuse(std::string reason) {
   return tl::make_unexpected(refused(std::move(reason)));
 }
 
-Result<> check(const Definition& definition, DiskSet disks) {
+Result<> check(const Definition& definition, const Disks& all) {
+  // A guest that has run since before a disk left still names it.
+  const DiskSet disks = all.step().places.any() ? ~DiskSet() : all.all();
   const GuestFacts& guest = definition.guest;
   if (definition.body.size() > kMaxDefinitionBytes) {
     return failure("the definition is {} bytes long, and the limit is {}", definition.body.size(),
@@ -117,7 +119,7 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
   std::ranges::sort(disks);
   disks.erase(std::unique(disks.begin(), disks.end()), disks.end());
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
-    if (const Result<> checked = check(definition, disks_.all()); !checked)
+    if (const Result<> checked = check(definition, disks_); !checked)
       co_return refuse(checked.error());
     if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
     co_return co_await lost.change(lease, generation, {{Defined::kReady, definition}});
@@ -129,7 +131,7 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
 void LostCalls::mark(std::string lease, Generation generation, Defined defined, Done<> done,
                      std::optional<Generation> own_rescue, std::string caveat) {
   Definition why{{.caveat = std::move(caveat)}};
-  if (!check(why, disks_.all())) why = {};  // A refusal would leave a stale definition in use.
+  if (!check(why, disks_)) why = {};  // A refusal would leave a stale definition in use.
   if (leases_.is_open() && leases_.lost() == nullptr)
     done = [done = std::move(done)](const Answered<>&) { done({}); };
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {

@@ -115,13 +115,6 @@ Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   // What would stop it halfway is refused now, while the old disk still votes.
   const auto check = [&]() -> Task<Chore<>> {
     if (co_await has_the_place(**fresh, plan.place)) co_return {};
-    if (parts_.places.is_at(plan.place, plan.address)) {
-      co_return setback(
-          Setback::kRefused,
-          fmt::format("that is disk {0}'s address already. If it now leads to a blank "
-                      "disk, run `tenure disk repair {0}`",
-                      plan.place));
-    }
     Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
     if (fit && !plan.vacated)
       fit = co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true);

@@ -55,6 +55,15 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   if (request.lease.starts_with(kNodeLeasePrefix) && request.image_disks == disks_.all() &&
       scheduler_.defends("a-node-lease-covers-new-disks"))
     request.image_disks.reset();
+  // A guest that was defined or offered before a disk left still names it. Its image may now be on
+  // any array, so it counts as unmapped. A refusal would keep it down for good.
+  const Step& step = disks_.step();
+  const DiskSet left =
+      step.places.none() ? DiskSet() : ~step.places | (step.leaving ? step.moving : 0);
+  if ((request.if_lost != 0 || request.presents != 0) &&
+      (request.image_disks.value_or(0) & left).any() &&
+      scheduler_.defends("a-guest-outlives-its-disk"))
+    request.image_disks.reset();
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
   const bool is_a_step = request.gives_up_at.has_value();

@@ -97,8 +97,6 @@ void ContentFaults::keep_moving(DiskNumber disk, size_t lun) {
     if (has_no_header(disk)) return wipe(disk);
     if (world_.members().empty()) return;
     Clients& clients = world_.boot(context_.random.pick(world_.members()))->clients();
-    // A host that the operator's own hand has led to the new address needs a repair instead.
-    if (!members_with_the_right(disk).empty()) return operate(disk);
     clients.replace_disk(disk, newest_address(context_, disk), true, [](Result<>) {});
   });
 }

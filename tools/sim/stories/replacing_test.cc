@@ -1,7 +1,7 @@
 // `tenure disk replace`, and how hosts find a disk that has moved.
 
 #include "protocol/layout/address_book.h"
-#include "sim/stories/stage.h"
+#include "sim/stories/resize_stage.h"
 #include "sim/world/luns.h"
 
 namespace tenure::sim {
@@ -251,6 +251,21 @@ TEST(Replacing, AnOperatorWhoVotesTheOldDiskBackInEndsThePlan) {
   cluster.wait(3min);
   EXPECT_EQ(cluster.step_of(kRival), step);
   EXPECT_TRUE(cluster.contents(kA).blank());
+}
+
+// S904.
+TEST(RemovedDisks, AGuestThatNamesOneIsRescuedAndDefinedAgain) {
+  ResizeStage cluster(five_that_keep(0b11100));
+  const std::string lease = cluster.lease_on(kC);
+  cluster.run_guest(kHolder, lease, "x");
+  ASSERT_EQ(cluster.change(), "");
+  cluster.bury(kHolder);
+  const std::vector<LostLease> lost = cluster.list(kRival);
+  ASSERT_EQ(lost.size(), 1U);
+  const Ask rescue{
+      .lease = lease, .wait = 10s, .more_disks = DiskSet().set(kA), .if_lost = lost[0].generation};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, rescue)), granted());
+  EXPECT_TRUE(cluster.define(kRival, lease, "y"));
 }
 
 }  // namespace
