@@ -9,33 +9,33 @@ constexpr Duration kLookEvery = 2s;
 constexpr int64_t kTellers = 3;
 
 // Returns whether that address needs no further look. It may have been put to another use.
-Task<bool> tell(Disks& disks, Roster& roster, RawDisk disk, size_t place) {
+Task<bool> tell(Disks& disks, Roster& roster, RawDisk disk, size_t place,
+                std::vector<Extent> news) {
   if (!co_await disk.connect()) co_return false;
-  const AddressBook book = co_await read_addresses(disks);
   const Result<Buffer> headers = co_await disk.read(Layout::kHeaders);
   if (!headers) co_return false;
   const Label label = decode_headers(**headers);
-  const Marks& marks = roster.board().marks();
   if (label.cluster != disks.cluster() || label.place != place ||
-      !marks.has_replaced(place, label.copy))
+      !roster.board().marks().has_replaced(place, label.copy))
     co_return true;
-  ExtentBuilder marked(label.cluster.id, label.cluster.layout.marks());
-  encode_marks(marks, marked);
-  disk.recognise_by({Layout::kHeaders.first, *headers});
   disks.scheduler().reached("replace: told a retired disk");
-  std::vector<Extent> news{marked.finish(), book.encode(label.cluster.origin)};
   co_return (co_await disk.write_all(std::move(news))).has_value();
 }
 
 // The disk stays open while it is awaited, as each opening of a device that hangs keeps a thread.
 Task<> await_and_tell(Disks& disks, Roster& roster, DiskPlaces& places, size_t place) {
   Scheduler& scheduler = disks.scheduler();
-  const std::string address = (co_await read_addresses(disks)).disks[place].retired;
+  const AddressBook book = co_await read_addresses(disks);
+  const std::string& address = book.disks[place].retired;
   if (address.empty()) co_return;
+  // Each try sends the same bytes, as a write that has failed may still land.
+  ExtentBuilder marks(disks.cluster().id, disks.layout().marks());
+  encode_marks(roster.board().marks(), marks);
+  const std::vector<Extent> news{marks.finish(), book.encode(disks.cluster().origin)};
   DiskPlaces::Opened disk = failure("it is not open yet");
   for (;; co_await scheduler.sleep(kLookEvery)) {
     if (!disk) disk = co_await places.open(place, address);
-    if (disk && co_await tell(disks, roster, {scheduler, **disk, place}, place)) co_return;
+    if (disk && co_await tell(disks, roster, {scheduler, **disk, place}, place, news)) co_return;
   }
 }
 
