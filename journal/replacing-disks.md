@@ -58,6 +58,11 @@ A host with an old list first followed any one disk. But a retired LUN that has 
 | Three disks to five, and back | 54, 10 | 30 ms |
 | Reload every host from 0.4.1, ten a second, and raise the level | 4, 5 | 1,053 ms |
 
+A later run did all five changes in a row, in 52, 10, 71, 70 and 68 s, with a p99 of 59 ms and no reset. But answers took up to 2.5 s for a moment in the third replacement, and **one of 120,000 requests was refused** as the new disk
+was voted in, because a last holder's writes had yet to drain there. The machine had just begun several other jobs. That was not traced.
+
+A soak of 16 hosts and two rounds, with `--changes`, failed its check of memory: daemons went from 3.0 to 4.4 MiB in the first round, and to 4.7 MiB in the second. It is too short to tell a leak from buffers for two more disks.
+
 More than half of a replacement is the new disk's fence time as stale. **The upgrade misses its aim of 100 ms.** A daemon that has reloaded grants nothing for up to two renewals, and each host does so once.
 That is over 1% of the requests in any run of under 150 s, at any size. It is the price of counting a restart as a sign of a restore, so it was left.
 
