@@ -87,7 +87,8 @@ def test_one_disk_becomes_three(cluster):
     assert code == 0, events
     comes_to([first, *new], alpha, beta)
     cluster.stop_disk(0)
-    assert alpha.tenure("run", "other", "--image-disk", "none", "--wait", "30", "--", "true").returncode == 0
+    done = alpha.tenure("run", "other", "--image-disk", "none", "--wait", "30", "--", "true")
+    assert done.returncode == 0, done.stderr
     assert holder.poll() is None
 
 
