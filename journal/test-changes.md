@@ -999,3 +999,12 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | Seeds from 9,000,000 on | After the faults, two rounds and 15 s pass before every disk must vote. No later limit has changed. | A command to vote a disk out could still be waiting. It then kept that disk out after the check, and another's replacement was rightly refused: 9,000,126 and 9,000,129. |
 | The simulator's check of a takeover's least drain | It finds a lease's array as the clients do. | In seeds from 8,000,000 on it looked at another array than the image's, so it demanded a drain of one that was declared gone: 8,000,124. For other seeds the two are the same. |
 | `protocol_sector_fuzz` | A header's place may be any of the five. | A disk that is added has a place beyond the count of the format. |
+
+## Replacing disks
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `test_the_workload_has_every_documented_event_and_the_lab_takes_it` | The events of a plain soak and of one with `--changes` count together. | The plain soak's workload stays as it was, so it has none of the five new events. |
+| `test_a_program_that_knows_of_no_steps_is_refused` | It also runs after `timers limit`, formats with room for that, and first waits until every disk is `ok`. | [S901](bugs/S901.md) |
+| `LayoutTest.NoTwoThingsShareASectorAndNoneIsWasted`, and the list of commands in `test_usage.py` | They have the addresses' sectors, and `replace`. | Both are new. |
+| Seeds from 9,000,000 on | The operator always gives `disk replace`. It gave `disk repair` on a host that had the new address already. | A repair tells no other host of an address, so seed 9000193 could not end. `disk replace` was refused on such a host, and no longer is. |

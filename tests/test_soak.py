@@ -187,13 +187,16 @@ def test_the_workload_has_every_documented_event_and_the_lab_takes_it(bin_dir, t
 
     table = (ROOT / "docs/dev/workloads.md").read_text().split("| `do` |")[1].split("\n\n")[0]
     events = [json.loads(line) for line in text.splitlines()[1:]]
+    write_workload(Plan(hosts=16, changes=True), tmp_path / "changes")
+    events += map(json.loads, (tmp_path / "changes").read_text().splitlines()[1:])
     assert {event["do"] for event in events} == set(re.findall(r"^\| `(\w+)`", table, re.M))
     assert {event.get("state") for event in events if event["do"] == "start_disk"} == {
         None, "empty", "snapshot"}
 
     (tmp_path / "history").write_text('{"ev": "end", "t": 0}\n')
-    subprocess.run([bin_dir / "tenure-lab", "report", tmp_path / "a", tmp_path / "history"],
-                   check=True)
+    for name in "a", "changes":
+        subprocess.run([bin_dir / "tenure-lab", "report", tmp_path / name, tmp_path / "history"],
+                       check=True)
 
 
 def test_a_sample_has_each_daemon_and_feeder(bin_dir, tmp_path):

@@ -48,6 +48,9 @@ def add_disk_faults(script: Script, index: int) -> list[Span]:
 def add_change(script: Script, index: int) -> None:
     """Hosts are still dying and booting then. Every storm has three disks, as its rules assume."""
     at = script.plan.storms[index][1]
+    script.add(at, "upgrade_host", hosts=[script.plan.hosts - 1])
+    if index == 0:
+        script.add(at, "raise_level")
     if index % 2 == 0:
         script.add(at, "grow")
         script.add(at, "shrink")
