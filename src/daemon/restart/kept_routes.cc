@@ -7,6 +7,7 @@
 
 #include "platform/alarm.h"
 #include "platform/io_threads.h"
+#include "protocol/types.h"
 
 namespace tenure {
 namespace {
