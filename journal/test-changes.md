@@ -971,6 +971,18 @@ A language model that wrote none of them ran the stories at `bcf08cf9`, with the
 | The three stories of `VotedOut` | No | They are new, and each compares with a whole cluster or allows the cache's 3 s. |
 | The rows on a silent or far array, and `Defences.AnAcquireGoesRound…` | No | Promise A10 begins at 7 s. The story's 100 ms is two looks. |
 | Crossed runs 445, 474 and 652 | No fix demands them | They are open bugs, [U20](bugs/U20.md) and [S402](bugs/S402.md), and not prices. |
+## A second reading of the changes that came with drains, fences and resizing
+
+A language model that wrote none of them read the diffs, except those of the guests' chaos and of libvirt's tests, where it read only the entries. It ran none.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The lab's and the black box's writers use a second port | As strict | No drain at a release can hide a late write there. |
+| The guests' chaos gains planned work | As strict | The workload is wider, and the check has two more rules. |
+| libvirt's tests on 12.9 | As strict | What they drop or allow is that release's own behaviour, by their author's account. |
+| Seeds from 9,000,000 on wait for a pending command | The test was wrong | The limits after that wait are the same. |
+| The simulator's check of the least drain, and the fuzzer's places | The test was wrong | Each assumed that the number of disks is fixed. |
+
 ## The lab's and the black box's writers use a second port
 
 | Test | Kind | Why |
