@@ -206,6 +206,7 @@ def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim,
     outcomes(drain.communicate(timeout=300)[0])
 
     alive = [host for host in site.hosts if victim != "host" or host is not struck]
+    print(target.tenure("status").stdout if target in alive else "")
     if alpha in alive and drain.returncode != 0:
         def drain_again():
             done = alpha.tenure(*drain_words(alpha))
