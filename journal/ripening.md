@@ -19,7 +19,7 @@ The rival may have sent no pulse in that time. The options for such a *gap*:
 | Option | Result |
 | --- | --- |
 | Count it as a reconnection | Not built. Slow disks get a pulse every 5 s, so a host that needs one would never vote again. Each stall would stop grants for a fence time. |
-| **Wait for every host's check-in, and outwait only those that fell silent at the gap** | Chosen. After a stall of 15 s a grant takes under 4 s. It leaves S180. |
+| **Wait for every host's check-in, and outwait only those that fell silent at the gap** | Chosen. After a stall of 15 s a grant takes under 4 s. It left S180. |
 
 [The proof](../docs/dev/safety.md#claims-ripen) has the rules.
 
@@ -40,13 +40,13 @@ A peer that has just lost one of the two must then outwait that leave. The quest
 
 `model/ripening.pml` broke five drafts.
 
-1. A rollback too short to notice made a verdict early, and the second ballot believed it. A verdict now ripens too.
+1. A rollback too short to notice made a verdict early, and the second ballot believed it. [The judge now waits for that](verdicts-on-a-bare-majority.md).
 2. A fence time after a gap, a holder was still renewing without its record. The record that a pulse names must now show, however old the gap is.
 3. A rollback erased a silent host's return. That is S180.
 4. A claim that was granted under the last of a leave was still young when its rival stopped waiting.
 5. One long rollback after the rival's first ballot erased both claims and the date of the leave. The rival now reads a pulse back after the marks.
 
-The search with leave has 35 million states, so only `scripts/model --large` makes it.
+The search with leave has 33 million states, so only `scripts/model --large` makes it.
 
 It also shows where the wait is needless: with four disks of five, once the missing disk has been gone for 3 s, and under ripe leave.
 Leave alone is not enough after a gap in the host's own pulses: a survey ignores a host whose verdict was early.
@@ -56,11 +56,12 @@ Leave alone is not enough after a gap in the host's own pulses: a survey ignores
 | Guess | What happened |
 | --- | --- |
 | The read-backs that exist leave no gap. | A host that woke late sent its pulse before the read-back, and so did a queue that reorders. The read now always leads by 5 ms, and a host that lacks a disk lets a pulse wait 100 ms for it. |
+| Every host can let a pulse wait for its read-back, which would spare a large fleet most of its gaps. | `Crowds.ClearSoonAfterAnOverload` then took 130 to 241 ms, and allows 100. It was not traced. |
 | A host that lacks a disk can read back every pulse, even on a slow one. | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` then reset a host. Slow disks are spared as before, and leave gaps. |
 | Rare renewals can use check-ins. | With renewals 10 s apart a grant took over 20 s. The time to ripen is now a renewal interval and 2 s, and the second slot is read back, which closes an old hole. |
 | A check may use the gaps that are known as it begins. | After a freeze of 4 s the host learnt of the real gap 2 s later, and granted 5 s early. It looks again after the check-ins. |
 | Every lease can ripen. | A repair then came too late for two hosts that needed the new disk. Its lease is exempt. |
-| Overloaded arrays can ripen, or use all three disks. | Neither moved a lease in 55 s. See S181. |
+| Overloaded arrays can ripen, or use all three disks. | At first neither moved a lease in 55 s. [S181](bugs/S181.md) says what did. |
 | A gap can be checked when a claim first needs that. | A host that died long after the gap, or before it, was then waited for until its verdict. A pulse that is dated after the gap now counts as a check-in, and a host that was silent before it needs none. |
 | A host whose record shows has checked in. | With the cache, a search then missed its lease, as its flag was lost and its mark was late: two holders. Its pulse now names a disk that it has caught. |
 | A winner may withdraw for a slow drain, as before. | It then ripened twice, and a failover on disks of 1 s took 91 s. It keeps its claim. |

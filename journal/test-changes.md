@@ -1020,3 +1020,21 @@ A language model that wrote none of them read the diffs, except those of the gue
 | `test_a_program_that_knows_of_no_steps_is_refused` | It also runs after `timers limit`, formats with room for that, and first waits until every disk is `ok`. | [S901](bugs/S901.md) |
 | `LayoutTest.NoTwoThingsShareASectorAndNoneIsWasted`, and the list of commands in `test_usage.py` | They have the addresses' sectors, and `replace`. | Both are new. |
 | Seeds from 9,000,000 on | The operator always gives `disk replace`. It gave `disk repair` on a host that had the new address already. | A repair tells no other host of an address, so seed 9000193 could not end. `disk replace` was refused on such a host, and no longer is. |
+## Verdicts on a bare majority, and ripening on slow arrays
+
+Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobody else has read these.
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `BlindClaimants.LeaveTheirLeasesOnTime`, `Ripening.GoesOnDuringATakeoversDrainCheck` | **Eased** by 2 s | The slack of a verdict beside a missing disk |
+| `BadRecordsOfTheDead.DelayNoFailover…`, `PausedArray.DoesNotHoldUp…`, two of `ImageDisks`, five of `UnmappedHolder`, `ManyWitnesses.DelayNoFailoverIf…`, `Pulses.MendASpareSlot…`, `test_an_array_pauses_for_90_s…`, `test_a_failover_is_on_time_when_each_host_lacks_one_array`, `Definitions.OneThatComesToLight…`, `Starts.ATakerWaitsUnderTheRescue…`, `HungLookouts` (3 s), and the black box's failover without a disk | **Eased** by 4 s | The same, where the dead host still named that disk |
+| `HonestTwins.OfASplitTakeOverOnTime`, two of `SecondPaths`, `LoneWitness.JudgesOnceThatPeer…`, three of `LoneWitnessesOfAFleet` | **Eased** by up to an expiry | The judges share one disk with the holder. |
+| Two of `RareWitnesses`, and the seeds' drill past a lost array with rare renewals | **Eased** by an expiry | Rare pulses name no disks while their host has all three. |
+| `Ripening.TakesLittleLongerAfterAStall`, `SlowWitness` (102 to 112 s) | **Eased** | Every judge has a gap. |
+| `BootingCrowd.WaitsOutOnlyOne…` (64 to 100 s), and the crossed faults' joins and takeovers by a new host that lacks a disk | **Eased** by a fence time | A joiner has no pulses to read back. |
+| `NeededFarDisk.CostsNoneToAHost…` (30 to 75 s), `test_leases_move_in_a_minute…` (96 to 140 s) | **Eased** | Check-ins on crowded disks. The runs take 68 and 130 s. |
+| `RepeatedEpochs.LetNoStatusShowAHeldLeaseAsFree`, `WallClocks.AreOutdoneByALaterMaintenance…` | As strict | Their scenes relied on a joiner's verdicts. One now names its ID, and the other waits for them. |
+| `ReadersPastAWriter.AwaitNoVerdict…` | As strict | It asks 1.3 s sooner, so that its second ballot comes before the verdict, and not during the drain. |
+| `RipeClaims.WaitUntilAVerdictIsAsOld` | **Deleted** | Its rule is gone. `ErasedReturn.OnOtherDisksHasEarnedOnlyTheSlack` checks the one that replaces it. |
+| The hazard that rolls back the only shared disk | Workload | Three in ten now erase a silent holder's return. |
+| Crossed run 652 | Stricter | It passes, and is no longer excused. |

@@ -2,10 +2,8 @@
  *
  * Disk 0 goes back once to any earlier moment, and breaks no connection. The others are honest.
  * USES0 and USES1 are the sets of disks that the two hosts use, of PLACES. A host may pause at any
- * step, and is reset once it has sent no pulse for FENCE ticks. Its rival judges it by the last pulse
- * that disk 0 shows. A host that catches the loss stops there, as Recovery then takes over.
- *
- * No rollback erases the pulse with which a host ends a silence: see journal/bugs/S180.md.
+ * step, and is reset once it has sent no pulse for FENCE ticks. It has no verdict before that: see
+ * returns.pml. A host that catches the loss stops there, as Recovery then takes over.
  *
  * With GONE, host 0 learns at some time that the disk which it lacks is gone, and puts that in the
  * marks. No host reaches that disk then, so every earlier claim is on the others. But it may come
@@ -16,12 +14,12 @@
  * laggards.pml. It ignores a host that has had its verdict, and dates the marks. Host 0 does not wait
  * under leave that is ripe, and otherwise gives up. Host 1 can learn of that only from the marks on disk 0.
  *
- * small: RIPE=2 FENCE=3 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=0
- * small: RIPE=2 FENCE=3 PLACES=3 USES0=7 USES1=5 GONE=0 LEAVE=0
- * small: RIPE=2 FENCE=3 PLACES=5 USES0=15 USES1=19 GONE=0 LEAVE=0
- * small: RIPE=2 FENCE=3 PLACES=3 USES0=3 USES1=5 GONE=1 LEAVE=0
- * large: RIPE=2 FENCE=3 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=2
- * large: RIPE=2 FENCE=5 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=0
+ * small: RIPE=2 FENCE=4 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=0
+ * small: RIPE=2 FENCE=4 PLACES=3 USES0=7 USES1=5 GONE=0 LEAVE=0
+ * small: RIPE=2 FENCE=4 PLACES=5 USES0=15 USES1=19 GONE=0 LEAVE=0
+ * small: RIPE=2 FENCE=4 PLACES=3 USES0=3 USES1=5 GONE=1 LEAVE=0
+ * large: RIPE=2 FENCE=4 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=2
+ * large: RIPE=2 FENCE=6 PLACES=3 USES0=3 USES1=5 GONE=0 LEAVE=0
  *
  * without claims_ripen breaks one_holder
  * without rounds_are_apart breaks one_holder
@@ -29,10 +27,7 @@
  * without pulse_is_read_back breaks one_holder
  * without gaps_need_check_ins breaks one_holder
  * without check_in_names_its_record breaks one_holder
- * without gap_outlasts_a_verdict breaks one_holder
- * without a_verdict_ripens breaks one_holder
  * without a_bare_majority_ripens breaks one_holder PLACES=5 USES0=7 USES1=25
- * without returns_are_not_erased breaks one_holder
  * without leave_is_a_gap breaks one_holder LEAVE=2
  * without leave_ripens breaks one_holder LEAVE=2
  * without a_loss_reads_the_marks breaks one_holder LEAVE=2
@@ -51,9 +46,8 @@
 #include "common.inc"
 
 mtype = { claims_ripen, rounds_are_apart, claim_is_written_again, pulse_is_read_back,
-          gaps_need_check_ins, check_in_names_its_record, gap_outlasts_a_verdict,
-          a_verdict_ripens, a_bare_majority_ripens, gone_mark_is_old, leave_is_a_gap,
-          returns_are_not_erased, leave_ripens, a_loss_reads_the_marks, the_marks_are_watched,
+          gaps_need_check_ins, check_in_names_its_record, a_bare_majority_ripens,
+          gone_mark_is_old, leave_is_a_gap, leave_ripens, a_loss_reads_the_marks, the_marks_are_watched,
           leave_needs_sure_verdicts };
 mtype = { one_holder };
 mtype = { ripe_grant, takeover, grant_after_check_in, grant_at_once };
@@ -70,7 +64,7 @@ mtype = { idle, claimed, ripening, claimed_again, holding, out, reset };
 typedef Disk { bit claim[2]; byte pulses[2] = 3; byte pulse_age[2]; bit was_silent[2]; bit gone; bit dated };
 Disk liar, old;
 bit honest_claim[2];
-bit has_copy, has_lied, would_hide_a_return;
+bit has_copy, has_lied;
 
 mtype state[2] = idle;
 byte claim_age[2];
@@ -78,9 +72,7 @@ byte pulse_age[2], earlier_age[2];  /* Of its last two pulses. */
 bit has_read_back[2];               /* The earlier one, so that the next may go over it. */
 byte telling[2];                    /* The pulses whose read-back would cover its first search. */
 bit is_watched[2];
-bit knew_the_verdict[2];            /* As its claim began to ripen. */
 bit has_gap[2];
-byte gap_age[2];
 bit hears[2];                       /* Its rival has sent a pulse since that gap. */
 bit checked_in[2];
 bit knows_gone;
@@ -97,13 +89,11 @@ bit has_read_marks = LEAVE == 0, fears_leave;
 #define RECENT_PULSES(h) ((pulse_age[h] < RIPE) | (earlier_age[h] < RIPE) << 1)
 #define is_done(h) (state[h] == holding || state[h] == out || state[h] == reset)
 #define runs(h) (state[h] != reset)
-#define VERDICTS_ARE_TRUE (SHARE_AN_HONEST_DISK || GONE)
-#define is_judged(h) (VERDICTS_ARE_TRUE -> !runs(h) : \
-                      liar.pulse_age[h] >= FENCE && (LEAVE == 0 || loss_age >= FENCE))
+#define is_judged(h) (!runs(h))
 #define sees_rival(h) ((liar.claim[1 - h] || SHARE_AN_HONEST_DISK && honest_claim[1 - h]) && \
                        !is_judged(1 - h) || h == 1 && liar.gone)
 #define has_no_doubt(h) (!has_gap[h] || checked_in[h] || !with(gaps_need_check_ins) || \
-                         liar.was_silent[1 - h] || is_judged(1 - h) && !with(gap_outlasts_a_verdict))
+                         liar.was_silent[1 - h] || is_judged(1 - h))
 #define HAS_RIPE_LEAVE (leave_left > 0 && (leave_age == RIPE || !with(leave_ripens)) && \
                         (is_leave_watched && has_no_doubt(0) || !with(leave_needs_sure_verdicts)))
 #define needs_no_wait(h) (shares_two(h) || !with(claims_ripen) || h == 0 && HAS_RIPE_LEAVE || \
@@ -119,15 +109,14 @@ inline copy(to, from) {
   to.gone = from.gone; to.dated = from.dated
 }
 
-inline note_gap(h) { has_gap[h] = !is_done(h); gap_age[h] = 0; hears[h] = 0; checked_in[h] = 0 }
+inline note_gap(h) { has_gap[h] = !is_done(h); hears[h] = 0; checked_in[h] = 0 }
 
 inline end_leave() { leave_left = 0; leave_age = 0; leave_telling = 0; is_leave_watched = false }
 
 inline end_bid(h, next) {
   state[h] = next; claim_age[h] = 0; telling[h] = 0; is_watched[h] = 0;
   when(h == 0 && next != claimed_again, end_leave());
-  when(is_done(h), note_gap(h); liar.was_silent[1 - h] = 0; old.was_silent[1 - h] = 0);
-  knew_the_verdict[h] = knew_the_verdict[h] && next == claimed_again
+  when(is_done(h), note_gap(h); liar.was_silent[1 - h] = 0; old.was_silent[1 - h] = 0)
 }
 
 inline grant(h) {
@@ -143,15 +132,14 @@ proctype world() {
   :: d_step {
        when(knows_gone, grow(gone_age, RIPE));
        for (i : 0 .. 1) {
-         when(!VERDICTS_ARE_TRUE,
-              grow(liar.pulse_age[i], FENCE); when(has_copy, grow(old.pulse_age[i], FENCE)));
+         when(!SHARE_AN_HONEST_DISK && !GONE,
+              grow(liar.pulse_age[i], RIPE); when(has_copy, grow(old.pulse_age[i], RIPE)));
          grow(pulse_age[i], FENCE); grow(earlier_age[i], RIPE);
-         when(has_gap[i], grow(gap_age[i], FENCE));
          when(state[i] == claimed || state[i] == ripening, grow(claim_age[i], RIPE));
          when(pulse_age[i] == FENCE, end_bid(i, reset))
        }
        when(fears_leave && loss_age < LEAVE_IS_OUTLASTED && runs(1), note_gap(1));
-       when(LEAVE > 0 && has_lost, grow(loss_age, MAX(LEAVE_IS_OUTLASTED, FENCE)));
+       when(LEAVE > 0 && has_lost, grow(loss_age, LEAVE_IS_OUTLASTED));
        count_down(leave_left);
        grow(leave_age, RIPE);
        when(leave_left == 0, end_leave()) }
@@ -168,8 +156,8 @@ proctype world() {
        fears_leave = liar.dated && with(leave_is_a_gap);
        when(fears_leave, note_gap(1); liar.was_silent[0] = false; old.was_silent[0] = false) }
   :: d_step { !has_copy && !has_lied -> copy(old, liar); has_copy = true }
-  :: d_step { has_copy && (!would_hide_a_return || !with(returns_are_not_erased)) ->
-       copy(liar, old); has_copy = false; has_lied = true; would_hide_a_return = false;
+  :: d_step { has_copy ->
+       copy(liar, old); has_copy = false; has_lied = true;
        for (i : 0 .. 1) { old.claim[i] = 0; old.pulses[i] = 3; old.pulse_age[i] = 0; old.was_silent[i] = 0 }
        old.gone = 0; old.dated = 0 }
   :: d_step { GONE && !knows_gone && runs(0) && !honest_claim[1] -> knows_gone = true; liar.gone = true }
@@ -186,9 +174,7 @@ proctype renewals(byte h) {
        :: else -> when(state[h] != holding, withdraw(h))
        fi }
   :: d_step { runs(h) && has_read_back[h] && pulse_age[h] > 0 ->
-       when(pulse_age[h] >= RIPE,
-            would_hide_a_return = has_copy;
-            note_gap(h));
+       when(pulse_age[h] >= RIPE, note_gap(h));
        liar.pulses[h] = (liar.pulses[h] << 1 | 1) & 3; liar.pulse_age[h] = 0;
        liar.was_silent[h] = false;
        when(!has_gap[h] && !is_done(h),
@@ -205,7 +191,6 @@ proctype renewals(byte h) {
   /* The rival's pulse names a record, which must show. */
   :: d_step { hears[h] && (liar.claim[1 - h] == honest_claim[1 - h] ||
                            !with(check_in_names_its_record)) -> checked_in[h] = true }
-  :: d_step { gap_age[h] == FENCE && (!hears[h] || is_judged(1 - h)) -> checked_in[h] = true }
   od
 }
 
@@ -222,7 +207,6 @@ proctype ballot(byte h) {
        :: !sees_rival(h) && needs_no_wait(h) -> reach(grant_at_once, true); grant(h)
        :: else ->
             state[h] = ripening;
-            when(is_judged(1 - h), knew_the_verdict[h] = true; claim_age[h] = 0);
             telling[h] = RECENT_PULSES(h)
        fi }
   :: d_step { state[h] == ripening && is_sure(h) &&
@@ -232,8 +216,6 @@ proctype ballot(byte h) {
   :: d_step { state[h] == claimed_again ->
        if
        :: sees_rival(h) -> withdraw(h)
-       :: !sees_rival(h) && liar.claim[1 - h] && !knew_the_verdict[h] && with(a_verdict_ripens) ->
-            state[h] = claimed
        :: else -> reach(ripe_grant, true); reach(grant_after_check_in, checked_in[h] && hears[h]); grant(h)
        fi }
   od

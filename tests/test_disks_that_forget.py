@@ -154,7 +154,7 @@ def test_an_array_pauses_for_90_s_with_a_dead_holders_writes_queued(bin_dir, tmp
             assert old_writes[-1].t > woke, "nothing was queued"
             assert new.t > woke + 2
         else:
-            assert new.t <= death + 42
+            assert new.t <= death + 46
 
 
 @contextlib.contextmanager

@@ -21,7 +21,7 @@ With one array down, a free lease then took 36.3 s after any death, and a failov
 Now a claim that wins on a bare majority ripens: its host runs the ballot again 3 s later. A rollback that erases both claims also erases a pulse of the rival's, which the rival reads back.
 [The design](../ripening.md) has the rules, the options that failed and the measurements.
 
-What remains is [S180](S180.md), and a holder or a rival that runs release 0.4.1.
+[S180](S180.md) and [S181](S181.md) were left out, and are fixed too. What remains is a holder or a rival that runs release 0.4.1.
 
 ## Cost
 

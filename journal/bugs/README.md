@@ -661,7 +661,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [T336](T336.md) | 3 | fixed | A watcher that hears a bell before it sees the release never hears of the new leader | `LostRings.OneThatIsHiddenBeforeTheReleaseIsSeenIsMadeUpFor` in `tools/sim/stories/lost_rings_test.cc` |
 | [T361](T361.md) | 3 | fixed | A rescuer gets a definition that is made of two versions | `test_the_seed_passes[4774]` in `tests/test_past_seeds.py` |
 | [T422](T422.md) | 3 | fixed | Damaged receipts in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreDamaged` in `tools/sim/stories/spare_wills_test.cc` |
-| [T500](T500.md) | 3 | fixed | With an array down, a large fleet takes a minute to join after a power loss | `BootingCrowd.WaitsOutOnlyOneFenceTimeIfADiskStaysDown` in `tools/sim/stories/boots_test.cc` |
+| [T500](T500.md) | 3 | fixed | With an array down, a large fleet takes a minute to join after a power loss | `BootingCrowd.WaitsOutOnlyOneProbationIfADiskStaysDown` in `tools/sim/stories/boots_test.cc` |
 | [T603](T603.md) | 3 | fixed | Other hosts never see the process ID of some holders | `SettledDebts.HideNoProcessIdEvenIfTheyEndDuringAClaim` in `tools/sim/stories/settled_debts_test.cc` |
 | [T621](T621.md) | 3 | fixed | A dead guest's lease stays held while its manager or another guest runs | `test_a_proxied_guests_lease_lasts_as_long_as_its_own_descendants` in `tests/test_proxies.py` |
 | [T623](T623.md) | 3 | fixed | A candidate that only waits for its image is published as the leader | `test_a_waiter_for_an_image_does_not_hold_its_name` in `tests/test_image_paths.py` |

@@ -1,20 +1,19 @@
 # S180. A silent rollback that erases a silent host's return makes its verdict early
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `LyingDisks.AHolderOutlivesARollbackOfItsReturn` in `tools/sim/open_bugs/lying_disks_test.cc`
+- **Test:** `ErasedReturn.OnTheUsualDisksIsOutwaitedByAJudgeThatHearsOne`, `ErasedReturn.OnOtherDisksHasEarnedOnlyTheSlack`, `ErasedReturn.ThatHadRipenedIsOutwaitedByAJudgeWithAGap`, `ErasedReturn.OfOnePulseIsNotTakenForOneThatCameTooLate` in `tools/sim/stories/returns_test.cc`
 - **Found by:** the Spin model of [R524](R524.md)'s fix
-- **Known issue:** A lease can be granted twice if its holder is cut off, renews for a moment unseen, and is cut off again, and the only disk that it shares with its rival loses those renewals with no connection broken. Mend lost paths promptly.
 
 ## How it showed
 
-`scripts/model --trace returns_are_not_erased` has the run. A holder H reaches A and B, and its rival R reaches A and C. No third host that reaches B is watching H.
+`scripts/model --trace a_return_ripens` has such a run. A holder H reaches A and B, and its rival R reaches A and C. No third host that reaches B is watching H.
 
 ## Cause
 
 R dates H's death from the last pulse that it has seen. A ripe claim covers a rollback of up to 3 s of pulses, and R waits longer for a host that was renewing when its own pulses paused. Neither helps if H had long been silent before the erased pulses.
 
-## What is forced, and what is not
+## Why somebody must pay
 
 | Time | First run | Second run |
 | --- | --- | --- |
@@ -25,15 +24,15 @@ R dates H's death from the last pulse that it has seen. A ripe claim covers a ro
 
 R reads the same in both, as none of its own writes is lost. H reads what it would if A were honest and R had hung, and then its renewal must count. R need not hang, if the renewal and the rollback both fall between two of its reads.
 
-To be safe R would wait until 67 s, in every failover with a disk down. It could do so only after a pause of 3 s in its own pulses, which would leave the shorter windows. That would put a failover at up to 73 s whenever the arrays stall while one is down, and at more on slow arrays.
+So either R waits until 67 s, or H's renewal earns less.
 
-## Checked
+## Fix
 
-Somebody who did not write this agreed that R reads the same in both runs, and kept it open. Only a time stands against the fix: a wait of two fence times is safe against one rollback, and [Q1](Q1.md)'s fix has paid as much.
-So it is a choice between two holders and a late failover, and not forced.
+Each does where that is cheap. A pulse names the disks that its host renews on, and a renewal on others earns only 2 or 4 s until it has stood for 3 s. A judge that hears two of the named disks, and has had no gap, waits that much longer. Any other waits as if H had renewed until its expiry.
+[The design](../verdicts-on-a-bare-majority.md) has the options and the measurements.
 
-H could pay instead: after a silence on a bare majority, its renewal would count only once it had stood for 3 s. H would then ride out 27 s, and the same outage that is ridden out today would reset it. R would still have to wait longer after its own gaps.
+A judge that heard every disk also ignored a last pulse that only one of them had. It no longer does if that pulse was late. One that was on time can still make a verdict 1 s early, which is within the drain check, and after the holders are killed.
 
 ## Cost
 
-None.
+A failover beside a dead array takes 2 s more than it did, or 4 s if the array died with the host. It takes 73 s if H and its judges share one disk, or they all have gaps. Promises F1, F4, F6 and A2 say so.

@@ -10,11 +10,11 @@
 
 ## How it showed
 
-In run 474, a grant is 0.3 s later than the sweep allows. In run 652, a host's pulses have had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
+In run 474, a grant is 0.3 s later than the sweep allows. Run 652 no longer shows it. There a host's pulses had had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
 
 ## Cause
 
-A host that fell silent in a gap may have been granted any lease, and had its claim erased. So it is outwaited, and every disk that it was using must drain.
+A host that fell silent in a gap may have been granted any lease, and had its claim erased. So its verdict is awaited, and every disk that it was using must drain.
 
 ## Fix
 

@@ -1,10 +1,9 @@
 # S651. With an array down, one slow answer as a host dies stops grants until its verdict
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `OneSlowAnswer.AsAHostDiesStopsNoGrantWhileAnArrayIsDown` in `tools/sim/open_bugs/one_slow_answer_test.cc`
+- **Test:** `Ripening.TakesNoLongerIfOneAnswerIsSlowAsAHostDies` in `tools/sim/stories/ripening_test.cc`
 - **Found by:** a tester of [R524](R524.md)'s fix, who wrote none of the code
-- **Known issue:** If an array takes over 0.25 s for an answer just as a host dies, and another array is down or fails within 20 s, nothing is granted until that host's verdict. In the second case, leases that name no image disks then wait until the failed array is back. Name each lease's image.
 
 ## How it showed
 
@@ -13,8 +12,12 @@ If that one died 20 s afterwards, unmapped leases were still refused at 97 s. It
 
 ## Cause
 
-By reading, `Pulses::read_back` skips a disk after one slow answer, and `LossWatch` counts the skip as a gap. The dead host then seems to have fallen silent around a gap, as in [S402](S402.md).
+`Pulses::read_back` skipped a disk after one slow answer, and `LossWatch` counted the skip as a gap. The dead host then seemed to have fallen silent around a gap, as in [S402](S402.md).
 
-## Left to try
+## Fix
 
-Skip read-backs only once a disk has given several slow answers in a row.
+Read-backs are skipped only on a disk that is slow, which takes three slow answers in a row.
+
+## Cost
+
+Each host sends an array that becomes slow two more reads of one sector.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `BootingCrowd.WaitsOutOnlyOneFenceTimeIfADiskStaysDown` in `tools/sim/stories/boots_test.cc`
+- **Test:** `BootingCrowd.WaitsOutOnlyOneProbationIfADiskStaysDown` in `tools/sim/stories/boots_test.cc`
 - **Found by:** a review of the wait for a late disk
 
 ## How it showed

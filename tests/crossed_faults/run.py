@@ -249,6 +249,10 @@ class Run:
             for s in self.records["started"]
             if s["host"] == host and s["t"] < before and self.starts_among_the_dead(s["t"])
         ]
+        # A host with no pulses of its own cannot tell that a disk has lost none of a dead one's.
+        if waits_for_deaths and not whole:
+            times += [s["t"] + self.T["limit"] + F + step for s in self.records["started"]
+                      if s["host"] == host and 0 < s["t"] < before]
         if waits_for_deaths:
             times += [
                 r["t"] + step + (self.R + 6 if r["why"] == "reset" else F)

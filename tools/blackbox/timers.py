@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 DRAIN = 2
+VERDICT_SLACK = 4  # The most that a judge adds while it lacks a disk.
 DRIFT = 0.001  # between any two hosts' clocks, at most
 HUNG_WRITE = 5  # A disk that answers no write for this long is not ok.
 ON_TIME = 0.5  # for a kill or a warning
@@ -22,7 +23,7 @@ class Timers:
     pace: float  # How many times the default timers' least capacity a host needs.
 
     def failover(self, unanswered: bool, lacks_a_disk: bool = False) -> float:
-        ripening = self.renew + 2 if lacks_a_disk else 0
+        ripening = self.renew + 2 + VERDICT_SLACK if lacks_a_disk else 0
         return self.fence + DRAIN + 1 + ripening + (self.renew if unanswered else 0)
 
     @property

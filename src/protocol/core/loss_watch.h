@@ -22,8 +22,27 @@ class LossWatch {
     Duration longest{};  // The most that a rollback in one of them can have erased.
   };
 
+  // What verdicts need to know of earlier connections and daemons.
+  struct Past {
+    Time unsure = kLongAgo;        // No long rollback has gone unnoticed since then.
+    Time last_written = kLongAgo;  // When the newest pulse that was acknowledged was sent.
+  };
+
   // For the first pulse on a connection. Recovery answers for what the disk lost before then.
-  void start(Time now) { until_ = last_sent_ = now; }
+  // Its last pulse on the one before is read back too, so a brief break hides no long rollback.
+  void start(Time now, const Disks& disks) {
+    past_ = past(disks);
+    if (past_.last_written + time_to_ripen(disks.timers()) < now) past_.unsure = now;
+    until_ = last_sent_ = now;
+  }
+  void note_written(Time sent) { past_.last_written = std::max(past_.last_written, sent); }
+  Past past(const Disks& disks) const {
+    const bool was_read =
+        until_ == kLongAgo || past_.last_written <= last_sent_ + time_to_ripen(disks.timers());
+    return {std::max({past_.unsure, gaps_.ended, was_read ? kLongAgo : past_.last_written}),
+            past_.last_written};
+  }
+  void resume(const Past& past) { past_ = past; }
   void note_intact(Time sent, Time acknowledged, Time read, const Disks& disks) {
     if (acknowledged > until_) gaps_ = with_gap(acknowledged, disks);
     until_ = std::max(until_, std::min(read, sent + time_to_ripen(disks.timers())));
@@ -37,6 +56,12 @@ class LossWatch {
     return until_ + time_to_ripen(disks.timers()) < now ? with_gap(now, disks) : gaps_;
   }
 
+  // The latest that a long rollback can have come unnoticed, if it went back to before `time`.
+  Time unsure_until(Time time, Time now, const Disks& disks) const {
+    const Gaps recent = gaps(now, disks);
+    return std::max(past_.unsure, recent.began < time ? recent.ended : kLongAgo);
+  }
+
  private:
   // Each host has renewed or been reset since a gap that is a fence time old.
   Gaps with_gap(Time end, const Disks& disks) const {
@@ -45,6 +70,7 @@ class LossWatch {
     return {gaps_.began, end, std::max(gaps_.longest, gap.longest)};
   }
 
+  Past past_;
   Time until_ = kLongAgo;
   Time last_sent_ = kLongAgo;  // Of the pulses that were read back.
   Gaps gaps_;

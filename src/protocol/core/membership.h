@@ -6,6 +6,7 @@
 #include "protocol/core/own_span.h"
 #include "protocol/core/publisher.h"
 #include "protocol/core/pulses.h"
+#include "protocol/core/renewal_limit.h"
 #include "protocol/core/roster.h"
 #include "protocol/core/span_choice.h"
 #include "protocol/io/mirror.h"
@@ -25,13 +26,16 @@ class Membership {
   // The roster must hold the ID's last record, read from a majority since its verdict.
   Membership(Disks& disks, Roster& roster, Watchdog& watchdog, Recovery& recovery, HostId id,
              Incarnation incarnation, std::string host_name, Time armed);
+  ~Membership() {
+    if (roster_.own_pulses() == &pulses_) roster_.set_own_pulses(nullptr);
+  }
 
   HostId id() const { return id_; }
   Epoch epoch() const { return record_.stamp.epoch; }
   Incarnation incarnation() const { return record_.stamp.incarnation(); }
   // When the last renewal that a majority acknowledged was first sent.
   Time date() const { return date_; }
-  Time expiry() const { return date_ + span().expiry; }
+  Time expiry() const { return date_ + span().expiry - shortfall(); }
   // The cluster's, with the span of that renewal.
   Timers timers() const { return disks_.timers().with(span()); }
   const SpanChoice& span_choice() const { return span_choice_; }
@@ -122,6 +126,15 @@ class Membership {
 
  private:
   Span span() const { return span_.counted.on_a_chip(span_choice_.shortest_reset()); }
+  // How much of that span the RenewalLimit withholds.
+  Duration shortfall() const {
+    const Time deadline = date_ + span_.counted.fence;
+    return deadline - std::min(deadline, latest_deadline_);
+  }
+  Time review_the_limit();
+  void extend_deadline();
+  Time next_renewal() const;
+  Task<> keep_lifting_the_limit();
   bool may_renew(size_t place) const;
   void begin_pages();
   bool is_cheaper_without_pages() const;
@@ -162,9 +175,11 @@ class Membership {
   Time armed_;  // The date of renewal 0.
   Time date_;
   OwnSpan span_{disks_.claim_span(), disks_.claim_span()};
-  Time renewed_;           // The date of the newest renewal, acknowledged or not.
-  bool renewing_ = false;  // The newest is not acknowledged yet.
-  DiskSet disowned_;       // As the pulses tell it.
+  RenewalLimit limit_;
+  Time latest_deadline_ = kNever;  // As the watchdog was last told.
+  Time renewed_;                   // The date of the newest renewal, acknowledged or not.
+  bool renewing_ = false;          // The newest is not acknowledged yet.
+  DiskSet disowned_;               // As the pulses tell it.
   uint64_t renewals_while_deserted_ = 0;
   Time won_ = renewed_;  // Its door was closed on a majority by then.
   bool leaving_ = false;

@@ -84,11 +84,11 @@ void Membership::note_progress() {
                  publisher_.holds_back_pages());
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
-                 testimony_.note());
+                 testimony_.note(), pulses_.pasts());
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
                  note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_,
-                 names_.stated, names_.agreed);
+                 names_.stated, names_.agreed, limit_, latest_deadline_);
   // Release 0.4.1 looks at the level only when it joins. If it took over from this daemon, it would
   // break what this host has promised under a step or a limit, so this comes before any such pulse.
   if (roster_.board().marks().level >= kFeatureLevel) notebook_->bar_older_releases();
@@ -118,7 +118,7 @@ void Membership::resume(Notebook& notebook) {
   notebook.inherited(Kind::kSpans)[""].get(span_, marks.setting, shortest_reset, hastened_,
                                            enrolled, on_probation, open_ids, filling_, won_, obeys_,
                                            last_ordered_, span_choice_.slow_spell(), was_reloaded,
-                                           names_.stated, names_.agreed);
+                                           names_.stated, names_.agreed, limit_, latest_deadline_);
   names_.wanted = names_.agreed;
   // The time with no daemon shows nothing of the disks' pace.
   if (span_choice_.slow_spell().since != kNever) span_choice_.slow_spell().last += now - noted;
@@ -135,7 +135,6 @@ void Membership::resume(Notebook& notebook) {
   limit_drains(drained_);
   roster_.drain_for(id_, disks_.all());
   roster_.clock().observe(record_.highest + (now - noted).count(), now);
-
   restore_ledger(notebook);
   resume_sightings(roster_, notebook);
 
@@ -150,17 +149,18 @@ void Membership::resume(Notebook& notebook) {
     for (const Range space : disks_.layout().spaces_of(id_)) disks_[place].assume_unended(space);
   }
   Pulses::Progress pulses;
+  Pulses::Pasts pasts;
   DiskSet disowned;
   DiskSet deserted;
   Generation split_by = 0;
   Testimony::Note testimony;
   notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
-                                            split_by, testimony);
+                                            split_by, testimony, pasts);
   testimony_.resume(testimony);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);
   roster_.divergence().resume_desertion(deserted, split_by);
-  pulses_.resume(pulses, !was_reloaded);
+  pulses_.resume(pulses, pasts, !was_reloaded);
   mirror_.resume(progress, [this](Mirror::Version version) {
     // Until it has had a version, the disk rightly shows the ID's last holder.
     if (version == 0) return Extent();

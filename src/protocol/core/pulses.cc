@@ -60,10 +60,18 @@ Pulses::Pulses(Disks& disks, HostId id, Source source)
   });
 }
 
-void Pulses::resume(const Progress& progress, bool after_a_crash) {
+Pulses::Pasts Pulses::pasts() const {
+  Pasts pasts;
+  for (size_t place = 0; place < disks_.size(); ++place)
+    pasts[place] = rings_[place].watch.past(disks_);
+  return pasts;
+}
+
+void Pulses::resume(const Progress& progress, const Pasts& pasts, bool after_a_crash) {
   progress_ = progress;
   resumed_ = scheduler_.now();
   for (size_t place = 0; place < disks_.size(); ++place) {
+    rings_[place].watch.resume(pasts[place]);
     // The expiry is running, and what the last daemon knew of the disk's pace is lost.
     disks_[place].queue().be_wary();
     for (size_t slot = 0; slot < Layout::kPulseSlots; ++slot) {
@@ -169,6 +177,19 @@ DiskSet Pulses::holders() const {
   return disks_.where([this](size_t d) {
     return with_newest(d).any() && is_enough(covering(d), scheduler_) && disks_[d].admitted();
   });
+}
+
+DiskSet Pulses::with_a_pulse_after(uint64_t number) const {
+  return disks_.where([&](size_t d) { return progress_.disks[d].acknowledged() > number; });
+}
+
+// Slow or rare pulses take too long to ripen. So they name no disks, unless there is no choice.
+DiskSet Pulses::disks_to_renew_on() const {
+  const DiskSet at_hand = disks_.voting() & disks_.taking_writes();
+  if (at_hand.count() == disks_.majority()) return at_hand;
+  const DiskSet quick =
+      at_hand & ~slow() & disks_.where([this](size_t d) { return rings_[d].slow_answers == 0; });
+  return disks_.is_majority(quick) && disks_.timers().alternates() ? quick : DiskSet();
 }
 
 Task<bool> Pulses::await_majority() {
@@ -364,7 +385,8 @@ Task<> Pulses::write(size_t place, Write write) {
     const Slots earlier = slots_where([&](size_t other) {
       return ring.sessions[other] == session && noted.slots[other].number != pulse.stamp.version;
     });
-    if (earlier.none()) ring.watch.start(scheduler_.now());
+    if (earlier.none()) ring.watch.start(scheduler_.now(), disks_);
+    ring.watch.note_written(sent);
     if (ring.sessions[slot] != session || noted.slots[slot].number != pulse.stamp.version)
       ring.written[slot] = {sent, scheduler_.now()};
     // That pulse may have covered up a loss that came just after its read-back. On a slow disk,
@@ -455,7 +477,7 @@ void Pulses::read_back() {
   const Time refreshed = scheduler_.now() - disks_.timers().refresh() + disks_.timers().renew;
   for (size_t place = 0; place < disks_.size(); ++place) {
     Ring& ring = rings_[place];
-    ring.unchecked |= ring.checked <= refreshed || (!slow()[place] && ring.slow_answers == 0);
+    ring.unchecked |= ring.checked <= refreshed || !slow()[place];
   }
   disks_.changed().notify();
 }

@@ -59,7 +59,9 @@ class Pulses {
   Pulses(Disks& disks, HostId id, Source source);
 
   const Progress& progress() const { return progress_; }
-  void resume(const Progress& progress, bool after_a_crash);
+  using Pasts = std::array<LossWatch::Past, kMaxDisks>;
+  Pasts pasts() const;
+  void resume(const Progress& progress, const Pasts& pasts, bool after_a_crash);
 
   // Makes it the newest pulse. A disk that is behind skips to it.
   void send(Pulse pulse, Duration earned_fence);
@@ -71,6 +73,11 @@ class Pulses {
   bool is_saved() const;
   // Returns whether they became so before the expiry.
   Task<bool> await_majority();
+
+  // For RenewalLimit: the disks that have acknowledged a pulse after the one with that number, and
+  // those that the next pulse names.
+  DiskSet with_a_pulse_after(uint64_t number) const;
+  DiskSet disks_to_renew_on() const;
 
   // Checks that each disk still has the pulse that the next will overwrite, to catch a loss that
   // broke no connection.

@@ -21,7 +21,7 @@ class Renewals {
     uint64_t renewal;
     std::array<Time, 4> bounds;
     Time previous;
-    uint64_t expired;
+    uint64_t expired;  // 0 or 1, or else the time of silent_at() too.
     Duration age;
     Span span;
   };
@@ -33,9 +33,11 @@ class Renewals {
         span_(note.span),
         bounds_(note.bounds),
         previous_(note.previous),
-        expired_(note.expired != 0) {}
+        expired_(note.expired != 0),
+        silent_at_(note.expired > 1 ? Time(Duration(note.expired)) : kNever) {}
   Note note() const {
-    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? 1U : 0U, age_, span_};
+    const uint64_t silent = std::max<int64_t>(silent_at_.time_since_epoch().count(), 1);
+    return {stamp_.epoch, stamp_.version, bounds_, previous_, expired_ ? silent : 0, age_, span_};
   }
 
   // The epoch that the rest is about.
@@ -51,6 +53,9 @@ class Renewals {
   bool has_expired() const { return expired_; }
   // The disks that have answered the reads which proved that.
   DiskSet heard_at_expiry() const { return expired_ ? heard_at_expiry_ : DiskSet(); }
+  // When the first read began that found no later pulse after the expiry, or kNever.
+  Time silent_at() const { return silent_at_; }
+  void note_silence(Time read) { silent_at_ = std::min(silent_at_, read); }
   // Since when this host has waited for a better placed peer to watch the host: see witnesses.h.
   Time unwatched_since() const { return unwatched_since_; }
   void set_unwatched_since(Time time) { unwatched_since_ = time; }
@@ -81,6 +86,7 @@ class Renewals {
     span_ = pulse.span;
     stamp_ = pulse.stamp;
     unwatched_since_ = kLongAgo;
+    silent_at_ = kNever;
   }
 
   // One of these, for a read that started after the expiry: a majority may have had the newest
@@ -112,6 +118,7 @@ class Renewals {
   Time previous_ = kNever;
   bool expired_ = false;
   DiskSet heard_at_expiry_;
+  Time silent_at_ = kNever;
   Time unwatched_since_ = kLongAgo;
 };
 

@@ -11,17 +11,10 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kReadPulsesEvery = 1100ms;
 // A disk may look well, and yet fail each round. Further rounds then wait for the claim's age.
 constexpr int kMostEarlyRounds = 2;
+constexpr int kMostRoundsInAnOverload = 8;
 // Pulses take turns in the first two slots. The rest of a ring is read only for the last few hosts.
 constexpr size_t kMostWholeRings = 16;
 constexpr Duration kMostSkew = 2s;
-
-// A third read or a second ballot would then put failovers off for minutes. See
-// journal/bugs/S181.md.
-bool is_every_array_overloaded(const Disks& disks) {
-  const DiskSet behind = disks.where([&](size_t d) { return disks[d].queue().was_slow_lately(); });
-  return disks.has_all_in_use(disks.answering()) && disks.is_majority(behind) &&
-         disks.scheduler().defends("an-overload-is-no-missing-disk");
-}
 
 }  // namespace
 
@@ -43,11 +36,10 @@ bool Ripening::shares_two_with_all(DiskSet used) {
     since = disks_.gone()[place] ? std::optional(since.value_or(now)) : std::nullopt;
     if (since && *since + time_to_ripen() < now) unused.reset(place);
   }
-  return leaves_two_in_common(disks_, unused) || is_every_array_overloaded(disks_);
+  return leaves_two_in_common(disks_, unused);
 }
 
 DiskSet Ripening::excused() const {
-  if (is_every_array_overloaded(disks_)) return disks_.all();
   const std::optional<Disks::Leave> leave = disks_.leave();
   if (!leave || !is_leave_ripe(disks_, leave->shown)) return {};
   // A survey ignores a host that has had its verdict, which a rollback can make early. So this host
@@ -83,17 +75,10 @@ void Ripening::note_first_round(Bid& bid) {
 }
 
 bool Ripening::begin_round(Bid& bid) {
-  const bool is_old = is_old_and_sure(bid);
+  const bool is_old = !tries_every_disk(bid) && is_old_and_sure(bid);
   bid.ripeness.ripe_at = is_old ? scheduler_.now() : kLongAgo;
   ++bid.ripeness.later_rounds;
   return is_old;
-}
-
-// A rollback that is too short to be noticed may still have erased that host's last pulse, and so
-// made its verdict a little early.
-void Ripening::note_dead_rival(Bid& bid, HostId id) const {
-  if (scheduler_.defends("a-verdict-ripens"))
-    bid.ripeness.claimed = std::max(bid.ripeness.claimed, roster_.board().retired_at(id));
 }
 
 // A reader that joins this host's share relies on that share's claim. Rounds that used different
@@ -113,7 +98,17 @@ bool Ripening::is_ripe(const Bid& bid) {
   return !is_needed(bid) || bid.ripeness.ripe_at >= bid.ripeness.claimed + time_to_ripen();
 }
 
+// Check-ins would add to an overload, and take longer than more rounds on every disk.
+bool Ripening::tries_every_disk(const Bid& bid) const {
+  return disks_.are_all_behind() && bid.ripeness.later_rounds < kMostRoundsInAnOverload;
+}
+
 bool Ripening::is_due(Bid& bid) {
+  if (tries_every_disk(bid)) {
+    tasks_.cancel();
+    is_checking_ = false;
+    return !is_draining(bid);
+  }
   const DiskSet has_claim = member_.mirror().holders(bid.ripeness.version);
   const DiskSet at_hand = (has_claim & disks_.keeping_up() & ~disks_.slow()) | excused();
   const bool may_use_more = bid.ripeness.later_rounds < kMostEarlyRounds && !is_draining(bid) &&
@@ -124,19 +119,13 @@ bool Ripening::is_due(Bid& bid) {
 Task<> Ripening::await_due(Bid& bid) {
   scheduler_.reached("ripening: a claim waited");
   const Time old = bid.ripeness.claimed + time_to_ripen();
+  // The check-ins would give way to this very takeover.
+  std::optional<Disks::Hurry> hurry;
+  if (bid.urgent) hurry.emplace(disks_);
   while (!is_due(bid)) {
     const Time now = scheduler_.now();
     co_await checked_.wait(now < old ? std::min(old, now + kLookEvery) : now + kLookEvery);
   }
-}
-
-// Such disks have no room for check-ins, which would put failovers off for minutes. See
-// journal/bugs/S181.md.
-bool Ripening::are_overloaded(DiskSet disks) const {
-  const Time lately = scheduler_.now() - disks_.timers().fence;
-  return std::ranges::any_of(places_in(disks), [&](size_t place) {
-    return disks_[place].queue().was_crowded_after(lately);
-  });
 }
 
 // If a survey gave peers leave before it found that this host had lost a disk, the marks show that
@@ -165,12 +154,9 @@ bool Ripening::is_old_and_sure(Bid& bid) {
   const Bid::Ripeness& ripeness = bid.ripeness;
   const Time now = scheduler_.now();
   const bool is_old = now >= ripeness.claimed + time_to_ripen();
-  if (are_overloaded(ripeness.used)) {
-    tasks_.cancel();
-    is_checking_ = false;
-    return is_old;
-  }
   const bool has_looked = has_read_the_marks(bid.ripeness);
+  // On a slow disk there would be new gaps by then, and a second round of check-ins.
+  if (!has_looked && (disks_.slow() & ripeness.used).any()) return false;
   if (const Time ended = unchecked_gaps(ripeness).ended; ended > checked_until_) {
     if (now >= ended && !std::exchange(is_checking_, true)) tasks_.spawn(check(ripeness));
     return false;
@@ -204,7 +190,6 @@ LossWatch::Gaps Ripening::unchecked_gaps(const Bid::Ripeness& ripeness) const {
 // After a recent gap, or on a slow disk, there may be more, which this host has yet to learn of. So
 // the check-ins must then be all new.
 Task<> Ripening::check(Bid::Ripeness ripeness) {
-  const Duration fence = disks_.longest_span().fence_with_drift();
   const Time began = scheduler_.now();
   LossWatch::Gaps gaps = unchecked_gaps(ripeness);
   const Time known = gaps.ended;
@@ -214,16 +199,7 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   co_await await_check_ins({gaps.began, covered});
   gaps = unchecked_gaps(ripeness);
   gaps.ended = std::clamp(gaps.ended, known, covered);
-  if (const Silent silent = co_await find_silent_hosts(gaps);
-      silent.reset_by != kLongAgo && scheduler_.defends("a-gap-outlasts-a-verdict")) {
-    scheduler_.reached("ripening: outwaited a silent host");
-    const Time reset_by = std::min(silent.reset_by, gaps.ended + fence);
-    co_await scheduler_.sleep_until(reset_by);
-    silent_.reset_by = std::max(silent_.reset_by, reset_by);
-    silent_.disks = ripeness.used;
-    disks_.drain_since(silent_.reset_by, silent_.disks);
-    for (const auto& [id, disks] : silent.lacked) silent_.lacked[id] = disks & ~ripeness.used;
-  }
+  co_await note_silent_hosts(gaps, ripeness.used);
   checked_until_ = covered;
   is_checking_ = false;
   checked_.notify();
@@ -233,9 +209,8 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
 // No leave spares them, nor the disk's return.
 DiskSet Ripening::drain_for_the_silent(const Bid& bid) {
   if (bid.joins != 0 || !scheduler_.defends("a-hidden-holder-is-drained")) return {};
-  // A peer that drains a disk which this host lacks has seen the true pulses there.
-  DiskSet owed = silent_.disks;
-  for (auto& [id, disks] : silent_.lacked) owed |= disks &= ~roster_.drained(id);
+  DiskSet owed;
+  for (auto& [id, disks] : silent_.undrained) owed |= disks &= ~roster_.drained(id);
   return disks_.drain_since(silent_.reset_by, bid.drains() & owed);
 }
 
@@ -272,14 +247,12 @@ Time Ripening::last_pulse_of(HostId id) const {
   return is_known ? now - roster_.silence(id, now) : now;
 }
 
-// A fence time after the gaps, a host that still runs shows a pulse that is newer than they are. A
-// host can renew while it cannot write its record, so the record that its pulse names must show
-// too.
+// Each host shows a pulse that is newer than the gaps, or gets its verdict. A host can renew while
+// it cannot write its record, so the record that its pulse names must show too.
 //
 // A host that was silent before the gaps began had a gap of its own, and was granted nothing before
 // this host had checked in.
 Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
-  const Time all_reset = gaps.ended + disks_.longest_span().fence_with_drift();
   scheduler_.reached("ripening: waited for check-ins");
   const Layout& layout = disks_.layout();
   std::map<HostId, Rises> rises;
@@ -288,7 +261,9 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
   const auto has_checked_in = [&](HostId id) {
     return named.contains(id) && roster_.record(id).highest >= named.at(id) && !hints_at_a_loss(id);
   };
-  co_await roster_.read(layout.table(), From::kMajority);
+  // On a slow disk a large table would take minutes in the ballots' window.
+  const Lane lane = disks_.yielding().any() ? Lane::kBallot : Lane::kUrgent;
+  co_await roster_.read(layout.table(), {From::kMajority, lane});
   for (Time next = scheduler_.now();; next = scheduler_.now() + kReadPulsesEvery) {
     std::vector<HostId> awaited = roster_.live_ids();
     std::erase_if(awaited, [&](HostId id) {
@@ -300,37 +275,29 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
     add_records(add_notices(ranges, layout, awaited), layout, awaited);
     const bool are_many = awaited.size() > kMostWholeRings;
     add_rings(ranges, layout, awaited, are_many ? 2 : Layout::kPulseSlots);
-    const Reading reading = co_await roster_.read(std::move(ranges), From::kMajority);
+    co_await roster_.read(std::move(ranges), From::kMajority);
     for (const HostId id : awaited) {
       const Pulse& pulse = roster_.pulse(id);
       rises[id].note(pulse.stamp);
-      if (rises[id].show_new(pulse.stamp) || has_renewed_since(id, gaps.ended) ||
-          reading.started() > all_reset)
+      if (rises[id].show_new(pulse.stamp) || has_renewed_since(id, gaps.ended))
         named.try_emplace(id, pulse.saved);
       if (!are_many && last_pulse_of(id) + time_to_ripen() < gaps.began) long_silent.insert(id);
     }
   }
 }
 
-// The dead hosts that fell silent around those gaps. Their verdicts do not prove that they have
-// been reset, as the rollback may also have erased their last pulses:
-//
-//     H                              A                     R
-//     renews on time                                       freezes for 10 s
-//     claims, ripens, is granted
-//     is cut off                     goes back 10 s        wakes
-//     runs for a fence time                                gives the verdict 10 s early
-Task<Ripening::Silent> Ripening::find_silent_hosts(LossWatch::Gaps gaps) {
+// A dead host that fell silent around those gaps may have been granted any lease, and had its claim
+// erased. So the disks that it was using must drain for it.
+Task<> Ripening::note_silent_hosts(LossWatch::Gaps gaps, DiskSet used) {
   std::vector<HostId> dead = roster_.ids();
   std::erase_if(dead, [&](HostId id) {
     return roster_.board().retired_at(id) <= std::max(checked_until_, gaps.began) ||
            (!roster_.in_use(id) && roster_.record(id).left);
   });
-  if (dead.empty()) co_return Silent();
+  if (dead.empty()) co_return;
   Ranges ranges;
   add_records(add_rings(ranges, disks_.layout(), dead), disks_.layout(), dead);
   co_await roster_.read(std::move(ranges), From::kMajority);
-  Silent silent;
   for (const HostId id : dead) {
     Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
     if (!roster_.in_use(id)) last_pulse = std::min(last_pulse, last_pulse_of(id));
@@ -338,12 +305,10 @@ Task<Ripening::Silent> Ripening::find_silent_hosts(LossWatch::Gaps gaps) {
                                 roster_.record(id).highest >= roster_.pulse(id).saved &&
                                 !hints_at_a_loss(id);
     if (had_checked_in || last_pulse + time_to_ripen() < gaps.began) continue;
-    const Duration fence = disks_.longest_span().fence_with_drift();
-    const Duration hidden = time_to_ripen() + std::min(gaps.longest, fence);
-    silent.reset_by = std::max(silent.reset_by, last_pulse + hidden + fence);
-    if (const auto& reach = roster_.pulse(id).reach) silent.lacked[id] = reach->answering;
+    scheduler_.reached("ripening: a host fell silent in a gap");
+    silent_.reset_by = std::max(silent_.reset_by, roster_.board().retired_at(id));
+    silent_.undrained[id] = used | roster_.pulse(id).reach.value_or(Pulse::Reach()).answering;
   }
-  co_return silent;
 }
 
 }  // namespace tenure

@@ -35,7 +35,6 @@ class Ripening {
   void note_first_round(Bid& bid);
   // For each later one. Returns whether the claim is due by its age.
   bool begin_round(Bid& bid);
-  void note_dead_rival(Bid& bid, HostId id) const;
   // For a bid that has won.
   bool is_needed(const Bid& bid);
   bool is_ripe(const Bid& bid);
@@ -52,15 +51,14 @@ class Ripening {
  private:
   struct Silent {
     Time reset_by = kLongAgo;
-    DiskSet disks;                     // That they shared with this host.
-    std::map<HostId, DiskSet> lacked;  // The others that each was using.
+    std::map<HostId, DiskSet> undrained;  // Of the disks that each was using.
   };
 
   Duration time_to_ripen() const;
   bool shares_two_with_all(DiskSet used);
   DiskSet drain_for_the_silent(const Bid& bid);
+  bool tries_every_disk(const Bid& bid) const;
   bool is_draining(const Bid& bid);
-  bool are_overloaded(DiskSet disks) const;
   bool has_read_the_marks(Bid::Ripeness& ripeness);
   Task<> read_the_marks();
   bool is_old_and_sure(Bid& bid);
@@ -72,7 +70,7 @@ class Ripening {
   bool hints_at_a_loss(HostId id) const;
   Time last_pulse_of(HostId id) const;
   Task<> await_check_ins(LossWatch::Gaps gaps);
-  Task<Silent> find_silent_hosts(LossWatch::Gaps gaps);
+  Task<> note_silent_hosts(LossWatch::Gaps gaps, DiskSet used);
 
   Disks& disks_;
   Roster& roster_;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/in_quotes.h"
+#include "protocol/core/verdicts.h"
 
 namespace tenure {
 namespace {
@@ -385,7 +386,7 @@ Time Roster::expiry_due(HostId id) const {
 
 Time Roster::verdict_due(HostId id) const {
   if (retired(id, renewals(id).epoch())) return kNever;
-  return renewals(id).last_counted() + span(id).fence_with_drift();
+  return reset_by(disks_, *this, id, renewals(id).heard_at_expiry() | disks_.answering());
 }
 
 Duration Roster::silence(HostId id, Time time) const {

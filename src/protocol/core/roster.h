@@ -20,6 +20,8 @@
 
 namespace tenure {
 
+class Pulses;
+
 // All that this host has seen of each host ID, and since when.
 class Roster {
  public:
@@ -90,6 +92,9 @@ class Roster {
   // been reset. kNever if nobody has the ID, or that is known already.
   Time expiry_due(HostId id) const;
   Time verdict_due(HostId id) const;
+  // Their read-backs show whether a disk may have lost another host's. Null until it has joined.
+  const Pulses* own_pulses() const { return own_pulses_; }
+  void set_own_pulses(const Pulses* pulses) { own_pulses_ = pulses; }
   // An estimate of how old the ID's newest known renewal was at `time`. No verdict rests on it.
   Duration silence(HostId id, Time time) const;
   // When this host's lookout last read the ID's pulse.
@@ -213,6 +218,7 @@ class Roster {
   Generation floor_ = 0;
   uint64_t verdicts_ = 0;
   std::deque<std::pair<HostStatus, Time>> succeeded_;  // Each as of that time.
+  const Pulses* own_pulses_ = nullptr;
   bool enrolled_ = false;
   bool on_probation_ = true;
   Time table_read_ = kLongAgo;

@@ -4,13 +4,17 @@
 #include <map>
 
 #include "protocol/core/last_claims.h"
+#include "protocol/core/pulses.h"
 #include "protocol/core/rings.h"
+#include "protocol/time_to_ripen.h"
 #include "protocol/trust/check_ins.h"
 #include "protocol/trust/vouching.h"
 #include "protocol/trust/witnesses.h"
 
 namespace tenure {
 namespace {
+
+constexpr Duration kLatePulse = 500ms;
 
 // The reading itself may have told of a longer span.
 DiskSet settled(const Disks& disks, const Reading& reading) {
@@ -56,15 +60,27 @@ DiskSet records_read(const Disks& disks, const Roster& roster, const Reading& re
   return has_told;
 }
 
+Time end_of_renewals(const Roster& roster, HostId id) {
+  const Renewals& renewals = roster.renewals(id);
+  return (renewals.has_expired() ? renewals.last_counted() : renewals.newest()) +
+         roster.span(id).expiry_with_drift();
+}
+
 // Silence counts only if a majority shows it, in a read that started after the deadline.
 void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading, HostId id) {
-  if (reading.started() < roster.expiry_due(id)) return;
   Renewals& renewals = roster.renewals(id);
   const DiskSet heard = heard_of(disks, roster, reading, id);
+  if (renewals.has_expired() && reading.started() >= end_of_renewals(roster, id))
+    return renewals.note_expiry(reading.answered());
+  if (reading.started() < roster.expiry_due(id)) return;
   if (const DiskSet only = only_disks_of(disks, roster, id); only.any()) {
     renewals.accept_newest();
     if ((heard & only).none()) return;
   }
+  // A pulse that ends a silence may have counted, on a disk that has lost it since.
+  if (roster.pulse(id).interval > disks.timers().renew + kLatePulse &&
+      disks.scheduler().defends("a-return-is-never-ignored"))
+    renewals.accept_newest();
   if (renewals.doubts_newest()) {
     // A pulse that a majority still lacks came too late for its host. A disk that has it must be
     // in the reading too: if one of the others lost it unseen, that disk shows a later one.
@@ -85,10 +101,37 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.note_expiry(reading.answered());
 }
 
+// A host that has left, or has sent no pulse, holds nothing. One that obeys an order cannot put off
+// its deadline.
+bool may_have_renewed_unseen(const Disks& disks, const Roster& roster, HostId id, DiskSet heard) {
+  if (leaves_two_in_common(disks, ~heard & ~disks.gone()) ||
+      !disks.scheduler().defends("claims-ripen"))
+    return false;
+  const Pulse& pulse = roster.pulse(id);
+  const bool has_left =
+      roster.record(id).left && roster.record(id).stamp.epoch == pulse.stamp.epoch;
+  return pulse.stamp.epoch == roster.renewals(id).epoch() && !has_left && !pulse.obeys_an_order();
+}
+
+// A rollback that came after the proof of the expiry has erased no pulse that counts. An earlier
+// one shows in this host's next read-backs.
+bool has_outwaited_rollbacks(const Disks& disks, const Roster& roster, HostId id, Time time) {
+  const Renewals& renewals = roster.renewals(id);
+  const DiskSet heard = renewals.heard_at_expiry();
+  if (time < reset_by(disks, roster, id, heard)) return false;
+  if (!may_have_renewed_unseen(disks, roster, id, heard) ||
+      time - disks.longest_span().fence_with_drift() >= renewals.silent_at())
+    return true;
+  return roster.own_pulses() && std::ranges::all_of(places_in(heard), [&](size_t place) {
+           return roster.own_pulses()->watch(place).until() >= renewals.silent_at();
+         });
+}
+
 bool proves_reset(const Disks& disks, const Roster& roster, const Reading& reading, HostId id,
                   DiskSet among) {
   const DiskSet heard = heard_of(disks, roster, reading, id) & among;
   return roster.renewals(id).has_expired() && reading.started() >= roster.verdict_due(id) &&
+         has_outwaited_rollbacks(disks, roster, id, reading.started()) &&
          is_conclusive(disks, reading, heard) &&
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
 }
@@ -106,7 +149,12 @@ std::optional<Duration> patience_with_a_slow_disk(const Disks& disks, const Rost
   const Time now = disks.scheduler().now();
   if (!disks.is_majority(disks.settled(now) & disks.keeping_up())) return std::nullopt;
   Time due = kNever;
-  for (const HostId id : ids) due = std::min(due, roster.verdict_due(id));
+  for (const HostId id : ids) {
+    due = std::min(due, roster.verdict_due(id));
+    // To do without that disk would take a fence time more.
+    const Time without = reset_by(disks, roster, id, roster.renewals(id).heard_at_expiry());
+    if (without > roster.verdict_due(id) + 3 * kVerdictSlack) return std::nullopt;
+  }
   return std::max(due - now - Link::kLongestLag, Link::kLongestLag);
 }
 
@@ -158,6 +206,9 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   if (!may_judge(disks, roster, reading)) co_return;
   for (const HostId id : ids) {
     if (!may_lack_last_pulses(disks, reading)) look_for_expiry(disks, roster, reading, id);
+    if (reading.started() >= end_of_renewals(roster, id) &&
+        disks.meets_every_majority(heard_of(disks, roster, reading, id), reading.started()))
+      roster.renewals(id).note_silence(reading.started());
     const DiskSet told = records_read(disks, roster, reading, id) | claims[id].told;
     if (proves_reset(disks, roster, reading, id, told))
       roster.retire(id, std::max(highest_saved(disks, roster, reading, id), claims[id].highest));
@@ -165,6 +216,33 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 }
 
 }  // namespace
+
+// The host keeps its deadline within the slack of what a short rollback leaves, but only for judges
+// that hear two of the disks that it names. A long one can hide any pulse until the expiry is
+// proved.
+Time reset_by(const Disks& disks, const Roster& roster, HostId id, DiskSet heard) {
+  const Renewals& renewals = roster.renewals(id);
+  const Time due = renewals.last_counted() + roster.span(id).fence_with_drift();
+  if (!may_have_renewed_unseen(disks, roster, id, heard)) return due;
+  Scheduler& scheduler = disks.scheduler();
+  const Duration slack =
+      scheduler.defends("a-verdict-has-slack") ? verdict_slack(roster.pulse(id).renews_on) : 0s;
+  const Time soonest = due + slack + drift_allowance(slack);
+  // Until then the next read is what is due. A late pulse, or a new daemon, needs another.
+  if (!renewals.has_expired() || renewals.silent_at() == kNever) return soonest;
+  const Time now = scheduler.now();
+  const Time expired = end_of_renewals(roster, id);
+  const bool is_limited = (roster.pulse(id).renews_on & heard).count() >= 2 ||
+                          !scheduler.defends("a-judge-hears-two-named-disks");
+  Time hidden = is_limited && roster.own_pulses() ? kLongAgo : now;
+  for (const size_t place : places_in(roster.own_pulses() ? heard & disks.in_use() : DiskSet())) {
+    if (scheduler.defends("a-gap-puts-off-a-verdict"))
+      hidden =
+          std::max(hidden, roster.own_pulses()->watch(place).unsure_until(expired, now, disks));
+  }
+  hidden = std::min({hidden, now, renewals.silent_at()});
+  return std::max(soonest, hidden + disks.longest_span().fence_with_drift());
+}
 
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
   return disks.meets_every_majority(heard & settled(disks, reading), reading.started()) ||

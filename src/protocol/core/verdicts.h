@@ -18,4 +18,8 @@ Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids);
 // host, and does not put the verdict off.
 Task<> judge_expiries(Disks& disks, Roster& roster, std::vector<HostId> ids);
 
+// When a silent host has been reset, for a judge that has heard just those disks since its expiry.
+// If they are a bare majority, one of them may have lost that host's last pulses.
+Time reset_by(const Disks& disks, const Roster& roster, HostId id, DiskSet heard);
+
 }  // namespace tenure

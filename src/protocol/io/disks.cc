@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 600ms;
+constexpr int kFarIfSlowerBy = 4;
 
 // It never connects, so it is sent nothing.
 class UnlistedDisk : public Disk {
@@ -151,10 +152,23 @@ DiskSet Disks::taking_writes() const {
          where([this](size_t d) { return !links_[d].fault().value_or(Fault()).disables; });
 }
 
+// One that is far slower than the rest is passed over as usual.
+bool Disks::are_all_behind() const {
+  const Time lately = scheduler_.now() - timers_.fence;
+  const DiskSet behind = where([&](size_t d) {
+    return links_[d].queue().was_slow_lately() || links_[d].queue().was_crowded_after(lately);
+  });
+  if (!is_majority(behind) || !scheduler_.defends("an-overload-is-no-missing-disk")) return false;
+  const Duration far = kFarIfSlowerBy * std::max(latency(), Link::kLongestLag / 2);
+  return has_all_in_use(taking_writes() &
+                        where([&](size_t d) { return links_[d].latency() < far; }));
+}
+
 DiskSet Disks::keeping_up() const {
   // A ballot that went without the new disks would have to run again if it met the joint step.
   const DiskSet soon = step_.waiting().any() ? step_.waiting() & trusted() : DiskSet();
-  const DiskSet up = (in_use() | soon) & where([this](size_t d) { return links_[d].keeps_up(); });
+  const DiskSet up = (are_all_behind() ? in_use() : DiskSet()) |
+                     ((in_use() | soon) & where([this](size_t d) { return links_[d].keeps_up(); }));
   return leave() ? up & (leave_.needed | ~laggards_) : up;
 }
 
@@ -171,7 +185,7 @@ DiskSet Disks::soon_passed_over() const {
 }
 
 Task<> Disks::await_the_rest(std::function<bool()> done, Time since) {
-  for (LagLimit limit(scheduler_, since); !done();) {
+  for (LagLimit limit(scheduler_, since, longest_lag()); !done();) {
     const Time now = scheduler_.now();
     const Time end = limit.end(now);
     if (now >= end) co_return;

@@ -108,6 +108,10 @@ class Disks {
   DiskSet taking_writes() const;
   // Those that a ballot waits for: see Link::keeps_up. Laggards are left out while there is leave.
   DiskSet keeping_up() const;
+  // Whether every disk answers, and most are far behind. A ballot then waits for them all, and for
+  // longer. That costs less than a claim that ripens, for which each host would have to check in.
+  bool are_all_behind() const;
+  Duration longest_lag() const { return are_all_behind() ? timers_.fence / 3 : Link::kLongestLag; }
   // Waits for the disks beyond a majority, until they are `done` or their LagLimit has come.
   Task<> await_the_rest(std::function<bool()> done, Time since);
   // See Standing. Trusted disks vote in reads, and cached ones in searches of flags and notes too.

@@ -8,7 +8,8 @@ namespace tenure {
 // host starts the wait again, but only a few times, or a host that stutters would wait for good.
 class LagLimit {
  public:
-  LagLimit(Scheduler& scheduler, Time since) : scheduler_(scheduler), since_(since) {}
+  LagLimit(Scheduler& scheduler, Time since, Duration longest = Link::kLongestLag)
+      : scheduler_(scheduler), since_(since), longest_(longest) {}
 
   Time end(Time now) {
     const Time woke = scheduler_.woke(now);
@@ -17,7 +18,7 @@ class LagLimit {
       since_ = woke;
       ++restarts_;
     }
-    return since_ + Link::kLongestLag;
+    return since_ + longest_;
   }
 
  private:
@@ -25,6 +26,7 @@ class LagLimit {
 
   Scheduler& scheduler_;
   Time since_;
+  Duration longest_;
   int restarts_ = 0;
 };
 

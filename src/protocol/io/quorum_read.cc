@@ -86,7 +86,7 @@ class QuorumRead {
     const auto awaited = [this] {
       return disks_.keeping_up() & ~reading_.answered() & ~failed_twice_;
     };
-    for (LagLimit limit(scheduler_, scheduler_.now()); awaited().any();) {
+    for (LagLimit limit(scheduler_, scheduler_.now(), disks_.longest_lag()); awaited().any();) {
       const Time now = scheduler_.now();
       const Time end = limit.end(now);
       if (now >= end) break;

@@ -83,6 +83,7 @@ struct Pulse {
   Step step;  // In force on its host.
   // A majority under that step has an earlier pulse, and its host's record, pages and area.
   bool acknowledges = false;
+  DiskSet renews_on;  // See RenewalLimit.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -138,6 +138,7 @@ void Hazards::roll_back_the_only_shared_disk() {
   if (random_.chance(0.5)) story_.wait(random_.any_scale(1ms, timers().fence));
   hide(holder_, rivals_disks_, 8 * timers().fence);
   story_.wait(random_.any_scale(1ms, timers().fence));
+  if (random_.chance(0.3)) return erase_a_return();
   const Storage copy = world_.array(shared_).storage();
   if (random_.chance(0.4))
     story_.freeze(rival_, Part::kDaemon, random_.up_to(timers().ride_out() / 2));
@@ -150,6 +151,24 @@ void Hazards::roll_back_the_only_shared_disk() {
   story_.roll_back_unseen(shared_, copy);
   if (random_.chance(0.7)) hide(holder_, {shared_}, random_.any_scale(1s, 2 * timers().fence));
   story_.await(ask(rival_, lease_, random_.pick<Duration>({0s, 2 * timers().fence})));
+}
+
+// The holder falls silent, and that disk loses the pulses with which it comes back.
+void Hazards::erase_a_return() {
+  world_.context().reach("sim: a silent host's return is rolled back unseen");
+  story_.await(ask(holder_, lease_, 2 * timers().fence));
+  if (!story_.up(holder_) || !story_.up(rival_)) return;
+  const Story::Call& second = ask(rival_, lease_, 4 * timers().fence);
+  const Duration silence = 10ms + random_.up_to(timers().ride_out());
+  story_.cut({holder_}, {shared_}, Cut::kHoldRequests, silence);
+  story_.wait(silence - 1ms);
+  const Storage copy = world_.array(shared_).storage();
+  const Duration back = random_.any_scale(2ms, 2 * time_to_ripen(timers()));
+  if (story_.up(rival_) && random_.chance(0.7)) story_.freeze(rival_, Part::kDaemon, back + 1ms);
+  story_.wait(back);
+  story_.roll_back_unseen(shared_, copy);
+  hide(holder_, {shared_}, 2 * timers().fence);
+  story_.await(second);
 }
 
 // S15. The only disk that the two share shows the holder's writes to nobody else. Other hosts still

@@ -24,6 +24,7 @@ class Hazards {
   void show_young_snapshots();
   void roll_back_a_grant();
   void roll_back_the_only_shared_disk();
+  void erase_a_return();
   void hide_renewals();
   void show_snapshots();
   void restore_every_disk();

@@ -67,14 +67,15 @@ TEST(BootingCrowd, JoinsWithNoAuditThoughADiskIsLate) {
 }
 
 // T500.
-TEST(BootingCrowd, WaitsOutOnlyOneFenceTimeIfADiskStaysDown) {
+TEST(BootingCrowd, WaitsOutOnlyOneProbationIfADiskStaysDown) {
   Stage cluster({.hosts = 12, .grouping = kSmallGroups});
   cluster.wait(20s);
   cluster.crash_disk(kC, 1ms, kForGood);
   cluster.wait(2min);
   kill_all(cluster);
   cluster.wait(1min);
-  EXPECT_TRUE(cluster.start_all(kDefaultTimers.longest_fence() + 7s));
+  // Those with no spare ID need verdicts, and no joiner can tell that the disks lost no last pulse.
+  EXPECT_TRUE(cluster.start_all(kDefaultTimers.longest_fence() + kDefaultTimers.fence + 7s));
 }
 
 TEST(BootingHost, JoinsALargeClusterSoonWhileAnArrayIsDown) {

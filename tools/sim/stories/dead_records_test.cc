@@ -31,7 +31,7 @@ TEST_F(BadRecordsOfTheDead, DelayNoFailoverAndHoldUpNoUnmappedLease) {
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kB)), granted());
   cluster.wait(1min);
   strike();
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover + 2 * kVerdictSlack), granted());
   EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "new", .names_disk = false})), granted());
 }
 

@@ -16,7 +16,7 @@ TEST(HonestTwins, OfASplitTakeOverOnTime) {
   ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
   cluster.kill_host(kHolder);
   cluster.kill_disk(kB);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover + kDefaultTimers.expiry), granted());
 }
 
 // A4 and F8. The arrays restart, and every other host loses power.

@@ -25,7 +25,7 @@ TEST(HungLookouts, AndAPausedArrayDoNotPutOffAFailover) {
     const Instant died = cluster.now();
     const Story::Call& call = cluster.ask(kRival, image_on(kA), 20s);
     EXPECT_THAT(cluster.await(call), granted());
-    EXPECT_LT(to_seconds(call.returned - died - kRipe), 13);
+    EXPECT_LT(to_seconds(call.returned - died - kRipe - 2 * kVerdictSlack), 12);
   }
 }
 

@@ -50,7 +50,7 @@ struct ImageDisks : testing::Test {
 TEST_F(ImageDisks, ATakerThatNamesNoneWaitsOnlyForThoseOfTheLastHolder) {
   for (const std::string& lease : {on_a, on_c}) ASSERT_THAT(get(kHolder, named(lease)), granted());
   lose_array_and_holder(kC, 3min);
-  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover)), granted());
+  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover + 2 * kVerdictSlack)), granted());
   EXPECT_THAT(get(kRival, unnamed(on_c)).reason, testing::EndsWith("may still land on disk 2"));
   EXPECT_THAT(get(kRival, unnamed(on_c, 5min)), granted());
   EXPECT_GE(stage.now(), wakes + kDrain);
@@ -146,7 +146,7 @@ TEST_F(ImageDisks, OfAnOfferOutliveItsGiver) {
   }
   stage.wait(1s);
   lose_array_and_holder(kC, 3min);
-  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover)), granted());
+  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover + 2 * kVerdictSlack)), granted());
   EXPECT_THAT(get(kRival, unnamed(on_c)), Not(granted()));
 }
 
@@ -162,7 +162,7 @@ struct UnmappedHolder : ImageDisks {
 
 TEST_F(UnmappedHolder, IsFollowedOnTimeByAWaiterWhoseDisksHaveDrained) {
   const Story::Call& first = stage.ask(kRival, unnamed(on_a, 10min));
-  stage.wait(kFailover);
+  stage.wait(kFailover + 2 * kVerdictSlack);
   EXPECT_FALSE(look(on_a).holder);
   EXPECT_THAT(get(kFourth, named(on_a)), granted());
   EXPECT_EQ(look(on_a).holder.value().id, stage.id_of(kFourth));
@@ -175,12 +175,12 @@ TEST_F(UnmappedHolder, IsFollowedOnTimeByAWaiterWhoseDisksHaveDrained) {
 
 TEST_F(UnmappedHolder, IsFollowedOnTimeWhicheverWaiterWinsFirst) {
   for (const HostNumber host : {kRival, kWitness}) stage.ask(host, unnamed(on_a, 10min));
-  EXPECT_THAT(get(kFourth, named(on_a, kFailover)), granted());
+  EXPECT_THAT(get(kFourth, named(on_a, kFailover + 2 * kVerdictSlack)), granted());
 }
 
 TEST_F(UnmappedHolder, IsFollowedByTheSecondWaiterOnOneHost) {
   stage.ask(kRival, unnamed(on_a, 10min));
-  const Story::Call& second = stage.ask(kRival, named(on_a, kFailover + 2s));
+  const Story::Call& second = stage.ask(kRival, named(on_a, kFailover + 2 * kVerdictSlack + 2s));
   EXPECT_THAT(stage.await(second), granted());
   stage.release(kRival, on_a);
   stage.wait(1s);
@@ -189,7 +189,7 @@ TEST_F(UnmappedHolder, IsFollowedByTheSecondWaiterOnOneHost) {
 
 TEST_F(UnmappedHolder, IsFollowedByAReaderPastAWriterThatWaitsForADrain) {
   stage.ask(kRival, unnamed(on_a, 10min));
-  stage.wait(kFailover);
+  stage.wait(kFailover + 2 * kVerdictSlack);
   EXPECT_THAT(get(kFourth, sharing(named(on_a, 1s))), granted());
 }
 
@@ -200,7 +200,7 @@ TEST_F(UnmappedHolder, MakesARefusalNameOnlyTheDisksThatHaveNotDrained) {
 }
 
 TEST_F(UnmappedHolder, IsShownAsDrainingUntilEveryDiskHas) {
-  stage.wait(kFailover);
+  stage.wait(kFailover + 2 * kVerdictSlack);
   for (const std::vector<std::string>& names : {std::vector<std::string>{on_a}, {}}) {
     const LeaseStatus lease = stage.view(kWitness, names).leases.at(0);
     EXPECT_EQ(lease.state, State::kDraining);

@@ -70,7 +70,8 @@ TEST(NeededFarDisk, CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent) {
   LargeFormat cluster(2);
   cluster.slow({kA}, {.latency = 2s}, kForGood);
   cluster.cut({kRival}, {kB}, Cut::kLoseRequests, kForGood);
-  EXPECT_THAT(cluster.acquire(kRival, cluster.new_names(1).front(), 30s), granted());
+  // Its pulses have gaps there, so it reads the table for the check-ins too.
+  EXPECT_THAT(cluster.acquire(kRival, cluster.new_names(1).front(), 75s), granted());
 }
 
 TEST(NeededFarDisk, IsWaitedForOnlyAFewTimesByABatch) {

@@ -107,7 +107,7 @@ struct PausedArray : testing::Test {
 };
 
 TEST_F(PausedArray, DoesNotHoldUpImagesOnTheOthers) {
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover + 2 * kVerdictSlack), granted());
   EXPECT_THAT(cluster.acquire(kRival, image_on(kB)).reason, HasSubstr("may still land on disk 1"));
 }
 

@@ -41,6 +41,9 @@ class LoneWitnessesOfAFleet : public HiddenRenewals {
   LoneWitnessesOfAFleet()
       : HiddenRenewals(kHosts, GetParam() == 1 ? kDefaultTimers : kRareRenewals) {}
 
+  // A judge that shares one disk with the holder waits as if it had renewed until its expiry.
+  Duration unseen() { return cluster.world.setup().timers.expiry; }
+
   // Lookouts watch the quarter of the IDs that their own ID, modulo 4, picks.
   bool watches(HostNumber host, HostNumber other) {
     const auto start = [&](HostId quarter) { return 1 + quarter * cluster.layout().host_ids / 4; };

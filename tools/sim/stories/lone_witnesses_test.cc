@@ -52,8 +52,12 @@ TEST_F(LoneWitness, JudgesOnceThatPeerHasStoppedToo) {
   cluster.kill_host(kHolder);
   cluster.wait(30s);
   cluster.kill_host(kWitness);
-  EXPECT_THAT(cluster.acquire(kRival, lease, kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, lease, kFailover + 4s), granted());
 }
+
+// Rare pulses name no disks while their host has one to spare, so it may have renewed unseen.
+const Duration kRareFailover =
+    kRareRenewals.expiry + kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s;
 
 // P23. Every judge lacks a disk that some peer uses.
 TEST(RareWitnesses, DelayNoFailover) {
@@ -66,10 +70,7 @@ TEST(RareWitnesses, DelayNoFailover) {
     cluster.wait(2min);
     cluster.wait_for_renewal(kHolder);
     cluster.kill_host(kHolder);
-    EXPECT_THAT(
-        cluster.acquire(kRival, lease, kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s),
-        granted())
-        << seed;
+    EXPECT_THAT(cluster.acquire(kRival, lease, kRareFailover), granted()) << seed;
   }
 }
 
@@ -84,10 +85,7 @@ TEST(RareWitnesses, DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath) {
     cluster.wait(100ms);
     cluster.stall({kB}, 5min);
     cluster.kill_host(kHolder);
-    EXPECT_THAT(
-        cluster.acquire(kRival, lease, kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s),
-        granted())
-        << seed;
+    EXPECT_THAT(cluster.acquire(kRival, lease, kRareFailover), granted()) << seed;
   }
 }
 
@@ -103,7 +101,7 @@ TEST(ManyWitnesses, DelayNoFailoverIfAnArrayIsLostAfterTheDeath) {
   ASSERT_THAT(cluster.acquire(holder, image_on(kA)), granted());
   cluster.wait(80s);
   cluster.kill_host(holder);
-  const Story::Call& call = cluster.ask(kRival, image_on(kA), kFailover);
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), kFailover + 2 * kVerdictSlack);
   cluster.wait(20s);
   cluster.stall({kB}, kForGood);
   EXPECT_THAT(cluster.await(call), granted());
@@ -247,8 +245,9 @@ class SlowWitness : public TroubledWitness {};
 
 // F6.
 TEST_P(SlowWitness, HoldsUpNoFailoverForLong) {
-  // The rival lacks B, and its pulses have gaps, so it may have to outwait the holder again.
-  const Duration ripening = kDefaultTimers.fence;
+  // The rival lacks B, and its pulses have gaps, so the holder may have renewed until its expiry.
+  // Every host must then check in.
+  const Duration ripening = kDefaultTimers.fence + 10s;
   cluster.hide(kWitness, {kC});
   cluster.slow({kA, kB, kC}, {.latency = 1s}, kForGood);
   cluster.wait(2min);
@@ -305,7 +304,7 @@ INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 
 TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLease) {
   cut_paths([](HostNumber host) { return host != kWitness; });
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s + unseen()), granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, GiveNoVerdictWhileAPeerHearsMore) {
@@ -394,7 +393,8 @@ TEST_P(LoneWitnessesOfAFleet, WaitForNobodyIfTheDiskIsDownForAll) {
   cluster.kill_host(kHolder);
   cluster.wait(static_cast<int>(GetParam() % 4) * 10s);
   cluster.kill_disk(kB);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s - static_cast<int>(GetParam() % 4) * 10s),
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA),
+                              60s + unseen() - static_cast<int>(GetParam() % 4) * 10s),
               granted());
 }
 
@@ -418,7 +418,7 @@ TEST_P(LoneWitnessesOfAFleet, GoByNoOldWordOfThatPeer) {
   cluster.kill_host(kHolder);
   // The witness ends its word in its next pulse, and the judge reads that once a renewal.
   const Timers& timers = cluster.world.setup().timers;
-  const Duration limit = timers.fence + 18s + 2 * timers.renew + time_to_ripen(timers);
+  const Duration limit = timers.fence + unseen() + 3s + timers.renew + time_to_ripen(timers);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), limit), granted());
 }
 

@@ -176,7 +176,7 @@ TEST_F(ReadersPastAWriter, AwaitNoVerdictOnASilentHostThatHasNoShare) {
   stage.wait(1min);
   stage.wait_for_renewal(kHolder);
   stage.kill_host(kHolder);
-  stage.wait(stage.world.setup().timers.expiry + 2s);
+  stage.wait(stage.world.setup().timers.expiry + 700ms);
   EXPECT_THAT(share(kWitness, 1s), granted());
 }
 

@@ -85,9 +85,9 @@ class RepeatedEpochs : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(cluster.joins(kHolder));
   }
 
-  void judge_the_holder() {
+  void judge_the_holder(BootOptions witness = {}) {
     cluster.kill_host(kHolder);
-    cluster.world.start(kWitness);
+    cluster.world.start(kWitness, std::move(witness));
     cluster.wait(3min);
   }
 

@@ -90,7 +90,8 @@ TEST_P(RepeatedEpochs, AreNoticedByAHostThatReachesTheDiskLater) {
 }
 
 TEST_P(RepeatedEpochs, LetNoStatusShowAHeldLeaseAsFree) {
-  lose([&] { judge_the_holder(); });
+  // The witness leaves the spare ID unused, to join at once next time.
+  lose([&, own = cluster.id_of(kWitness)] { judge_the_holder({.host_id = own}); });
   cluster.world.start(kWitness);
   ASSERT_TRUE(cluster.joins(kWitness));
   ASSERT_TRUE(cluster.up(kRival));
@@ -173,7 +174,7 @@ TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
     ASSERT_THAT(cluster.acquire(kHolder, image_on(disk), 5min), granted());
   cluster.wait(2min);
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), kFailover + kVerdictSlack), granted());
   cluster.reboot(kWitness);
   EXPECT_THAT(cluster.acquire(kWitness, image_on(kC), 30s), granted());
 }

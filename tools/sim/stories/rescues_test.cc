@@ -55,6 +55,7 @@ TEST(Definitions, OneThatComesToLightDuringARescueIsCopiedAfresh) {
   cluster.start_define(kHolder, lease, "new");
   cluster.wait(1s);
   cluster.bury(kHolder);
+  cluster.wait(2 * kVerdictSlack);
   ASSERT_THAT(cluster.await(cluster.ask(kReader, {.lease = lease, .shared = true})), granted());
   const auto& rescue = cluster.ask(kRival, {.lease = lease, .wait = 5min, .if_lost = lost});
   cluster.wait(1s);

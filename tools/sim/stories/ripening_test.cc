@@ -114,6 +114,20 @@ TEST(RipeClaims, OutliveARollbackWhileTheRivalIsFrozen) {
   }
 }
 
+// The rival asks while the holder runs, or once it has its verdict and there is leave.
+TEST(RipeClaims, KeepAHiddenHoldersImageUntilItsArrayHasDrained) {
+  for (const Duration later : {0s, 90s}) {
+    Apart cluster;
+    cluster.lease = image_on(kB);
+    cluster.freeze(kRival, Part::kDaemon, 9s);
+    cluster.wait(1s);
+    cluster.copy_a();
+    cluster.lose_the_grant();
+    cluster.wait(later);
+    EXPECT_THAT(cluster.acquire(kRival, cluster.lease, 3min), Not(granted()));
+  }
+}
+
 // The holder goes on renewing, but can neither write its record again nor mark the disk.
 TEST(RipeClaims, OutliveThatThoughTheirHolderCanOnlyRenew) {
   Apart cluster;
@@ -126,20 +140,6 @@ TEST(RipeClaims, OutliveThatThoughTheirHolderCanOnlyRenew) {
   cluster.hold_up(kHolder, cluster.layout().table());
   cluster.roll_a_back();
   EXPECT_THAT(cluster.acquire(kRival, "vm", 2min), Not(granted()));
-}
-
-// The rival asked first, so its claim is old by the time that the other claimant has its verdict.
-TEST(RipeClaims, WaitUntilAVerdictIsAsOld) {
-  Apart cluster;
-  cluster.wait_for_renewal(kHolder);
-  const Instant renewed = cluster.now();
-  cluster.cut({kRival}, {kA, kC}, Cut::kHoldRequests, 100ms);
-  const Story::Call& call = cluster.ask(kRival, cluster.lease, 2min);
-  cluster.wait(20ms);
-  cluster.ask(kHolder, cluster.lease, 2min);
-  cluster.upon(kHolder, {Moment::kReadSent, 1}, [&] { cluster.kill_host(kHolder); });
-  ASSERT_THAT(cluster.await(call), granted());
-  EXPECT_GT(call.returned - renewed, kDefaultTimers.fence + kRipe);
 }
 
 // The next pulse goes over the one that has just been read back.
@@ -208,6 +208,34 @@ TEST(RipeClaims, AreNotSparedByLeaveThatIsNew) {
     ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
     EXPECT_GE(silent + (cluster.now() - asked), kRipe) << to_seconds(silent);
   }
+}
+
+// S181. The holder has just lost C, and the rival B.
+TEST(RipeClaims, OutliveARollbackWhileEveryArrayIsSlow) {
+  for (Duration phase = 0s; phase < 10s; phase += 1s) {
+    Stage cluster({.hosts = 2});
+    cluster.slow({kA, kB, kC}, {.latency = 1600ms}, kForGood);
+    cluster.wait(1min + phase);
+    const Storage old = cluster.contents(kA);
+    cluster.hide(kHolder, {kC});
+    ASSERT_THAT(cluster.acquire(kHolder, "vm", 2min), granted());
+    cluster.hide(kHolder, {kA});
+    cluster.hide(kRival, {kB});
+    cluster.roll_back_unseen(kA, old);
+    EXPECT_THAT(cluster.acquire(kRival, "vm"), Not(granted()));
+  }
+}
+
+// S181. The holder's path is quick. The rival's pulses are too far apart to show the loss.
+TEST(RipeClaims, OutliveItWhileTheRivalsOtherArrayIsCrowded) {
+  Apart cluster;
+  cluster.slow({kC}, {.latency = 1600ms}, kForGood);
+  cluster.wait(1min);
+  cluster.freeze(kRival, Part::kDaemon, 6s);
+  cluster.wait(2s);
+  cluster.copy_a();
+  cluster.lose_the_grant();
+  cluster.expect_no_grant_before_the_reset();
 }
 
 double seconds_to_grant(Stage& cluster, const Story::Call& call) {
@@ -311,6 +339,19 @@ TEST(Ripening, IsAllThatADeathCostsBesideADeadArray) {
   }
 }
 
+// S651. A read-back that was skipped for one slow answer counted as a gap.
+TEST(Ripening, TakesNoLongerIfOneAnswerIsSlowAsAHostDies) {
+  Stage cluster({.hosts = 4});
+  cluster.wait(1min);
+  cluster.kill_disk(kC);
+  cluster.wait(20s);
+  cluster.slow({kA}, {.latency = 300ms}, 1500ms);
+  cluster.wait(1500ms);
+  cluster.kill_host(kHolder);
+  cluster.wait(5s);
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 10s), granted());
+}
+
 // S650. When a host is late, release 0.4.1 dates every disk.
 TEST(Ripening, TakesNoSurveyOfTheLastReleaseForLeave) {
   Stage cluster;
@@ -399,22 +440,22 @@ TEST(Ripening, GoesOnDuringATakeoversDrainCheck) {
   const Story::Call& call = cluster.ask(kRival, image_on(kA), 2min);
   cluster.wait_for_renewal(kHolder);
   cluster.kill_host(kHolder);
-  EXPECT_LT(seconds_to_grant(cluster, call), to_seconds(kDefaultTimers.fence + kRipe + 1s));
+  EXPECT_LT(seconds_to_grant(cluster, call), to_seconds(kFailover + kRipe));
 }
 
-// Every host checks in while the claim ripens. One that died before the stall is not waited for.
+// Every host checks in while the claim ripens. One that died before the stall may have come back.
 TEST(Ripening, TakesLittleLongerAfterAStall) {
   OneDown cluster;
   cluster.stall({kA, kB}, 15s);
   cluster.wait(15100ms);
   EXPECT_LT(seconds_to_grant(cluster, cluster.ask(kHolder, image_on(kA))), 4);
 
-  const Story::Call& call = cluster.ask(kRival, image_on(kA), 2min);
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), 3min);
   cluster.wait(1min);
   cluster.kill_host(kHolder);
   cluster.wait(10s);
   cluster.stall({kA, kB}, 15s);
-  EXPECT_LT(10 + seconds_to_grant(cluster, call), to_seconds(kFailover + kRipe));
+  EXPECT_LT(seconds_to_grant(cluster, call), to_seconds(15s + kFailover + kRipe));
 }
 
 TEST(Ripening, WaitsAfterAStallForNoHostThatDiedWellBeforeOrAfterIt) {

@@ -5,6 +5,9 @@
 namespace tenure::sim {
 namespace {
 
+// The judges share only C with the holder, which may have renewed unseen until its expiry.
+const Duration kOnOneSharedDisk = kDefaultTimers.expiry + kFailover + 1s;
+
 TEST(SecondPaths, DelayNoFailoverThoughAWitnessDies) {
   Stage stage({.hosts = 4});
   const std::string lease = image_on(kC);
@@ -22,8 +25,7 @@ TEST(SecondPaths, DelayNoFailoverThoughAWitnessDies) {
   stage.kill_host(kWitness);
 
   ASSERT_THAT(stage.await(heir), granted());
-  EXPECT_LT(to_seconds(stage.now() - died),
-            to_seconds(stage.world.setup().timers.fence + 3s + kRipe));
+  EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kOnOneSharedDisk));
 }
 
 // The array and the witness each die at any time before the verdict.
@@ -45,10 +47,7 @@ TEST(SecondPaths, DelayNoFailoverWheneverAWitnessDies) {
       stage.kill_host(kWitness);
 
       ASSERT_THAT(stage.await(heir), granted());
-      // A witness that dies just after the array may have used the leave to do without B.
-      const Duration ripening = kRipe + (later < 6 * kRipe ? later : 0s);
-      EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover + ripening))
-          << to_seconds(later);
+      EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kOnOneSharedDisk)) << to_seconds(later);
     }
   }
 }

@@ -132,6 +132,7 @@ TEST(Starts, ATakerWaitsUnderTheRescueUntilItsFurtherDisksHaveDrained) {
   cluster.wait(5s);
   cluster.stall({kC}, 3min);
   cluster.bury(kHolder);
+  cluster.wait(2 * kVerdictSlack);
   const Generation rescue = cluster.reserve();
   ASSERT_NE(rescue, 0);
   Ask taker{.lease = cluster.lease, .names_disk = false};

@@ -89,6 +89,7 @@ TEST(WallClocks, AreOutdoneByALaterMaintenanceHoweverFarAhead) {
   cluster.world.start(kHolder);
   const Generation hidden = cluster.acquire(kHolder, image_on(kB), 10min).generation;
   ASSERT_GT(hidden, 0);
+  cluster.wait(20s);  // For the verdicts on the others.
   cluster.kill_host(kHolder);
   cluster.start_disk(kC);
   cluster.swap_disk(kB, old_b);
