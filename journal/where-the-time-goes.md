@@ -99,3 +99,8 @@ The failover is still within 1% of its timers. The racers' first seconds are [no
 | `fleet-array-slows` | It does not adapt: [S540](bugs/S540.md). Before ripening it was 126. | 50 |
 
 `storm` failed over in 38.21 s. So the order for speed is now: S540, the cache's batches, the losers' reads, and the processor time of each acquire.
+
+## The next question
+
+Why does a fleet of 2,000 with the cache not recover once it has leave to pass over a slow array ([S540](bugs/S540.md)), and which change ends that?
+The simulator takes a quarter of an hour for each try, and charges nothing for processors. So it needs real processes on one machine of 32 cores that does nothing else. The soak needs the same.

@@ -1,6 +1,7 @@
 #include "protocol/core/ripening.h"
 
 #include "protocol/core/rings.h"
+#include "protocol/trust/census.h"
 #include "protocol/trust/laggards.h"
 #include "protocol/trust/rises.h"
 
@@ -19,7 +20,30 @@ constexpr Duration kMostSkew = 2s;
 }  // namespace
 
 Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
-    : disks_(disks), roster_(roster), member_(member) {}
+    : disks_(disks), roster_(roster), member_(member) {
+  reads_.spawn(keep_ahead_of_leave());
+}
+
+// Claims wait for leave to ripen, and that is time enough for a census. Otherwise each host's first
+// claim would find that it needs one, and take a second round just as the backlog comes in.
+Task<> Ripening::keep_ahead_of_leave() {
+  for (;; co_await scheduler_.sleep(time_to_ripen())) {
+    co_await disks_.changed().until(
+        [this] { return disks_.soon_passed_over().any() && needs_a_census(disks_, roster_); });
+    Bid::Ripeness ripeness{.searched = scheduler_.now()};
+    ripeness.used = disks_.in_use() & ~disks_.soon_passed_over();
+    start_any_check(ripeness);
+  }
+}
+
+// Returns whether one is needed.
+bool Ripening::start_any_check(const Bid::Ripeness& ripeness) {
+  const Time ended = unchecked_gaps(ripeness).ended;
+  if (ended <= checked_until_) return false;
+  if (scheduler_.now() >= ended && !std::exchange(is_checking_, true))
+    tasks_.spawn(check(ripeness));
+  return true;
+}
 
 Duration Ripening::time_to_ripen() const {
   const Duration time = tenure::time_to_ripen(disks_.timers());
@@ -157,10 +181,7 @@ bool Ripening::is_old_and_sure(Bid& bid) {
   const bool has_looked = has_read_the_marks(bid.ripeness);
   // On a slow disk there would be new gaps by then, and a second round of check-ins.
   if (!has_looked && (disks_.slow() & ripeness.used).any()) return false;
-  if (const Time ended = unchecked_gaps(ripeness).ended; ended > checked_until_) {
-    if (now >= ended && !std::exchange(is_checking_, true)) tasks_.spawn(check(ripeness));
-    return false;
-  }
+  if (start_any_check(ripeness)) return false;
   return has_looked && is_watched(ripeness.used, ripeness.looked) && is_old && !is_draining(bid);
 }
 
@@ -196,7 +217,13 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   const bool may_be_more =
       began < known + time_to_ripen() || (member_.pulses().slow() & ripeness.used).any();
   const Time covered = may_be_more ? began : known;
-  co_await await_check_ins({gaps.began, covered});
+  const GenerationClock& clock = roster_.clock();
+  const auto goes_by_census = [&, is_large = needs_a_census(disks_, roster_)] {
+    return is_large && clock.leapt_to() < clock.at(covered);
+  };
+  if (goes_by_census())
+    co_await await_census(disks_, roster_, ripeness.used, clock.at(covered + kMostSkew));
+  if (!goes_by_census()) co_await await_check_ins({gaps.began, covered});
   gaps = unchecked_gaps(ripeness);
   gaps.ended = std::clamp(gaps.ended, known, covered);
   co_await note_silent_hosts(gaps, ripeness.used);
@@ -234,13 +261,6 @@ bool Ripening::has_renewed_since(HostId id, Time time) const {
          roster_.clock().leapt_to() < roster_.clock().at(time);
 }
 
-// A host that has caught a loss writes its record again, but only its mark mends the cache's flags.
-// Until this host has seen that mark, a search of the cache would miss that host's leases.
-bool Ripening::hints_at_a_loss(HostId id) const {
-  const DiskSet marked = disks_.where([this](size_t d) { return disks_[d].stale(); });
-  return disks_.layout().has_cache() && !disks_.is_majority(~roster_.pulse(id).skips | marked);
-}
-
 Time Ripening::last_pulse_of(HostId id) const {
   const Time now = scheduler_.now();
   const bool is_known = roster_.pulse(id).stamp.incarnation() == roster_.incarnation(id);
@@ -259,7 +279,8 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
   std::map<HostId, Generation> named;
   std::set<HostId> long_silent;
   const auto has_checked_in = [&](HostId id) {
-    return named.contains(id) && roster_.record(id).highest >= named.at(id) && !hints_at_a_loss(id);
+    return named.contains(id) && roster_.record(id).highest >= named.at(id) &&
+           !hints_at_a_loss(disks_, roster_.pulse(id));
   };
   // On a slow disk a large table would take minutes in the ballots' window.
   const Lane lane = disks_.yielding().any() ? Lane::kBallot : Lane::kUrgent;
@@ -303,7 +324,7 @@ Task<> Ripening::note_silent_hosts(LossWatch::Gaps gaps, DiskSet used) {
     if (!roster_.in_use(id)) last_pulse = std::min(last_pulse, last_pulse_of(id));
     const bool had_checked_in = !roster_.in_use(id) && has_renewed_since(id, gaps.ended) &&
                                 roster_.record(id).highest >= roster_.pulse(id).saved &&
-                                !hints_at_a_loss(id);
+                                !hints_at_a_loss(disks_, roster_.pulse(id));
     if (had_checked_in || last_pulse + time_to_ripen() < gaps.began) continue;
     scheduler_.reached("ripening: a host fell silent in a gap");
     silent_.reset_by = std::max(silent_.reset_by, roster_.board().retired_at(id));

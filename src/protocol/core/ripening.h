@@ -65,9 +65,10 @@ class Ripening {
   bool is_watched(DiskSet disks, Time until) const;
   Time lost_at(size_t place, const Bid::Ripeness& ripeness) const;
   LossWatch::Gaps unchecked_gaps(const Bid::Ripeness& ripeness) const;
+  Task<> keep_ahead_of_leave();
+  bool start_any_check(const Bid::Ripeness& ripeness);
   Task<> check(Bid::Ripeness ripeness);
   bool has_renewed_since(HostId id, Time time) const;
-  bool hints_at_a_loss(HostId id) const;
   Time last_pulse_of(HostId id) const;
   Task<> await_check_ins(LossWatch::Gaps gaps);
   Task<> note_silent_hosts(LossWatch::Gaps gaps, DiskSet used);

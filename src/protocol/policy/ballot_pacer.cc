@@ -23,8 +23,9 @@ constexpr Duration kPresenterLingersFor = 20ms;
 }  // namespace
 
 Task<> BallotPacer::await_turn_to_claim(const Bid& bid) {
+  const Time asked = scheduler_.now();
   co_await await_disks(bid);
-  if (!bid.urgent && co_await crowds_.await_room()) co_await await_disks(bid);
+  if (!bid.urgent && co_await crowds_.await_room(asked)) co_await await_disks(bid);
 }
 
 // Write no claim while this host cannot write to a majority, or read one. It could not win, and

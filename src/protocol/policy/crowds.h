@@ -15,8 +15,8 @@ class Crowds {
   Crowds(Disks& disks, const Roster& roster, Finder& finder)
       : disks_(disks), roster_(roster), finder_(finder) {}
 
-  // Returns whether it had to wait.
-  Task<bool> await_room();
+  // For a claim that has awaited the disks since then. Returns whether it had to wait here too.
+  Task<bool> await_room(Time since);
   // Whether claims wait here, and the last look found other hosts' claims in their way.
   bool is_holding_back() const { return is_holding_back_; }
   Announcer::Way way_to_announce(size_t rows) const;
@@ -26,7 +26,7 @@ class Crowds {
  private:
   double recent() const;
   bool is_voucher_due() const;
-  Task<> let_in();
+  Task<> let_in(Duration spread);
   Task<bool> find_room(Time patience_ends);
   bool may_join_a_queue(Duration delay);
 
