@@ -96,7 +96,7 @@ The failover is still within 1% of its timers. The racers' first seconds are [no
 | `array-restarts`; `fleet-array-restarts` | 17; 16, from 10 s after it. Before that, 2,655; 4,528. | 50 |
 | `array-stalls` | 19 from 10 s after it, and 4,432 before | 50 |
 | `array-slows` | 1,822 from 3 s after it, as leave needs 3 s to ripen | 50 |
-| `fleet-array-slows` | It does not adapt: [S540](bugs/S540.md). Before ripening it was 126. | 50 |
+| `fleet-array-slows` | It did not adapt, until [one host took the check-ins](census.md). Before ripening it was 126. | 50 |
 
 `storm` failed over in 38.21 s. So the order for speed is now: S540, the cache's batches, the losers' reads, and the processor time of each acquire.
 

@@ -61,6 +61,6 @@ def test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow(bin_di
     assert bench_row(bin_dir, "one-away", "fifo").endswith("; 0 resets; met\n")
 
 
-@open_bug("S540: leave takes 3 s to ripen, and the backlog then keeps the cache's notes stale")
+@open_bug("S840: leave takes 3 s to ripen")
 def test_a_large_fleet_adapts_to_a_slow_array(bin_dir):
     assert bench_row(bin_dir, "fleet-array-slows", "fifo").endswith("; 0 resets; met\n")
