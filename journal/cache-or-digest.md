@@ -35,6 +35,26 @@ On disks that were formatted for 2,000, one run each. That machine lost up to ha
 | 3,000 a second | Past the arrays' 1,000 MiB/s | 40,000 requests a second, and full processors: p99 4 s |
 | 150 to a call, p50 | 31 ms | 2.3 s |
 
+## The cache against the table, on sick arrays
+
+The cache may be the default at every size once no sick row is worse for it. These are the rows of `scripts/bench --sim sick`, at 800 hosts with queues in order of arrival, and the cache forced on above 256 IDs.
+Each is one run, with [the census](census.md). No host was reset.
+
+| Failover, s | The table | The cache | Limit |
+| --- | --: | --: | --: |
+| `narrow` | 38.4 | 38.3 | 41.0 |
+| `one-slow` | 43.2 | 43.6 | 52.3 |
+| `one-narrow` | 43.0 | 42.9 | 60 |
+| `slow-writes` | 55.8 | **49.7** | 86 |
+| `two-slow` | **46.4** | 59.2 | 56 |
+| `one-away` | **48.2** | 50.7 | 48.8 |
+| `narrow-restart` | **38.1** | 46.0 | 60 |
+| `slow-then-away` | 79.2 | 79.0 | 60 |
+| `flapping` | **64.5** | 85.2 | 60 |
+
+**The cache fails that gate too,** on four rows of nine, and the other rows were not run. So clusters of up to 960 hosts keep the table, and there is no step that moves a running cluster to the cache.
+One path for all would now cost a failover of up to 20 s more on sick arrays, to save bytes on healthy ones.
+
 ## What limits both
 
 **Processors.** 2,000 hosts at 1,000 a second keep 14 to 17 of the 32 busy. One cold start with the cache, on a machine that had lost cores, fed on itself: 15,232 of 300,000 leases were granted in a minute. Real hosts do not share their processors, but the lab's do.
