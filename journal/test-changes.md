@@ -1027,7 +1027,7 @@ Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobod
 | Test | Kind | Why |
 | --- | --- | --- |
 | `BlindClaimants.LeaveTheirLeasesOnTime`, `Ripening.GoesOnDuringATakeoversDrainCheck` | **Eased** by 2 s | The slack of a verdict beside a missing disk |
-| `BadRecordsOfTheDead.DelayNoFailover…`, `PausedArray.DoesNotHoldUp…`, two of `ImageDisks`, five of `UnmappedHolder`, `ManyWitnesses.DelayNoFailoverIf…`, `Pulses.MendASpareSlot…`, `test_an_array_pauses_for_90_s…`, `test_a_failover_is_on_time_when_each_host_lacks_one_array`, `Definitions.OneThatComesToLight…`, `Starts.ATakerWaitsUnderTheRescue…`, `HungLookouts` (3 s), and the black box's failover without a disk | **Eased** by 4 s | The same, where the dead host still named that disk |
+| `BadRecordsOfTheDead.DelayNoFailover…`, `PausedArray.DoesNotHoldUp…`, two of `ImageDisks`, five of `UnmappedHolder`, `ManyWitnesses.DelayNoFailoverIf…`, `Pulses.MendASpareSlot…`, `test_an_array_pauses_for_90_s…`, `test_a_failover_is_on_time_when_each_host_lacks_one_array`, `Definitions.OneThatComesToLight…`, `Starts.ATakerWaitsUnderTheRescue…`, `HungLookouts` (3 s), the seeds' drill past a lost array, and the black box's failover without a disk | **Eased** by 4 s | The same, where the dead host still named that disk |
 | `HonestTwins.OfASplitTakeOverOnTime`, two of `SecondPaths`, `LoneWitness.JudgesOnceThatPeer…`, three of `LoneWitnessesOfAFleet` | **Eased** by up to an expiry | The judges share one disk with the holder. |
 | Two of `RareWitnesses`, and the seeds' drill past a lost array with rare renewals | **Eased** by an expiry | Rare pulses name no disks while their host has all three. |
 | `Ripening.TakesLittleLongerAfterAStall`, `SlowWitness` (102 to 112 s) | **Eased** | Every judge has a gap. |

@@ -28,7 +28,7 @@ The wait could be the taker's, as it was for gaps, or the judge's.
 | Guess | What happened |
 | --- | --- |
 | The limit works, since every story passes. | It compared a renewal's number with a stamp that includes the salt, and so never applied. Only the new story showed that. |
-| A host can sleep until its next renewal. | The limit can bring its expiry before that, which seed 866 found. It now renews as soon as that raises the limit. |
+| A host can sleep until its next renewal. | The limit can bring its expiry before that, which seed 866 found. It now renews as soon as that raises the limit. Seed 943 found the same in the wait for spent slots. |
 | A slack of 2 s is enough for any host. | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` reset one whose daemon was away for 30 s, as one array stalled and another was crowded. A pulse that names three disks now has 4 s, which leaves all the old time for a backlog. |
 | A judge can go on passing over a slow disk. | With B at 2 s, a holder on A and B kept its lease for 73 s. The judge now waits for a disk that spares it a fence time. |
 | Only a judge that has proved the expiry has a long wait to compute. | A new daemon knew of the expiry but not of its time, so its verdict was always a fence time away. A tester found that on real daemons. `LongWaits.ForAVerdictOutlastTheJudgesDaemon` shows it. |

@@ -144,7 +144,7 @@ void Drills::fail_over_past_a_lost_array() {
     calls.push_back(&story_.ask(rival, std::move(ask)));
   }
   // Rare pulses name no disks while their host has one to spare, so it may have renewed unseen.
-  const Duration unseen = setup.timers.alternates() ? 0s : setup.timers.expiry;
+  const Duration unseen = setup.timers.alternates() ? 2 * kVerdictSlack : setup.timers.expiry;
   story_.wait(setup.timers.fence + unseen + time_to_ripen(setup.timers) + 3s);
   if (std::ranges::none_of(calls, &Story::Call::granted) && !world_.halted())
     world_.context().fail("{} has not failed over, with only other arrays lost", lease);
