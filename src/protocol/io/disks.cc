@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kWritePatience = 500ms;
 constexpr Duration kTimeToReach = 10s;
 constexpr Duration kLatencyOfSlowDisks = 600ms;
+constexpr Duration kPromptLatency = 10ms;
 constexpr int kFarIfSlowerBy = 4;
 
 // It never connects, so it is sent nothing.
@@ -159,6 +160,8 @@ bool Disks::are_all_behind() const {
     return links_[d].queue().was_slow_lately() || links_[d].queue().was_crowded_after(lately);
   });
   if (!is_majority(behind) || !scheduler_.defends("an-overload-is-no-missing-disk")) return false;
+  // It was a stall, which is over. But while the fleet gives way, crowded disks are quick too.
+  if (latency() < kPromptLatency && !links_[0].queue().is_takeover_announced()) return false;
   const Duration far = kFarIfSlowerBy * std::max(latency(), Link::kLongestLag / 2);
   return has_all_in_use(taking_writes() &
                         where([&](size_t d) { return links_[d].latency() < far; }));
