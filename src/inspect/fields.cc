@@ -170,7 +170,7 @@ Json pulse(const Pulse& pulse) {
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
                votes, owes_drains, open_ids, release, leases, slow, image_names, limit, own_step,
-               acknowledges, renews_on] = pulse;
+               acknowledges, has_a_stale_disk, renews_on] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -212,6 +212,7 @@ Json pulse(const Pulse& pulse) {
           {"lowered_limit", lowered(limit)},
           {"step", step(own_step)},
           {"acknowledges", acknowledges},
+          {"has_a_stale_disk", has_a_stale_disk},
           {"renews_on", places_in(renews_on)},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},

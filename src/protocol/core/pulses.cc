@@ -189,7 +189,7 @@ DiskSet Pulses::disks_to_renew_on() const {
   if (at_hand.count() == disks_.majority()) return at_hand;
   const DiskSet quick =
       at_hand & ~slow() & disks_.where([this](size_t d) { return rings_[d].slow_answers == 0; });
-  return disks_.is_majority(quick) && disks_.timers().alternates() ? quick : DiskSet();
+  return disks_.is_majority(quick) && disks_.timers().alternates() ? at_hand : DiskSet();
 }
 
 Task<bool> Pulses::await_majority() {

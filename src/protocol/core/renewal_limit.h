@@ -28,9 +28,9 @@ namespace tenure {
 class RenewalLimit {
  public:
   // For a pulse that is about to be sent. Returns what it names, which a retry may not change.
-  DiskSet name(uint64_t number, Time deadline, DiskSet disks) {
+  DiskSet name(uint64_t number, Time deadline, DiskSet disks, const Timers& timers) {
     if (count_ > 0 && newest().number == number) return newest().disks;
-    Time limit = deadline + verdict_slack(disks);
+    Time limit = deadline + verdict_slack(disks, timers);
     if (count_ == pulses_.size()) {
       limit = std::min(limit, newest().limit);
       disks |= newest().disks;

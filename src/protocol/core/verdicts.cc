@@ -153,7 +153,9 @@ std::optional<Duration> patience_with_a_slow_disk(const Disks& disks, const Rost
     due = std::min(due, roster.verdict_due(id));
     // To do without that disk would take a fence time more.
     const Time without = reset_by(disks, roster, id, roster.renewals(id).heard_at_expiry());
-    if (without > roster.verdict_due(id) + 3 * kVerdictSlack) return std::nullopt;
+    if (without >
+        roster.verdict_due(id) + verdict_slack(disks.all(), disks.timers()) + kVerdictSlack)
+      return std::nullopt;
   }
   return std::max(due - now - Link::kLongestLag, Link::kLongestLag);
 }
@@ -225,8 +227,9 @@ Time reset_by(const Disks& disks, const Roster& roster, HostId id, DiskSet heard
   const Time due = renewals.last_counted() + roster.span(id).fence_with_drift();
   if (!may_have_renewed_unseen(disks, roster, id, heard)) return due;
   Scheduler& scheduler = disks.scheduler();
-  const Duration slack =
-      scheduler.defends("a-verdict-has-slack") ? verdict_slack(roster.pulse(id).renews_on) : 0s;
+  const Duration slack = scheduler.defends("a-verdict-has-slack")
+                             ? verdict_slack(roster.pulse(id).renews_on, disks.timers())
+                             : 0s;
   const Time soonest = due + slack + drift_allowance(slack);
   // Until then the next read is what is due. A late pulse, or a new daemon, needs another.
   if (!renewals.has_expired() || renewals.silent_at() == kNever) return soonest;

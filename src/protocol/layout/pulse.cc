@@ -58,7 +58,8 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put_bytes(pulse.image_names.bytes);
   encode_limit(pulse.limit, out);
   encode_step(pulse.step, out);
-  out.put<uint8_t>(pulse.acknowledges ? 1 : 0).put_disks(pulse.renews_on);
+  out.put<uint8_t>((pulse.acknowledges ? 1 : 0) | (pulse.has_a_stale_disk ? 2 : 0))
+      .put_disks(pulse.renews_on);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -101,7 +102,8 @@ Pulse decode_pulse(SectorView sector) {
           .image_names = decode_names(fields),
           .limit = decode_limit(fields),
           .step = decode_step(fields),
-          .acknowledges = (fields.get<uint8_t>() & 1) != 0,
+          .acknowledges = (FieldReader(fields).get<uint8_t>() & 1) != 0,
+          .has_a_stale_disk = (fields.get<uint8_t>() & 2) != 0,
           .renews_on = fields.get_disks()};
 }
 

@@ -83,7 +83,8 @@ struct Pulse {
   Step step;  // In force on its host.
   // A majority under that step has an earlier pulse, and its host's record, pages and area.
   bool acknowledges = false;
-  DiskSet renews_on;  // See RenewalLimit.
+  bool has_a_stale_disk = false;  // It is among the `skips`.
+  DiskSet renews_on;              // See RenewalLimit.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

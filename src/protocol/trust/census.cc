@@ -110,7 +110,8 @@ Task<> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since
 
 bool hints_at_a_loss(const Disks& disks, const Pulse& pulse) {
   const DiskSet marked = disks.where([&](size_t d) { return disks[d].stale(); });
-  return disks.layout().has_cache() && !disks.is_majority(~pulse.skips | marked);
+  return disks.layout().has_cache() && pulse.has_a_stale_disk &&
+         !disks.is_majority(~pulse.skips | marked);
 }
 
 }  // namespace tenure

@@ -134,7 +134,8 @@ TEST(Pulses, MendASpareSlotThatWouldHoldUpTheVerdict) {
     cluster.kill_disk(kA);
     cluster.kill_host(kHolder);
 
-    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), kFailover + 2 * kVerdictSlack + 1s), granted());
+    EXPECT_THAT(cluster.acquire(kRival, image_on(kC), kFailover + 2 * kVerdictSlack + 1s),
+                granted());
   }
 }
 

@@ -107,6 +107,26 @@ TEST(Returns, RideOutAWholeStallThoughOneArrayNeverComesBack) {
   }
 }
 
+// S951. Rare pulses take longer to stand, and a far disk makes each renewal slower.
+TEST(Returns, RideItOutWithRareRenewalsOrAFarDisk) {
+  for (Duration phase = 0s; phase < 10s; phase += 1900ms) {
+    Stage rare({.timers = kRareRenewals});
+    rare.stall({kB}, 1min + phase + 24s);
+    rare.wait(1min + phase);
+    rare.stall({kC}, kForGood);
+    rare.wait(3min);
+    EXPECT_EQ(rare.resets(), 0) << to_seconds(phase);
+
+    Stage far;
+    far.slow({kC}, {.latency = 600ms}, kForGood);
+    far.wait(4min + phase);
+    far.cut(far.world.all_hosts(), {kA, kC}, Cut::kErrors, 29800ms);
+    far.cut(far.world.all_hosts(), {kB}, Cut::kErrors, kForGood);
+    far.wait(2min);
+    EXPECT_EQ(far.resets(), 0) << to_seconds(phase);
+  }
+}
+
 TEST(Returns, RideItOutOnAnotherMajorityAndThroughAReload) {
   Stage cluster;
   cluster.wait(1min);
