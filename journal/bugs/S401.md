@@ -25,11 +25,11 @@ The second drain check, which this file first blamed, is gone.
 | Time | First run | Second run |
 | --- | --- | --- |
 | 0 s | B is down, and H dies. | H is cut off from A and C. |
-| 27 s | R's writes to A fail for 4 s. | So they do. H reaches A and B, and renews for 4 s. |
-| 31 s | | A goes back to 27 s, and H is cut off again. |
+| 25 s | A answers none of R's requests for 6 s. | Nor does it. H reaches A and B, and renews for 6 s. |
+| 31 s | | A goes back to 25 s, and H is cut off again. |
 | 60 s | R should have H's leases. | H must still be running, as it rides out 30 s. |
 
-R reads the same in both, so the late verdict is forced. The check-ins after it are not.
+R reads the same in both, so a late verdict is forced after a gap that long. It is not for the shorter gaps of these rows, where a rollback could hide less. Nor are the check-ins, or the 98 s that a fleet needs after a power loss with an array down.
 
 ## Left to try
 
