@@ -1,10 +1,9 @@
 # S541. With the cache, a peer that skips two disks holds up a host that is in doubt
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 4
-- **Test:** `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` in `tools/sim/stories/repairs_test.cc`; `MuteWitness.CostsNoDrain` in `tools/sim/stories/blind_witnesses_test.cc`; `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py`
+- **Test:** `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` in `tools/sim/stories/repairs_test.cc`; `MuteWitness.CostsNoDrain` in `tools/sim/stories/blind_witnesses_test.cc`
 - **Found by:** `scripts/test-cached`, after [R524](R524.md)'s fix
-- **Known issue:** In a cluster of over 960 hosts, a host that lacks a disk and is in doubt grants nothing for as long as some peer goes on renewing though its other writes to most disks fail. Mend either host's paths, or fence that peer.
 
 ## How it showed
 
@@ -13,8 +12,12 @@ A witness's writes of notices failed on two disks for an hour. A host that lacke
 ## Cause
 
 A host that has caught a silent loss writes its record again, but only its mark makes anybody mend the cache's flags. Without that mark, a search of the cache missed its lease, and a story had two holders.
-So `Ripening::hints_at_a_loss` takes no check-in from a host whose pulse skips most disks. A host whose writes only fail says the same in its pulse.
+So `hints_at_a_loss` took no check-in from a host whose pulse skips most disks. A host whose writes only fail said the same in its pulse, and so did one whose disks took over 1.5 s.
 
-## Left to try
+## Fix
 
-Take its check-in, and make it a suspect in every search until it skips fewer. That is what the table's ballots do. It needs a model, and a bound for when a whole fleet skips two disks at once.
+A pulse now also says whether its host finds any disk stale. One that does not is taken as a check-in, whatever it skips. The tests show this under `scripts/test-cached`.
+
+## Cost
+
+One bit of each pulse.
