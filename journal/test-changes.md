@@ -1037,5 +1037,7 @@ Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobod
 | `ReadersPastAWriter.AwaitNoVerdict…` | As strict | It asks 1.3 s sooner, so that its second ballot comes before the verdict, and not during the drain. |
 | `RipeClaims.WaitUntilAVerdictIsAsOld` | **Deleted** | Its rule is gone. `ErasedReturn.OnOtherDisksHasEarnedOnlyTheSlack` checks the one that replaces it. |
 | The rows `one-away` and `two-slow` of `test_a_row_meets_its_targets` | **Eased** | They keep their limits, take 78 and 65 s, and are expected to fail: [S401](bugs/S401.md). A new test runs both on 100 hosts, with no reset. |
+| `VotedOut.LeasesMoveThoughASlowArrayRestarts…` with the cache | **Eased** | It takes 73 s, and joins the list of [K124](bugs/K124.md). It missed on two seeds of six before too, but not on its own. |
+| Four stories of [S541](bugs/S541.md) | Stricter | They run with the cache again. |
 | The hazard that rolls back the only shared disk | Workload | Three in ten now erase a silent holder's return. |
 | Crossed run 652 | Stricter | It passes, and is no longer excused. |
