@@ -1040,4 +1040,4 @@ Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobod
 | `VotedOut.LeasesMoveThoughASlowArrayRestarts…` with the cache | **Eased** | It takes 73 s, and joins the list of [K124](bugs/K124.md). It missed on two seeds of six before too, but not on its own. |
 | Four stories of [S541](bugs/S541.md) | Stricter | They run with the cache again. |
 | The hazard that rolls back the only shared disk | Workload | Three in ten now erase a silent holder's return. |
-| Crossed run 652 | Stricter | It passes, and is no longer excused. |
+| Crossed run 474 | Stricter | It passes, and is no longer excused. |

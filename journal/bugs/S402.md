@@ -10,7 +10,7 @@
 
 ## How it showed
 
-In run 474, a grant is 0.3 s later than the sweep allows. Run 652 no longer shows it. There a host's pulses had had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
+In run 474, a grant was 0.3 s later than the sweep allows, which it no longer is. In run 652, a host's pulses have had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
 
 ## Cause
 
