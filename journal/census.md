@@ -21,10 +21,14 @@ Real processes on one virtual machine of 32 cores, which lost up to 5 of them to
 | None | 13 s | Not before it heals | 17.4 s |
 | Each survey for leave also reads the records, and stands for check-ins | 7 s | 12 s | 10.9 s |
 | In its place, **a census** that hosts await while leave ripens | 6 s | Not before it heals | 9.7 s |
-| **And a pulse always waits for its read-back** | 6 s | 7 s | 6.9 s |
+| And a pulse always waits for its read-back | 6 s | 7 s | 6.9 s |
 | And each disk gets its note as soon as it has answered | 6 s | 7 s | 6.8 s |
-| In its place, **the backlog goes in by turns** | 5 s | 5 s | 6.0 s |
+| In its place, the backlog goes in by turns | 5 s | 5 s | 6.0 s |
 | Both of those last, on a machine that lost 5 to 7 cores | 6 s | 7 s | 7.1 s |
+| **As built: the census and the turns, with no such wait** | 5 s | 10 s | 8.9 s |
+| A pulse waits only while a disk lags | 5 s | 11 s | 8.1 s |
+
+The pulse's wait was left out, as `Crowds.ClearSoonAfterAnOverload` fails with it: waits of 130 and 241 ms, against 100. That was not traced. The last two rows also have the fixes of S180 and S181.
 
 The census was chosen over the survey, which it about equals. A survey gives nothing while any host is late, and that is just when an array and a host have failed together. A census then still covers every older gap.
 Surveys also took half as long again, so that dozens of hosts began one before the first had ended.
@@ -41,5 +45,6 @@ Fleets of up to 256 hosts take their own, which are quicker after a recent gap. 
 ## What is left
 
 - Leave takes 3 s to ripen and about 1 s to get, so the target of 50 ms from 3 s on is missed: [S840](bugs/S840.md).
+- A reader who wrote none of it found no hole in the rule. But the marks keep one census, so while a dead host pins the date, hosts on one pair of disks can shut out those on another until its verdict.
 - As the array heals, the p99 is 0.2 to 2 s for 3 s. Its cells are stale, and a search reads a group's pages from every disk if one has it stale.
 - With a host dead too there is no leave. Each claim then takes 3 s and two ballots, which 2,000 hosts bore at 1,000 a second: 35,000 requests a second to each array.

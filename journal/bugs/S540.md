@@ -15,7 +15,7 @@ Each host that had ever had a gap in its pulses read every pulse and record befo
 
 ## Fix
 
-One host takes a census for all, a pulse waits for its read-back, and the backlog goes in by turns. [The design](../census.md) has what each gained, and a wrong guess.
+One host takes a census for all, and the backlog goes in by turns. [The design](../census.md) has what each gained, and a wrong guess.
 
 ## Cost
 

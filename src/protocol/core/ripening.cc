@@ -221,9 +221,9 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   const auto goes_by_census = [&, is_large = needs_a_census(disks_, roster_)] {
     return is_large && clock.leapt_to() < clock.at(covered);
   };
-  if (goes_by_census())
-    co_await await_census(disks_, roster_, ripeness.used, clock.at(covered + kMostSkew));
-  if (!goes_by_census()) co_await await_check_ins({gaps.began, covered});
+  const bool is_done = goes_by_census() && co_await await_census(disks_, roster_, ripeness.used,
+                                                                 clock.at(covered + kMostSkew));
+  if (!is_done || !goes_by_census()) co_await await_check_ins({gaps.began, covered});
   gaps = unchecked_gaps(ripeness);
   gaps.ended = std::clamp(gaps.ended, known, covered);
   co_await note_silent_hosts(gaps, ripeness.used);

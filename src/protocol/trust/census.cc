@@ -81,7 +81,7 @@ bool needs_a_census(const Disks& disks, const Roster& roster) {
   return roster.live_ids().size() > most && disks.scheduler().defends("one-host-takes-the-census");
 }
 
-Task<> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since) {
+Task<bool> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since) {
   Scheduler& scheduler = disks.scheduler();
   const Layout& layout = disks.layout();
   const auto until = [&](Generation date) {
@@ -96,6 +96,7 @@ Task<> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since
     return rest == 0us || rest > disks.timers().fence;
   };
   while (!is_covered(roster, used, since)) {
+    if ((used & ~disks.usable()).any() && disks.is_majority(disks.usable())) co_return false;
     co_await scheduler.sleep(until(earliest) +
                              stagger(scheduler, roster.live_ids().size(), kLastTurn));
     co_await roster.read({layout.marks()}, From::kMajority);
@@ -106,6 +107,7 @@ Task<> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since
   const std::span peers(roster.live_ids());
   add_rings(ranges, layout, peers.first(std::min<size_t>(peers.size(), 2)));
   co_await roster.read(std::move(ranges), {From::kWhole, Lane::kBallot, used});
+  co_return true;
 }
 
 bool hints_at_a_loss(const Disks& disks, const Pulse& pulse) {

@@ -15,7 +15,8 @@ bool needs_a_census(const Disks& disks, const Roster& roster);
 
 // Returns once a census of those disks has shown that every host with no verdict has checked in
 // since that date. This host then knows the verdicts too, and whether the clocks have leapt.
-Task<> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since);
+// It returns false if this host has gone over to other disks.
+Task<bool> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since);
 
 // A host that has caught a loss writes its record again, but only its mark mends the cache's flags.
 // Until this host has seen that mark, a search of the cache would miss that host's leases.
