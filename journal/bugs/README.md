@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-997 fixed, 82 open, 33 no fix possible.
+1010 fixed, 78 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -78,6 +78,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S310](S310.md) | 1 | fixed | Two hosts hold one file if one has named a mount of a folder inside the other's | `test_so_is_one_that_mounts_only_a_folder_inside` in `tests/test_carried_names.py` |
 | [S311](S311.md) | 1 | fixed | A shared group's LUN is granted if this host has not found the partition that is in the group | `test_even_one_that_this_host_has_not_found` in `tests/test_lvm_labels.py` |
 | [S600](S600.md) | 1 | fixed | A grant that is never used lets a stray writer into a protected device | `test_a_crash_as_the_flag_goes_frees_no_lease_under_a_stray`, `test_nor_does_a_grant_that_its_caller_has_given_up_on` in `tests/test_protected_devices.py` |
+| [S900](S900.md) | 1 | fixed | With a disk voted out, a host that waits to join takes no notice of a restore | `Fork.IsNotHiddenFromAHostThatWaitsToJoin` in `tools/sim/stories/following_steps_test.cc`; `Fork.IsSuspectedByAHostThatHasJustJoined` in `tools/sim/stories/following_steps_test.cc` |
 | [T1](T1.md) | 1 | fixed | A host that reads the current disk late joins the revision from before a maintenance | `LaterRevision.StopsAJoinThatReadsItLate`, `LaterRevision.StopsTheGrantsOfAHostThatHasJoinedEvenIfItThenFails` in `tools/sim/stories/revisions_test.cc` |
 | [T2](T2.md) | 1 | fixed | `disk repair` needs no `--vacated` if the old LUN is foreign | `Repair.IsRefusedWhileHostsReachAnOldLunThatIsForeignToThem` in `tools/sim/stories/repairs_test.cc` |
 | [T6](T6.md) | 1 | fixed | A block commit rewrites a base on the network while another guest runs on it | `test_a_commit_is_refused_while_another_guest_reads_a_base_on_the_network` in `tests/libvirt/snapshot_stories.py` |
@@ -290,13 +291,16 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
 | [S140](S140.md) | 2 | no fix possible | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
 | [S163](S163.md) | 2 | fixed | Most disks are restored while a rival's daemon restarts, and it does not wait for the holder | `UnseenRestores.DuringAQuickRestartGiveNoSecondHolder`, `UnseenRestores.OfTwoDisksInTurnHideNoRenewal` in `tools/sim/stories/unseen_restores_test.cc` |
-| [S180](S180.md) | 2 | open | A silent rollback that erases a silent host's return makes its verdict early | `LyingDisks.AHolderOutlivesARollbackOfItsReturn` in `tools/sim/open_bugs/lying_disks_test.cc` |
-| [S181](S181.md) | 2 | open | Claims do not fully ripen on slow or overloaded arrays | `LyingDisks.AGrantOutlivesARollbackWhileEveryArrayIsSlow` in `tools/sim/open_bugs/lying_disks_test.cc` |
+| [S180](S180.md) | 2 | fixed | A silent rollback that erases a silent host's return makes its verdict early | `ErasedReturn.OnTheUsualDisksIsOutwaitedByAJudgeThatHearsOne`, `ErasedReturn.OnOtherDisksHasEarnedOnlyTheSlack`, `ErasedReturn.ThatHadRipenedIsOutwaitedByAJudgeWithAGap`, `ErasedReturn.OfOnePulseIsNotTakenForOneThatCameTooLate` in `tools/sim/stories/returns_test.cc` |
+| [S181](S181.md) | 2 | fixed | Claims do not fully ripen on slow or overloaded arrays | `RipeClaims.OutliveARollbackWhileEveryArrayIsSlow`, `RipeClaims.OutliveItWhileTheRivalsOtherArrayIsCrowded` in `tools/sim/stories/ripening_test.cc` |
 | [S260](S260.md) | 2 | no fix possible | A named mount of an inner folder is not always caught | `test_or_it_is_moved_into_that_folder_under_its_holder`, `test_even_if_each_host_reaches_the_image_by_a_link_of_its_own`, `test_an_images_folder_that_cannot_carry_the_name_is_refused` in `tests/test_carried_names.py` |
 | [S305](S305.md) | 2 | fixed | A reload makes a protected device read-only under a holder whose name is a link outside /dev | `test_a_reload_spares_a_holder_whose_name_is_a_link_outside_dev` in `tests/test_protected_devices.py` |
 | [S603](S603.md) | 2 | fixed | A protected loop device gets no flag if its holder has another | `test_its_flag_does_not_wait_for_another_loop_device_of_its_holders` in `tests/test_protected_devices.py` |
 | [S781](S781.md) | 2 | fixed | A guest's `<pstore>` can be an image that another host writes | `test_a_consoles_log_is_no_image_in_use`, `test_an_nvram_has_one_writer` in `tests/test_libvirt_devices.py` |
 | [S901](S901.md) | 2 | fixed | A host can go back to 0.4.1 after that release is shut out | `test_the_last_release_cannot_resume_once_the_level_has_risen` in `tests/test_voted_out.py`; `test_a_program_that_knows_of_no_steps_is_refused` in `tests/test_voted_out.py` |
+| [S903](S903.md) | 2 | fixed | A disk that was dead when it was replaced counts again beside one restored disk | `Replacing.ADiskThatWasDeadIsToldOnceItAnswers` in `tools/sim/stories/replacing_test.cc` |
+| [S905](S905.md) | 2 | fixed | After disks are added, a certain fence does not wait for their arrays | `Resizing.ACertainFenceWaitsForTheNewDisks` in `tools/sim/stories/resizing_test.cc` |
+| [S952](S952.md) | 2 | fixed | A reload into 0.4.1 drops a host's parked guests | `test_the_last_release_cannot_take_over_from_a_daemon_that_has_parked_a_guest` in `tests/test_parking.py` |
 | [T3](T3.md) | 2 | fixed | A maintenance forgets that a disk was replaced | `RetiredDisk.IsStillKnownAfterTwoMaintenances`, `RetiredDisk.ThatIsNotKnownAsOneVouchesForNoDrain` in `tools/sim/stories/revisions_test.cc` |
 | [T17](T17.md) | 2 | fixed | A snapshot of a guest that is shut off formats another guest's LUN | `test_qemu_img_rewrites_an_image_only_under_its_leases` in `tests/test_libvirt_writes.py`; `test_a_snapshot_does_not_format_a_lun_that_another_guest_writes` in `tests/libvirt/offline_stories.py` |
 | [T20](T20.md) | 2 | fixed | A daemon that restarts waives a gone array's drain before it has connected | `GoneGuard.IsNotWaivedWhileAHostConnectsToAnArrayThatAnswers` in `tools/sim/stories/gone_guard_test.cc`; `test_status_from_the_disks_waives_no_drain_if_a_new_lun_answers` in `tests/test_maintenance.py` |
@@ -609,6 +613,9 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S521](S521.md) | 3 | fixed | A guest stays down though `tenure capacity` said that it would come back | `Forecast.ForeseesWhatADeathDoesInRandomFleets`, `Forecast.CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs` in `src/ha/placement_test.cc` |
 | [S602](S602.md) | 3 | fixed | Lost guests leave the list for a fence time, once hosts that read only old records join | `ForkedList.KeepsEveryGuestAsTheHostsMeet` in `tools/sim/stories/forked_lists_test.cc` |
 | [S780](S780.md) | 3 | fixed | Under libvirt 12.9, every restore is refused | `test_a_file_is_restored_once_and_an_older_one_never` in `tests/libvirt/save_stories.py` |
+| [S904](S904.md) | 3 | fixed | After two disks are removed, guests that ran before never come back | `RemovedDisks.AGuestThatNamesOneIsRescuedAndDefinedAgain` in `tools/sim/stories/replacing_test.cc`; `test_three_disks_become_five_and_then_three_others` in `tests/test_resize.py` |
+| [S950](S950.md) | 3 | fixed | With an array down, a dead host never gets its verdict if its judges restart after its expiry | `LongWaits.ForAVerdictOutlastTheJudgesDaemon` in `tools/sim/stories/returns_test.cc` |
+| [S953](S953.md) | 3 | fixed | An outage that hosts ride out starts a parked guest | `Parking.HostsThatRideOutAnOutageStillHoldItBack` in `tools/sim/stories/parking_test.cc` |
 | [T9](T9.md) | 3 | fixed | If one of two arrays cannot drain at a migration, the guest can resume nowhere | `test_offers_open_together` in `tests/test_libvirt_handovers.py`; `test_a_source_that_cannot_drain_one_of_two_arrays_keeps_its_guest` in `tests/libvirt/switch_stories.py` |
 | [T10](T10.md) | 3 | fixed | A paused migration or a save in a stall leaves a guest that cannot resume | `test_a_source_that_ends_and_cannot_drain_still_offers` in `tests/test_libvirt_handovers.py`; `test_a_paused_guest_leaves_a_source_that_has_lost_its_array`, `test_a_guest_that_migrates_paused_in_a_long_stall_can_resume`, `test_a_guest_that_is_saved_in_a_stall_can_be_restored` in `tests/libvirt/switch_stories.py` |
 | [T15](T15.md) | 3 | fixed | `tenure maintain` calls disks that were upgraded from format 1 other data | `FirstFormat.LeavesTablesThatALaterMaintenanceTellsFromOtherData` in `tools/sim/stories/upgrade_test.cc` |
@@ -960,13 +967,15 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S401](S401.md) | 4 | open | With one array down and another failing half the time, a failover takes over a minute | `test_a_row_meets_its_targets` in `tests/test_overload.py` |
 | [S402](S402.md) | 4 | open | A host that lacks a disk, and is in doubt as another host dies, grants late or not at all | `test_a_gap_in_a_hosts_pulses_holds_up_no_other_lease` in `tests/test_crossed_faults.py` |
 | [S440](S440.md) | 4 | fixed | The copy of the cordons to a repaired disk waits 10 s, and then copies nothing | `Votes.TheCordonsAreCarriedAtOnce` in `tools/sim/stories/votes_test.cc` |
-| [S540](S540.md) | 4 | open | With the cache, a busy fleet does not adapt to a slow or stalled array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
-| [S541](S541.md) | 4 | open | With the cache, a peer that skips two disks holds up a host that is in doubt | `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` in `tools/sim/stories/repairs_test.cc`; `MuteWitness.CostsNoDrain` in `tools/sim/stories/blind_witnesses_test.cc`; `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
+| [S540](S540.md) | 4 | fixed | With the cache, a busy fleet does not adapt to a slow or stalled array | `Census.ServesEveryHostWhileLeaveRipens` in `tools/sim/stories/census_test.cc` |
+| [S541](S541.md) | 4 | fixed | With the cache, a peer that skips two disks holds up a host that is in doubt | `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` in `tools/sim/stories/repairs_test.cc`; `MuteWitness.CostsNoDrain` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [S601](S601.md) | 4 | fixed | The removal of a very slow disk waits for that disk, and gives up | `Votes.ASlowDiskDoesNotHoldUpItsOwnRemoval` in `tools/sim/stories/votes_test.cc` |
 | [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
-| [S651](S651.md) | 4 | open | With an array down, one slow answer as a host dies stops grants until its verdict | `OneSlowAnswer.AsAHostDiesStopsNoGrantWhileAnArrayIsDown` in `tools/sim/open_bugs/one_slow_answer_test.cc` |
+| [S651](S651.md) | 4 | fixed | With an array down, one slow answer as a host dies stops grants until its verdict | `Ripening.TakesNoLongerIfOneAnswerIsSlowAsAHostDies` in `tools/sim/stories/ripening_test.cc` |
 | [S782](S782.md) | 4 | fixed | A host whose libvirt can start no guest looks healthy, and takes lost guests | `test_an_upgrade_shows_at_once_though_no_libvirtd_runs` in `tests/test_libvirt_releases.py`; `test_a_host_that_can_start_no_guest_says_so_and_takes_none` in `tests/libvirt/qualify_stories.py` |
+| [S840](S840.md) | 4 | open | A large fleet takes 10 s to adapt to a slow array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
 | [S902](S902.md) | 4 | fixed | A certain fence reset a boot that joined after it began | `CertainFences.ResetNoBootThatJoinedWhileTheyWaitedForADrain` in `tools/sim/stories/certain_fences_test.cc` |
+| [S951](S951.md) | 4 | fixed | A host that comes back on another majority is reset within its ride-out | `Returns.RideItOutWithRareRenewalsOrAFarDisk` in `tools/sim/stories/returns_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
 | [T5](T5.md) | 4 | fixed | One array at 1 s a request makes every acquire take 4 s | `OneSlowDisk.DoesNotSetThePaceOfAcquires` in `tools/sim/stories/one_slow_disk_test.cc`; `EveryDisk.ABallotDoesNotWaitUntilAnUnreadableSectorIsFound` in `tools/sim/stories/every_disk_test.cc` |
 | [T12](T12.md) | 4 | fixed | An eighth lease can be plugged in, and a reboot then kills the guest | `test_a_guest_with_a_local_disk_is_refused_an_eighth_lease`, `test_a_guest_has_seven_writable_disks_at_most_beside_a_read_only_one` in `tests/libvirt/plug_stories.py` |
