@@ -35,6 +35,10 @@ def test_copies_of_a_pulse_leave_room_for_the_next(bin_dir):
     test_the_seed_passes(bin_dir, 11057)
 
 
+def test_a_crash_spends_no_slot_whose_copies_have_ended(bin_dir):
+    test_the_seed_passes(bin_dir, 1550)
+
+
 def test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended(bin_dir):
     test_the_seed_passes(bin_dir, 12407)
 

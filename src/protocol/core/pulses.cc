@@ -477,6 +477,9 @@ void Pulses::read_back() {
   const Time refreshed = scheduler_.now() - disks_.timers().refresh() + disks_.timers().renew;
   for (size_t place = 0; place < disks_.size(); ++place) {
     Ring& ring = rings_[place];
+    // A pulse's second copy may end long after its first. Unless that is noted, a crash would cost
+    // its slot until a drain check, which a slow disk may never pass.
+    progress_.disks[place].unended &= ~ended(place);
     ring.unchecked |= ring.checked <= refreshed || !slow()[place];
   }
   disks_.changed().notify();
