@@ -1041,3 +1041,9 @@ Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobod
 | Four stories of [S541](bugs/S541.md) | Stricter | They run with the cache again. |
 | The hazard that rolls back the only shared disk | Workload | Three in ten now erase a silent holder's return. |
 | Crossed run 474 | Stricter | It passes, and is no longer excused. |
+
+## A new daemon may ask for an earlier deadline
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| The simulator's check that a deadline never moves back | The test was wrong | In seed 8043 a daemon died between an extension and its note of it. A disk was then restored, so the limit of [S180](bugs/S180.md)'s fix allowed the next daemon 3 s less. The feeder keeps the later deadline, and a daemon that expires early is safe. A new daemon may now go back past that one extension, and no further. Takeovers are still judged by the later deadline. |

@@ -39,6 +39,10 @@ def test_a_crash_spends_no_slot_whose_copies_have_ended(bin_dir):
     test_the_seed_passes(bin_dir, 1550)
 
 
+def test_a_daemon_may_not_know_of_the_last_ones_last_extension(bin_dir):
+    test_the_seed_passes(bin_dir, 8043)
+
+
 def test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended(bin_dir):
     test_the_seed_passes(bin_dir, 12407)
 

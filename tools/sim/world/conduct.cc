@@ -8,7 +8,7 @@
 namespace tenure::sim {
 
 void Conduct::arms(Time deadline, const Timers& timers) {
-  deadline_ = deadline;
+  deadline_ = asked_ = noted_ = deadline;
   timers_ = timers;
 }
 
@@ -26,6 +26,9 @@ void Conduct::resumes(Runtime& runtime, const std::vector<Kept>& kept, bool join
     runtime.connections()[disk].succeed(runtime_->connections()[disk]);
   runtime_ = &runtime;
   retired_ = false;
+  // The last daemon may have died between its last extension and its note of that. The feeder keeps
+  // the later deadline, though the RenewalLimit may now allow this daemon less.
+  asked_ = noted_;
   // The new process may have been frozen already, as it made its node.
   if (joined) check_expiry_later({});
   for (auto& [name, lease] : context_.ledger.leases)
@@ -44,8 +47,9 @@ void Conduct::extends(Time deadline, const Timers& timers) {
   if (context_.now() > expiry()) context_.fail("host {} renews after its expiry", host_);
   timers_ = timers;
   check_saved(deadline);
-  if (deadline < deadline_) context_.fail("host {} takes its deadline to have moved back", host_);
-  deadline_ = deadline;
+  if (deadline < asked_) context_.fail("host {} takes its deadline to have moved back", host_);
+  noted_ = std::exchange(asked_, deadline);
+  deadline_ = std::max(deadline_, deadline);
 }
 
 // The expiry stays, unless it would then be within 2 s of the deadline.
