@@ -43,6 +43,10 @@ def test_a_daemon_may_not_know_of_the_last_ones_last_extension(bin_dir):
     test_the_seed_passes(bin_dir, 8043)
 
 
+def test_a_call_for_all_or_none_is_confirmed_or_refused_in_time(bin_dir):
+    test_the_seed_passes(bin_dir, 9032)
+
+
 def test_hosts_join_after_a_frozen_maintenance_has_woken_and_ended(bin_dir):
     test_the_seed_passes(bin_dir, 12407)
 

@@ -13,7 +13,7 @@
 In the simulator, on 800 hosts, the last lease moves after 82 s, where the row allows 60 s. The p99 just after the trouble is 2 s.
 With one array stalled and two at the least capacity, a failover of 100 hosts takes 65 s, where it took 55.5 s.
 
-Since [S180](S180.md) and [S181](S181.md) were fixed, that takes 130 s. The row `one-away` takes 78 s and allows 49, with a p99 of 1.7 s afterwards. `two-slow` takes 65 s and allows 56.
+Since [S180](S180.md) and [S181](S181.md) were fixed, that takes 130 s. The row `one-away` takes 78 s and allows 49, with a p99 of 1.7 s afterwards. `two-slow` takes 65 s and allows 56. On 100 hosts, `one-away` moves no lease in the 82 s that its takers wait, so no test bounds it.
 
 ## Cause
 

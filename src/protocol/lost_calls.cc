@@ -22,6 +22,8 @@ constexpr Duration kPatienceWithReceipts = 12s;
 // However long the ballots have taken, the client must hear before it gives up.
 constexpr Duration kMostOverdue = 27s;
 constexpr Duration kLeastForReceipts = 2s;
+// A call returns within 15 s of its wait's end unless a disk is slow, and a refusal takes a moment.
+constexpr Duration kLastLook = 14500ms;
 constexpr Duration kLookEvery = 100ms;
 
 tl::unexpected<AcquireResult> refuse(std::string reason) {
@@ -236,7 +238,7 @@ void LostCalls::stop_forgetting(uint64_t request) { leases_.cancel(request); }
 
 void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> done) {
   if (leases_.lost() == nullptr) done = [done = std::move(done)](const Answered<>&) { done({}); };
-  const auto start = [leases = std::move(leases), this](LostLeases& lost) -> Task<Answered<>> {
+  const auto start = [leases, this](LostLeases& lost) -> Task<Answered<>> {
     std::vector<Task<>> each;
     each.reserve(leases.size());
     std::map<std::string, Generation> grants;
@@ -253,8 +255,16 @@ void LostCalls::confirm(std::vector<std::string> leases, Time wait_ends, Done<> 
   const Time began = scheduler_.now();
   const Time until = std::max(wait_ends, began) + kPatienceWithReceipts;
   const Time last = std::max(wait_ends + kMostOverdue, began + kLeastForReceipts);
+  // Claims that ripened may have left less than the least patience. Only a rescue needs it all.
+  const auto is_out_of_time = [=, this, due = wait_ends + kLastLook] {
+    return began + kLookEvery < due && scheduler_.now() >= due && disks_.slow().none() &&
+           std::ranges::none_of(
+               leases,
+               [&](const std::string& lease) { return leases_.lost()->is_rescuing(lease); });
+  };
   tasks_.spawn(answer(start, std::move(done), [=, this, usual = usual_patience()] {
     if (leases_.are_wills_overdue(began, wait_ends) || scheduler_.now() > last) return false;
+    if (is_out_of_time()) return false;
     return usual() || (scheduler_.now() < until && scheduler_.defends("receipts-outlast-a-stall"));
   }));
 }
