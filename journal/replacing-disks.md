@@ -63,8 +63,16 @@ was voted in, because a last holder's writes had yet to drain there. The machine
 
 A soak of 16 hosts and two rounds, with `--changes`, failed its check of memory: daemons went from 3.0 to 4.4 MiB in the first round, and to 4.7 MiB in the second. It is too short to tell a leak from buffers for two more disks.
 
-More than half of a replacement is the new disk's fence time as stale. **The upgrade misses its aim of 100 ms.** A daemon that has reloaded grants nothing for up to two renewals, and each host does so once.
-That is over 1% of the requests in any run of under 150 s, at any size. It is the price of counting a restart as a sign of a restore, so it was left.
+At 800 real hosts with 120,000 leases and 200 acquires a second, each row ran once on a virtual machine of 32 cores. No host was reset, and no request failed.
+
+| Row | Seconds | p99 of a grant | Verdict |
+| --- | --- | --: | --- |
+| `new-disks`, without the fix of S180 | 73 to five, 36 to three, and 111, 111 and 110 to replace each | 32 ms | Met |
+| `replace`, with it | 134, 112 and 114 | 110 ms | **Missed** |
+| `upgrade` from 0.4.1, with it | 12 to raise the level | 77 ms, and 956 ms for refusals | Met |
+
+More than half of a replacement is the new disk's fence time as stale. **At 40 hosts the upgrade misses its aim of 100 ms.** A daemon that has reloaded grants nothing for up to two renewals, and each host does so once.
+That is about 1% of the requests in a run of two minutes, so 800 hosts met it narrowly. It is the price of counting a restart as a sign of a restore, so it was left.
 
 An opening of a block device that hangs keeps a thread. A host whose new LUN is mapped but hangs tries again every 8 s, and so gathers threads until that ends.
 

@@ -1047,3 +1047,19 @@ Each is the price of [S180](bugs/S180.md)'s or [S181](bugs/S181.md)'s fix. Nobod
 | Test | Kind | Why |
 | --- | --- | --- |
 | The simulator's check that a deadline never moves back | The test was wrong | In seed 8043 a daemon died between an extension and its note of it. A disk was then restored, so the limit of [S180](bugs/S180.md)'s fix allowed the next daemon 3 s less. The feeder keeps the later deadline, and a daemon that expires early is safe. A new daemon may now go back past that one extension, and no further. Takeovers are still judged by the later deadline. |
+
+A language model that wrote none of these read the last changes, and ran nothing.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| The check of deadlines | The old one was wrong, but the new one is **looser than it need be** | It allows the step back after every restart, and not only if the extension went unnoted. |
+| The guests' chaos | **Eased** | Even seeds draw no clones. It unparks every guest before it judges, which could hide one that was wrongly parked. |
+| libvirt's false error after a restore from a device | **Eased** | It is excused under every release, though only 12.9 gives it. |
+
+Two testers also read the limits that the fixes of S180 and S181 raised. Most are at that price. These are not, and remain:
+
+- The crossed faults excuse the limit and a fence time after every start of a host that lacks a disk, even beside running peers.
+- `NeededFarDisk` has 10 s to spare, and three stories of `LoneWitnessesOfAFleet` 11 to 21 s. `BootingCrowd`'s 100 s is not forced.
+- Several tests allow 3 s more than promise F1 does.
+- No test bounds the failover of `one-away`, or of `two-slow` at 800 hosts.
+- The names of `SecondPaths.DelayNoFailover…`, `RareWitnesses.DelayNoFailover…` and `NeededFarDisk.CostsNone…` now say the opposite of their limits.

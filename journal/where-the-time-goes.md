@@ -100,7 +100,31 @@ The failover is still within 1% of its timers. The racers' first seconds are [no
 
 `storm` failed over in 38.21 s. So the order for speed is now: S540, the cache's batches, the losers' reads, and the processor time of each acquire.
 
-## The next question
+## After the census, the changes of disks and the daemon's cuts
 
-Why does a fleet of 2,000 with the cache not recover once it has leave to pass over a slow array ([S540](bugs/S540.md)), and which change ends that?
-The simulator takes a quarter of an hour for each try, and charges nothing for processors. So it needs real processes on one machine of 32 cores that does nothing else. The soak needs the same.
+The question was why a fleet of 2,000 did not recover once it had leave to pass over a slow array: [the census](census.md) has the answer. The simulator takes a quarter of an hour for each try, and charges nothing for processors.
+So that took real processes on one virtual machine of 32 cores, which then ran these rows, once each, with the fixes of S180 and S181. It lost about one core to its neighbours. No host was reset.
+
+| Phase of `fleet-main`, in s | Limit | Half done | 90% | Last |
+| --- | --: | --: | --: | --: |
+| The verdict, from the last renewal | 36.0 | | | 36.10 |
+| The 150 takeovers, from the death | 38.002 | 38.16 | 38.21 | 38.22 |
+
+| Period | Typical wait, ms | Slowest 1%, ms | Daemons' cores | Threads waiting for a core | An array: IOPS; MiB/s |
+| --- | --: | --: | --: | --: | --- |
+| The racers' first 5 s | 5.9 | 206 | 11.5 | 9 | 26,400; 153 |
+| The next 20 s | 4.3 to 4.7 | 10 to 11 | 11 | 3 | 22,000; 137 |
+| The 5 s of the takeover | 8.0 | 138 | 14.5 | 50 | 28,900; 112 |
+| The last 5 s, as the losers read who won | 16 | 150 | 19.3 | 73 | 37,600; 353 |
+| Taking the 300,000 leases, 150 to a call | 2,267 | 5,139 | 11 to 15 | 6 to 16 | 20,000 to 23,500; 214 to 434 |
+
+| Row | Result | Target |
+| --- | --- | --- |
+| `fleet-five-minutes` | p50 4.4 ms, p99 11.7 ms | 20 ms |
+| `fleet-main`, the other acquires' p99 | 148 ms | 100 ms |
+| The last of the 300,000 leases | 9.6 s | 3 s |
+| `storm` | 38.25 s | 38.5 s |
+| `stall`, p99 afterwards | 1.8 s | |
+| `power-loss`, the last of 60,000 | 66.9 s | |
+
+With every array well, the failover is within 1% of its timers, and a calm meets its target. The largest gaps are now beside a missing array, where [a failover can take 73 to 130 s](bugs/S401.md), and in the cache's batches.

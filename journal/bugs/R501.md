@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Test:** `test_a_host_that_saw_nothing_of_the_new_disks_gets_no_held_lease` in `tests/test_restored_backups.py`
 - **Found by:** the work on K215
-- **Known issue:** A host that has been off since `--add-disks`, and still has the old list, can get a held lease if the old disks are restored to before that and it reaches them before any running host does. Edit the list on hosts that are down too.
+- **Known issue:** A host that has been off since `--add-disks`, and still has the old list, can get a held lease if the old disks are restored to before that and it reaches them before any running host does. So it can after `tenure disk add`, `remove` or `replace`, if it reaches a majority of the former disks that knows nothing of the change. Edit the list on hosts that are down too, and unmap each disk that has left.
 
 ## How it showed
 
@@ -28,6 +28,8 @@ Neither reads anything that the other wrote after the backup, so no wait or rule
 | Hosts need a majority of the old disks too, until each old host has been seen with the new list | The loss of array 0 then resets the cluster, which is what the disks were added against. A new host with the old list, as in the test, still gets in. |
 | Withdraw `--add-disks` | A new format on three disks has the same two runs once disk 0 is restored. |
 | A host joins only on an operator's word | The fleet must come back from a power loss by itself. |
+
+Changes of disks while guests run leave the same two runs: see [S903](S903.md) and [the number of disks](../number-of-disks.md). A tester agreed for a replaced disk. Nobody has checked it for disks that are added or removed.
 
 ## Checked
 

@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-1011 fixed, 78 open, 33 no fix possible.
+1012 fixed, 78 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -975,6 +975,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [S782](S782.md) | 4 | fixed | A host whose libvirt can start no guest looks healthy, and takes lost guests | `test_an_upgrade_shows_at_once_though_no_libvirtd_runs` in `tests/test_libvirt_releases.py`; `test_a_host_that_can_start_no_guest_says_so_and_takes_none` in `tests/libvirt/qualify_stories.py` |
 | [S840](S840.md) | 4 | open | A large fleet takes 10 s to adapt to a slow array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
 | [S841](S841.md) | 4 | fixed | A crash spends a pulse's slot though its last copy had ended | `test_a_crash_spends_no_slot_whose_copies_have_ended` in `tests/test_past_seeds.py` |
+| [S842](S842.md) | 4 | fixed | A call for all or none answers late if a disk falls silent as it is confirmed | `test_a_call_for_all_or_none_is_confirmed_or_refused_in_time` in `tests/test_past_seeds.py` |
 | [S902](S902.md) | 4 | fixed | A certain fence reset a boot that joined after it began | `CertainFences.ResetNoBootThatJoinedWhileTheyWaitedForADrain` in `tools/sim/stories/certain_fences_test.cc` |
 | [S951](S951.md) | 4 | fixed | A host that comes back on another majority is reset within its ride-out | `Returns.RideItOutWithRareRenewalsOrAFarDisk` in `tools/sim/stories/returns_test.cc` |
 | [T4](T4.md) | 4 | fixed | One slow array that holds none of the images delays a failover by up to 20 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
