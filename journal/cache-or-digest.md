@@ -23,7 +23,7 @@ A prototype beat the cache in the simulator. To replace the cache it must give 2
 Both restarts were slow for one reason, which is [now mended](second-look.md).
 
 **The prototype fails the gate.** At this rate it is always in a crowd, where a claim waits for two of the clerk's passes, and its typical wait is three times the cache's. It has no rule yet for a disk that returns.
-It does win the cold start, whose target of 3 s the cache cannot meet.
+It does win the cold start, whose target of 3 s the cache cannot meet. Its code is [a patch](results/digest.patch) to `35ae5a38`.
 
 ## The cache at 800 hosts
 

@@ -1063,3 +1063,9 @@ Two testers also read the limits that the fixes of S180 and S181 raised. Most ar
 - Several tests allow 3 s more than promise F1 does.
 - No test bounds the failover of `one-away`, or of `two-slow` at 800 hosts.
 - The names of `SecondPaths.DelayNoFailover…`, `RareWitnesses.DelayNoFailover…` and `NeededFarDisk.CostsNone…` now say the opposite of their limits.
+
+## Two open bugs that no longer showed on one seed
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `JitteryArrays.ServeStartsAndStatus…` and `NarrowCaches.LetNoOverload…` | Stricter | Each is expected to fail, and passed once S180's fix had redrawn it. They now try 8 and 4 seeds, and still show [W22](bugs/W22.md) and [X11](bugs/X11.md). |

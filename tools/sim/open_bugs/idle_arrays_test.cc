@@ -6,9 +6,12 @@ namespace tenure::sim {
 namespace {
 
 TEST(JitteryArrays, ServeStartsAndStatusDuringATakeover) {
-  IdleArrays cluster(100ms, 200ms);
-  cluster.kill_host(kHolder);
-  cluster.expect_service(70s);
+  // Only some draws show it.
+  for (uint64_t seed = 1; seed <= 8 && !HasFailure(); ++seed) {
+    IdleArrays cluster(100ms, 200ms, seed);
+    cluster.kill_host(kHolder);
+    cluster.expect_service(70s);
+  }
 }
 
 TEST(JitteryArrays, HoldNothingUpForAHostThatHasComeBack) {

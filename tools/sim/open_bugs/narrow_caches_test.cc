@@ -6,7 +6,9 @@ namespace tenure::sim {
 namespace {
 
 TEST(NarrowCaches, LetNoOverloadDelayAFailover) {
-  expect_a_failover_under_overload(disk::QueuePolicy::kFair, 4, kTinyGroups);
+  // Only some draws are late.
+  for (uint64_t seed = 1; seed <= 4 && !HasFailure(); ++seed)
+    expect_a_failover_under_overload(disk::QueuePolicy::kFair, seed, kTinyGroups);
 }
 
 TEST(SlowCache, LeavesAFailoverWithinItsPromise) {

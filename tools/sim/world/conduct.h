@@ -69,8 +69,8 @@ class Conduct {
   Runtime* runtime_;
   Timers timers_{};
   Time deadline_{};
-  Time asked_{};  // By the last extension.
-  Time noted_{};  // By the one before, which is surely in the notebook.
+  Time asked_{};                          // By the last extension.
+  Time noted_{};                          // By the one before, which is surely in the notebook.
   const Conduct* predecessor_ = nullptr;  // The last to join with the same ID.
   bool retired_ = false;
   std::map<std::string, Share> shares_;
