@@ -83,8 +83,13 @@ def test_the_manual_gives_no_result_of_an_old_commit():
                 if commit.search(line) and "baseline" not in line and page.name != "CHANGELOG.md"]
 
 
+def test_the_proof_can_be_read_at_one_sitting():
+    """A rule that it does not need belongs in safety.md."""
+    assert len((ROOT / "docs/dev/proof.md").read_text().split()) <= 2500
+
+
 def test_the_contract_and_the_promises_call_no_fixed_bug_open():
-    cited = {path for page in ("contract.md", "promises.md")
+    cited = {path for page in ("contract.md", "promises.md", "dev/proof.md")
              for path, _ in links(ROOT / "docs" / page) if path.parent.name == "bugs"}
     assert len(cited) > 10
     assert not [path.stem for path in cited if "**Status:** fixed" in path.read_text()]
