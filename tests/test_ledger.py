@@ -1,5 +1,6 @@
 """scripts/ledger, on a made-up project."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -36,11 +37,20 @@ def run_ledger(root, bug):
     return subprocess.run([LEDGER, root], capture_output=True, text=True)
 
 
-def test_the_readme_lists_every_open_bug_and_no_other(tmp_path):
-    still_open = FIXED.replace("fixed", "open\n- **Known issue:** Wait.")
-    for bug in FIXED, still_open:
-        assert run_ledger(tmp_path, bug).returncode == 0
-        assert ("- It is late" in (tmp_path / "README.md").read_text()) == (bug == still_open)
+@pytest.mark.parametrize("rank", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("status", ["fixed", "open", "no fix possible"])
+def test_the_readme_lists_lost_data_and_wrong_answers_and_links_the_rest(tmp_path, rank, status):
+    is_open = status != "fixed"
+    bug = FIXED.replace("Rank:** 4", f"Rank:** {rank}")
+    bug = bug.replace("fixed", status + "\n- **Known issue:** Wait." * is_open)
+    assert run_ledger(tmp_path, bug).returncode == 0
+
+    readme = (tmp_path / "README.md").read_text()
+    known_issues = (tmp_path / "docs/known-issues.md").read_text()
+    assert ("- Wait." in known_issues) == is_open
+    assert ("- It is late" in readme) == (is_open and rank <= 3)
+    linked = re.findall(r"^- \[(.+)\]\(docs/known-issues.md#.+\): 1$", readme, re.M)
+    assert linked == (re.findall(r"^## (.+)", known_issues, re.M) if rank > 3 else [])
 
 
 @pytest.mark.parametrize("missing, said", [("- **Found by:** a seed", "its finder"),

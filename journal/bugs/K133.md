@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 5
-- **Test:** `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py`
+- **Test:** `test_the_readme_lists_lost_data_and_wrong_answers_and_links_the_rest`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
 
 ## How it showed

@@ -1,7 +1,7 @@
 # R171. Status leaves out an image if its process holds another by the same path
 
 - **Status:** open
-- **Rank:** 4
+- **Rank:** 3
 - **Test:** `test_even_if_one_process_has_both` in `tests/test_relinked_status.py`
 - **Found by:** the work on [T1041](T1041.md)
 - **Known issue:** If one process holds two images through one link that was changed in between, the table of `tenure status` shows only the later. Use `--json`, or take each image by its own path.

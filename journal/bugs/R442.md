@@ -1,7 +1,7 @@
 # R442. A guest that is stopped and resumed past libvirt is unlisted for up to 11 s
 
 - **Status:** open
-- **Rank:** 4
+- **Rank:** 3
 - **Test:** `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py`
 - **Found by:** the fix of [T765](T765.md)
 - **Known issue:** After `stop` and `cont` on QEMU's monitor, a guest is not restarted if its host dies within 11 s. Use `virsh suspend` and `resume`.

@@ -10,7 +10,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 
 <!-- scripts/ledger writes this. -->
 
-1012 fixed, 78 open, 33 no fix possible.
+1012 fixed, 80 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -178,6 +178,8 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [D41](D41.md) | 2 | fixed | A remount that no table shows keeps no lease | `test_so_does_one_that_no_process_shows`, `test_nor_does_an_older_pool_of_which_the_table_names_one_device` in `tests/alone/test_mount_evidence.py` |
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
+| [F200](F200.md) | 2 | open | One silent rollback hides a grant from a host that is joining | `JoinerRollbacks.HideNoGrantFromAHostThatIsJoining` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
+| [F201](F201.md) | 2 | open | One silent rollback gives a host ID to two hosts | `JoinerRollbacks.GiveNoIdToTwoHosts` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
@@ -576,6 +578,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
 | [R141](R141.md) | 3 | no fix possible | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
 | [R162](R162.md) | 3 | no fix possible | A guest that has shut down is restarted if its script left its own mount | `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py` |
+| [R171](R171.md) | 3 | open | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
 | [R240](R240.md) | 3 | fixed | A host on probation calls a held lease free | `StatusOnProbation.OfARunningHostCallsNoHeldLeaseFree`, `StatusOnProbation.OfANewcomerCallsNoHeldLeaseFree` in `tools/sim/stories/status_on_probation_test.cc` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
@@ -590,6 +593,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
 | [R440](R440.md) | 3 | no fix possible | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
+| [R442](R442.md) | 3 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R444](R444.md) | 3 | fixed | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
 | [R445](R445.md) | 3 | fixed | A revert lets its guest's leases go if the daemon restarts, or if the disks have no wills | `test_a_revert_keeps_its_leases_across_a_restart_of_the_daemon`, `test_it_needs_no_wills` in `tests/test_libvirt_reservations.py` |
 | [R446](R446.md) | 3 | fixed | A guest that is suspended while its image disk is away is restarted if its host dies within 12 s | `test_a_suspend_that_cannot_drain_counts_at_once`, `test_and_its_resume_brings_the_definition_back` in `tests/test_libvirt_reservations.py`; `test_a_suspend_counts_once_it_has_returned` in `tests/libvirt/comeback_stories.py` |
@@ -892,7 +896,6 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R51](R51.md) | 4 | fixed | A bad sector among the cordons is never mended if it lists nobody | `test_an_unreadable_bucket_is_mended_though_it_lists_nobody` in `tests/test_cordons.py` |
 | [R142](R142.md) | 4 | open | A writer of another file system's file can keep an image if neither file shows a time of birth of its own | `test_nor_does_it_if_the_image_shows_no_time_of_birth` in `tests/test_image_writers.py` |
 | [R161](R161.md) | 4 | open | While an array is down, a command that used an unrelated storage server keeps its lease | `test_or_an_unrelated_file_server` in `tests/test_uncovered_writers.py` |
-| [R171](R171.md) | 4 | open | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
 | [R200](R200.md) | 4 | fixed | A sweep of the wills is tried again up to two minutes after it could succeed | `LostLeases.AGrantWaitsForTheSweepSoThatItsHostMayDie` in `tools/sim/stories/lost_leases_test.cc` |
 | [R201](R201.md) | 4 | open | With a slow array, a failover is late | `SlowSecondPaths.DelayNoImageOnAnotherArray`, `OneVerySlowDisk.HardlyDelaysAFailover` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [R202](R202.md) | 4 | open | A join waits over a minute if one array stalls and another restarts | `StalledJoins.EndWithinAFenceTimeOfASecondArraysRestart` in `tools/sim/open_bugs/stalled_joins_test.cc`; `VotedOut.ARestartDelaysNoJoin` in `tools/sim/stories/voted_out_test.cc` |
@@ -927,7 +930,6 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [R405](R405.md) | 4 | fixed | A take-back as a migration begins costs it its clean offers | `test_so_does_a_resume_that_libvirt_did_not_ask_for` in `tests/libvirt/clean_offer_stories.py` |
 | [R427](R427.md) | 4 | fixed | A guest comes back a minute late if its rescuer dies at once | `Estates.TellOfARescuerThatDiedBeforeItCouldCount` in `tools/sim/stories/rescues_test.cc` |
 | [R430](R430.md) | 4 | open | Old data that a spare ID's holder never saw keeps its guests off the list while a disk is down | `SpareWill.WithOldDataThatItsHostNeverSawIsListedWhileAnotherDiskIsDown` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
-| [R442](R442.md) | 4 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R449](R449.md) | 4 | open | After a power loss, a host that loses a disk before the first sweep gets no grant in time | `EarlyLosses.OfADiskBeforeTheFirstSweepHoldUpNoGrant` in `tools/sim/open_bugs/early_losses_test.cc` |
 | [R470](R470.md) | 4 | open | A `tenure run` that a rescuer started, and that leaves a mount, does not exit while its daemon is away | `test_a_rescuers_run_that_leaves_a_mount_exits_too` in `tests/test_unreported_ends.py` |
 | [R541](R541.md) | 4 | fixed | A LUN that leaves its group unlisted can stay shared | `test_and_so_is_one_that_leaves_while_lvmlockd_is_down` in `tests/test_lvm_luns.py` |
@@ -1113,7 +1115,7 @@ Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S26
 | [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
-| [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_every_open_bug_and_no_other`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
+| [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_lost_data_and_wrong_answers_and_links_the_rest`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
 | [K641](K641.md) | 5 | fixed | The stories failed with the cache on, and CI did not run them | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
 | [K642](K642.md) | 5 | fixed | A story waits for an offer that is taken back within a second | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` in `tests/libvirt/migration_stories.py` |
 | [K643](K643.md) | 5 | open | Limits in the tests were eased | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
