@@ -15,7 +15,7 @@ function(precompile)
   endforeach()
 endfunction()
 
-precompile(HEADERS <protocol/core/roster.h> <protocol/core/renewals.h> FOR protocol)
+precompile(HEADERS <protocol/roster/roster.h> <protocol/roster/renewals.h> FOR protocol)
 precompile(HEADERS <sim/world/clients.h> FOR sim)
 precompile(HEADERS ${gmock} <sim/stories/stage.h> FOR story_test open_bug_test)
 precompile(HEADERS ${gmock} <sim/world/clients.h> FOR sim_test)

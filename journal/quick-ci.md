@@ -11,7 +11,7 @@ Every figure here was taken on a machine with a load of 20 to 120 from other wor
 
 CPU seconds for one file:
 
-| Option | A story | `core/ballots.cc` | `core/pulses.cc` |
+| Option | A story | `core/ballots.cc` | `io/pulses.cc` |
 | --- | --: | --: | --: |
 | Before | 10.8 | 5.5 | 4.2 |
 | The standard library, fmt and gmock precompiled | 7.2 | 4.6 | 2.2 |

@@ -1,4 +1,4 @@
-/* A verdict past a bad slot, in discrete time: core/pulses.cc and verdicts.cc.
+/* A verdict past a bad slot, in discrete time: io/pulses.cc and verdicts.cc.
  *
  * One disk that the host and its judge share. ring.pml shows that no slot falls, so a slot is its
  * highest pulse, and a pulse is its date. Any slot may wait for a drain check, so the host picks

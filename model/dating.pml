@@ -1,4 +1,4 @@
-/* Dating a pulse by the ones before it: core/renewals.h, and the age in membership.cc.
+/* Dating a pulse by the ones before it: roster/renewals.h, and the age in membership.cc.
  *
  * renewal.pml dates a pulse by one earlier sighting. Here the watcher keeps KEPT of them, and
  * sees each pulse at any time after its date, or never. Time is the watcher's clock. The holder's

@@ -1,5 +1,5 @@
-/* Several incarnations of one host ID on disks that are restored: trust/stray_records.cc,
- * layout/notices.cc and core/roster.cc.
+/* Several incarnations of one host ID on disks that are restored: roster/stray_records.cc,
+ * layout/notices.cc and roster/roster.cc.
  *
  * A claim is one step, since claim.pml shows that it has one winner. A host that reads only two
  * disks is blind, and may repeat an epoch. While no host runs, any disks may be wiped or restored.

@@ -71,7 +71,7 @@ byte deadline = FENCE; /* The watchdog's. */
 bool broken_watchdog;
 byte interval[PULSES + 2];  /* What each pulse says of the time since the one before. */
 
-/* The watcher: core/renewals.h. Its times count up, and its clock may gain a tick once. */
+/* The watcher: roster/renewals.h. Its times count up, and its clock may gain a tick once. */
 byte seen;
 byte seen_age;
 byte newest_age;     /* No pulse that it has seen is younger. */

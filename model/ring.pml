@@ -1,4 +1,4 @@
-/* One ID's ring of pulse slots, on one disk: core/pulses.cc and rings.cc.
+/* One ID's ring of pulse slots, on one disk: io/pulses.cc and rings.cc.
  *
  * It checks what renewal.pml assumes of a ring: a read that finds every slot intact shows a pulse
  * as high as any that the disk had acknowledged when the read began. Writes may fail, land late or

@@ -1,4 +1,4 @@
-/* Claims that ripen, in ticks of one renewal: core/ripening.cc and core/loss_watch.h.
+/* Claims that ripen, in ticks of one renewal: core/ripening.cc and io/loss_watch.h.
  *
  * Disk 0 goes back once to any earlier moment, and breaks no connection. The others are honest.
  * USES0 and USES1 are the sets of disks that the two hosts use, of PLACES. A host may pause at any

@@ -1,4 +1,4 @@
-/* A host that is shown snapshots, and one of its peers: trust/divergence.cc, pulses.cc,
+/* A host that is shown snapshots, and one of its peers: roster/divergence.cc, pulses.cc,
  * membership.cc, verdicts.cc and io/mirror.cc.
  *
  * The stray's first SNAPSHOTS disks are copies that only it reaches. It may be granted the lease

@@ -30,13 +30,27 @@ def test_each_folder_of_the_product_includes_only_those_above_it():
     def allowed(source, header):
         if source.startswith("src/protocol/") and folder_of(header) == "src/protocol":
             return header != "src/protocol/node.h" or folder_of(source) == "src/protocol"
-        if (folder_of(source), folder_of(header)) == ("src/protocol/trust", "src/protocol/core"):
-            return True
         return FOLDERS.index(folder_of(header)) <= FOLDERS.index(folder_of(source))
 
     includes = list(product_includes())
     assert len(includes) > 300
     assert not [pair for pair in includes if not allowed(*pair)]
+
+
+def test_no_shared_header_leads_a_part_of_the_protocol_to_a_later_one():
+    """Any part may include `src/protocol/*.h`, so those could hide a cycle between two parts."""
+    includes = collections.defaultdict(set)
+    for source, header in product_includes():
+        includes[source].add(header)
+
+    def parts_behind(path):
+        for header in includes.get(path, ()):
+            shared = folder_of(header) == "src/protocol"
+            yield from parts_behind(header) if shared else [folder_of(header)]
+
+    parts = [path for path in includes if folder_of(path).startswith("src/protocol/")]
+    assert not [(path, part) for path in parts for part in parts_behind(path)
+                if FOLDERS.index(part) > FOLDERS.index(folder_of(path))]
 
 
 def test_each_name_is_defined_in_the_file_that_it_links_to():

@@ -6,7 +6,7 @@
 
 #include "inspect/snapshot.h"
 #include "protocol/api.h"
-#include "protocol/core/generation_clock.h"
+#include "protocol/io/generation_clock.h"
 #include "tenure/types.h"
 
 namespace tenure::inspect {

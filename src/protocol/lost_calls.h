@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "base/scheduler.h"
-#include "protocol/admin/chore.h"
 #include "protocol/api.h"
+#include "protocol/chore.h"
 #include "tenure/lost.h"
 
 namespace tenure {

@@ -8,18 +8,10 @@
 #include "protocol/api.h"
 #include "protocol/io/traffic.h"
 #include "protocol/layout/header.h"
+#include "protocol/renewal.h"
 #include "protocol/requests/lease_state.h"
 
 namespace tenure {
-
-// A renewal that a majority acknowledged in time.
-struct Renewal {
-  uint32_t number = 0;
-  Time due;
-  Time sent;
-  Time acknowledged;
-  DiskSet disks;  // Those that had acknowledged it by then.
-};
 
 // The leases that this host has, or is giving up.
 struct LeaseCensus {

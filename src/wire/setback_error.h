@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/admin/chore.h"
+#include "protocol/chore.h"
 #include "tenure/types.h"
 
 namespace tenure {

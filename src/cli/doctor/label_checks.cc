@@ -6,10 +6,10 @@
 #include "inspect/stray_writes.h"
 #include "platform/disks/disk_list.h"
 #include "platform/disks/seen_clusters.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/io/identify.h"
 #include "protocol/io/raw_disk.h"
 #include "protocol/layout/notices.h"
+#include "protocol/layout/wall_floor.h"
 
 namespace tenure::doctor {
 namespace {

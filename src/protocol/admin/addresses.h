@@ -1,8 +1,8 @@
 #pragma once
 
-#include "protocol/core/roster.h"
 #include "protocol/io/disk_places.h"
 #include "protocol/io/raw_disk.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

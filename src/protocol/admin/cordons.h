@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/admin/chore.h"
+#include "protocol/chore.h"
 #include "protocol/io/quorum_read.h"
 #include "protocol/layout/cordon_list.h"
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "protocol/admin/chore.h"
-#include "protocol/core/roster.h"
+#include "protocol/chore.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "protocol/admin/old_formats.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/io/porch.h"
 #include "protocol/io/queue_bound.h"
 #include "protocol/layout/filler.h"
+#include "protocol/layout/wall_floor.h"
 
 namespace tenure {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/admin/chore.h"
-#include "protocol/core/roster.h"
+#include "protocol/chore.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -7,12 +7,12 @@
 #include "protocol/admin/format.h"
 #include "protocol/admin/old_formats.h"
 #include "protocol/admin/workbench.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/events/event_page.h"
 #include "protocol/io/queue_bound.h"
 #include "protocol/layout/cell.h"
 #include "protocol/layout/filler.h"
 #include "protocol/layout/record.h"
+#include "protocol/layout/wall_floor.h"
 
 namespace tenure {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/scheduler.h"
-#include "protocol/admin/chore.h"
+#include "protocol/chore.h"
 #include "protocol/io/cluster_memory.h"
 #include "protocol/layout/header.h"
 #include "protocol/trust/head_start.h"

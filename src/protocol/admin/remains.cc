@@ -4,10 +4,10 @@
 #include <map>
 
 #include "base/in_quotes.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/io/raw_disk.h"
 #include "protocol/layout/pulse.h"
 #include "protocol/layout/record.h"
+#include "protocol/layout/wall_floor.h"
 
 namespace tenure {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/in_quotes.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 
 namespace tenure {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/admin/chore.h"
+#include "protocol/chore.h"
 #include "protocol/core/membership.h"
 #include "protocol/events/chronicle.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/core/roster.h"
 #include "protocol/io/disk_places.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

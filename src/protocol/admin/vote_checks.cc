@@ -1,8 +1,8 @@
 #include "protocol/admin/vote_checks.h"
 
 #include "protocol/admin/host_names.h"
-#include "protocol/core/rings.h"
 #include "protocol/io/disk_status.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -3,8 +3,8 @@
 // Whether a change of the voting disks would do harm, by what the hosts' pulses say. Safety rests
 // on none of this, as a member adopts no step under which it has no majority.
 
-#include "protocol/admin/chore.h"
-#include "protocol/core/roster.h"
+#include "protocol/chore.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

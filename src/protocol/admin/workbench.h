@@ -3,8 +3,8 @@
 #include <functional>
 #include <vector>
 
-#include "protocol/admin/chore.h"
 #include "protocol/admin/remains.h"
+#include "protocol/chore.h"
 #include "protocol/io/raw_disk.h"
 
 namespace tenure {

@@ -8,7 +8,7 @@
 #include "base/elevator.h"
 #include "protocol/core/area.h"
 #include "protocol/core/finder.h"
-#include "protocol/core/record_proof.h"
+#include "protocol/roster/record_proof.h"
 
 namespace tenure {
 

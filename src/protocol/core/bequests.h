@@ -9,8 +9,8 @@
 #include <span>
 #include <string>
 
-#include "protocol/core/roster.h"
 #include "protocol/layout/entry.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/core/cells.h"
+#include "protocol/io/cells.h"
 
 namespace tenure {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 #include "protocol/trust/recovery.h"
 
 namespace tenure {

@@ -5,10 +5,10 @@
 #include "protocol/core/bequests.h"
 #include "protocol/core/claim.h"
 #include "protocol/core/predecessor.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
 #include "protocol/io/disk_status.h"
 #include "protocol/io/identify.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 #include "protocol/trust/probation.h"
 
 namespace tenure {

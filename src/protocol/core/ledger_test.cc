@@ -5,9 +5,9 @@
 #include <random>
 
 #include "protocol/core/area.h"
-#include "protocol/core/filter_index.h"
 #include "protocol/core/publisher.h"
 #include "protocol/layout/layout.h"
+#include "protocol/roster/filter_index.h"
 
 namespace tenure {
 namespace {

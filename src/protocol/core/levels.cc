@@ -3,9 +3,9 @@
 #include <map>
 #include <numeric>
 
-#include "protocol/core/rings.h"
 #include "protocol/io/quorum_read.h"
 #include "protocol/layout/pulse.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

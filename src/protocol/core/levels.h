@@ -3,7 +3,7 @@
 // Keeps this release apart from hosts that are too old to run beside it. Only a cluster that such a
 // release formatted can have them, as a newer header turns them away.
 
-#include "protocol/core/board.h"
+#include "protocol/roster/board.h"
 
 namespace tenure {
 

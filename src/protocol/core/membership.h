@@ -5,15 +5,15 @@
 #include "protocol/core/announcer.h"
 #include "protocol/core/own_span.h"
 #include "protocol/core/publisher.h"
-#include "protocol/core/pulses.h"
 #include "protocol/core/renewal_limit.h"
-#include "protocol/core/roster.h"
 #include "protocol/core/span_choice.h"
 #include "protocol/io/mirror.h"
+#include "protocol/io/pulses.h"
 #include "protocol/notebook.h"
+#include "protocol/renewal.h"
+#include "protocol/roster/roster.h"
 #include "protocol/trust/recovery.h"
 #include "protocol/trust/testimony.h"
-#include "protocol/vitals.h"
 #include "protocol/watchdog.h"
 
 namespace tenure {

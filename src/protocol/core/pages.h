@@ -6,8 +6,8 @@
 #include <span>
 #include <unordered_map>
 
-#include "protocol/core/roster.h"
 #include "protocol/core/sight.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -1,6 +1,6 @@
 #include "protocol/core/ripening.h"
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 #include "protocol/trust/census.h"
 #include "protocol/trust/laggards.h"
 #include "protocol/trust/rises.h"

@@ -1,8 +1,8 @@
 #include "protocol/core/search.h"
 
 #include "protocol/core/announcement.h"
-#include "protocol/core/record_proof.h"
-#include "protocol/core/rings.h"
+#include "protocol/roster/record_proof.h"
+#include "protocol/roster/rings.h"
 #include "protocol/trust/page_audit.h"
 
 namespace tenure {

@@ -2,8 +2,8 @@
 
 // Keeps the clocks that this host runs on its peers, so that a restart puts off no verdict.
 
-#include "protocol/core/roster.h"
 #include "protocol/notebook.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/core/pulses.h"
+#include "protocol/io/pulses.h"
 
 namespace tenure {
 

@@ -1,9 +1,9 @@
 #include "protocol/core/steps.h"
 
 #include "base/backoff.h"
-#include "protocol/core/record_proof.h"
-#include "protocol/core/rings.h"
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/record_proof.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/witnesses.h"
 
 namespace tenure {
 namespace {

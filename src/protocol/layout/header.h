@@ -29,7 +29,7 @@ struct Cluster {
   ClusterId origin = 0;   // The first ID, which names the cluster for good.
   uint32_t revision = 0;  // Counts the maintenances.
   Generation floor = 0;   // At least every generation of an earlier revision.
-  WallTime dated{};       // When the floor was set: see core/wall_floor.h.
+  WallTime dated{};       // When the floor was set: see layout/wall_floor.h.
   // The operator has accepted disks that have no WWID, and so cannot be told from their snapshots.
   bool allows_no_wwid = false;
   // The most writes that any host may have in flight to one array.

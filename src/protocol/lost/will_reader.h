@@ -3,8 +3,8 @@
 #include <map>
 
 #include "base/batcher.h"
-#include "protocol/core/roster.h"
 #include "protocol/lost/will_sectors.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure::wills {
 

@@ -5,9 +5,9 @@
 #include <cmath>
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
+#include "protocol/roster/witnesses.h"
 
 namespace tenure {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "protocol/core/rings.h"
 #include "protocol/io/queued_reads.h"
 #include "protocol/layout/cohorts.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -15,6 +15,7 @@
 #include "protocol/requests/request.h"
 #include "protocol/requests/silences.h"
 #include "protocol/requests/watches.h"
+#include "protocol/vitals.h"
 
 namespace tenure {
 namespace wills {

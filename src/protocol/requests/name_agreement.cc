@@ -1,7 +1,7 @@
 #include "protocol/requests/name_agreement.h"
 
-#include "protocol/core/rings.h"
 #include "protocol/requests/refusal.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 

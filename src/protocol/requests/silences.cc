@@ -1,7 +1,7 @@
 #include "protocol/requests/silences.h"
 
 #include "base/lateness.h"
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/batcher.h"
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

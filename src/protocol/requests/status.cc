@@ -1,10 +1,10 @@
 #include "protocol/requests/status.h"
 
 #include "protocol/core/drain_wording.h"
-#include "protocol/core/rings.h"
 #include "protocol/io/knock.h"
 #include "protocol/requests/directory.h"
 #include "protocol/requests/silences.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

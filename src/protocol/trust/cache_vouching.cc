@@ -1,7 +1,7 @@
 #include "protocol/trust/cache_vouching.h"
 
 #include "base/backoff.h"
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
 #include "protocol/trust/page_audit.h"
 #include "protocol/trust/rises.h"
 
@@ -99,19 +99,18 @@ DiskSet CacheVouching::to_audit() const {
   return disks_.is_majority(disks) && (disks & ~cached).any() ? disks : DiskSet();
 }
 
-Task<> CacheVouching::keep_auditing(Membership& member) {
+Task<> CacheVouching::keep_auditing(HostId own_id, Mirror& mirror, Cells& cells) {
   const auto needless = [this] { return disks_.cached() == disks_.trusted(); };
   for (;;) {
     co_await disks_.changed().until([&] { return !needless(); });
-    co_await unless(disks_.changed(), needless, stand_by(member));
+    co_await unless(disks_.changed(), needless, stand_by(own_id, mirror, cells));
   }
 }
 
-Task<> CacheVouching::stand_by(Membership& member) {
-  const HostId own_id = member.id();
+Task<> CacheVouching::stand_by(HostId own_id, Mirror& mirror, Cells& cells) {
   Tasks mending;
   if (scheduler_.defends("hosts-mend-pages-for-an-audit"))
-    mending.spawn(keep_own_pages_whole(member.mirror()));
+    mending.spawn(keep_own_pages_whole(mirror));
   for (;;) {
     // A host that reaches every disk does better.
     const Duration handicap = disks_.is_everything(to_audit()) ? pace() / 8 : pace();
@@ -127,7 +126,7 @@ Task<> CacheVouching::stand_by(Membership& member) {
     {
       Tasks keeping;
       keeping.spawn(keep());
-      co_await unless(changed, [&] { return ousted; }, do_the_job(member.cells()));
+      co_await unless(changed, [&] { return ousted; }, do_the_job(cells));
     }
     // A host that cannot do the job must not keep the others from it.
     if (!ousted) co_await scheduler_.sleep(2 * kJobLapsesAfter * pace());

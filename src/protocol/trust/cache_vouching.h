@@ -1,7 +1,8 @@
 #pragma once
 
-#include "protocol/core/membership.h"
-#include "protocol/core/roster.h"
+#include "protocol/io/cells.h"
+#include "protocol/io/mirror.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 
@@ -15,7 +16,7 @@ class CacheVouching {
   CacheVouching(Disks& disks, Roster& roster);
 
   // For a host that has an ID, since an audit writes.
-  Task<> keep_auditing(Membership& member);
+  Task<> keep_auditing(HostId own_id, Mirror& mirror, Cells& cells);
 
  private:
   Task<> keep_listening(size_t place);
@@ -25,7 +26,7 @@ class CacheVouching {
   DiskSet worthwhile() const;
   DiskSet to_audit() const;
   Duration pace() const;
-  Task<> stand_by(Membership& member);
+  Task<> stand_by(HostId own_id, Mirror& mirror, Cells& cells);
   Task<> keep_own_pages_whole(Mirror& mirror);
   Task<bool> has_another_auditor(HostId own_id);
   Task<> keep_the_job(HostId own_id);

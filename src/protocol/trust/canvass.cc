@@ -1,7 +1,7 @@
 #include "protocol/trust/canvass.h"
 
 #include "base/in_quotes.h"
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -1,8 +1,8 @@
 #include "protocol/trust/census.h"
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/witnesses.h"
 
 namespace tenure {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {
@@ -73,16 +73,6 @@ class CheckIns {
 };
 
 }  // namespace
-
-bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
-  const Time long_ago = reading.started() - disks.longest_span().fence_with_drift();
-  const DiskSet old = disks.where([&](size_t d) { return disks[d].session_opened() <= long_ago; });
-  // A newcomer trusts the disks on probation, but a pulse on old copies may state too short a span.
-  const bool doubts_spans =
-      disks.is_unvouched() && disks.scheduler().defends("newcomers-doubt-stated-spans");
-  return !disks.is_majority(doubts_spans ? old : disks.trusted() | old) &&
-         disks.scheduler().defends("no-expiry-before-check-ins");
-}
 
 Task<> await_check_ins(Disks& disks, Roster& roster) {
   disks.scheduler().reached("recovery: waited for every host to check in");

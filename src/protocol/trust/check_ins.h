@@ -1,14 +1,11 @@
 #pragma once
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 
 // Returns once each host that the disks show has *checked in*, by a pulse that it has sent since
 // this call, or has left or been found dead. Each of those pulses names the record to wait for.
 Task<> await_check_ins(Disks& disks, Roster& roster);
-
-// Whether every disk may have lost a host's last pulses, so that their silence proves nothing.
-bool may_lack_last_pulses(const Disks& disks, const Reading& reading);
 
 }  // namespace tenure

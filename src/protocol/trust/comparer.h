@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

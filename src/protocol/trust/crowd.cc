@@ -3,8 +3,8 @@
 #include "protocol/io/knock.h"
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -1,10 +1,10 @@
 #include "protocol/trust/laggards.h"
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
 #include "protocol/io/queued_reads.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/witnesses.h"
 #include "protocol/time_to_ripen.h"
-#include "protocol/trust/witnesses.h"
 
 namespace tenure {
 namespace {

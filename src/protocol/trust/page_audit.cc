@@ -1,9 +1,9 @@
 #include "protocol/trust/page_audit.h"
 
 #include "base/backoff.h"
-#include "protocol/core/record_proof.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
+#include "protocol/roster/record_proof.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 #include "protocol/trust/vouching.h"
 
 namespace tenure {

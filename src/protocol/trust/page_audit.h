@@ -3,8 +3,8 @@
 // Records are all that an audit of the disks compares. But a search of the cache picks its suspects
 // by pages, flags and notes, and a majority may have lost those, one disk after another.
 
-#include "protocol/core/cells.h"
-#include "protocol/core/roster.h"
+#include "protocol/io/cells.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
-#include "protocol/core/wall_floor.h"
+#include "protocol/layout/wall_floor.h"
 #include "protocol/trust/check_ins.h"
 #include "protocol/trust/stranded_peers.h"
 #include "protocol/trust/voters.h"

@@ -4,9 +4,10 @@
 
 #include "base/backoff.h"
 #include "base/in_quotes.h"
+#include "protocol/roster/hearing.h"
+#include "protocol/roster/verdicts.h"
 #include "protocol/trust/admission.h"
 #include "protocol/trust/damage.h"
-#include "protocol/trust/hearing.h"
 #include "protocol/trust/second_look.h"
 
 namespace tenure {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 #include "protocol/trust/comparer.h"
 #include "protocol/trust/probation.h"
 #include "protocol/trust/unread_disks.h"

@@ -1,8 +1,8 @@
 #include "protocol/trust/saved_records.h"
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 
 namespace tenure {
 namespace {

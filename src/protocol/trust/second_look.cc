@@ -3,7 +3,7 @@
 #include <map>
 #include <ranges>
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

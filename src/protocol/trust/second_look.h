@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

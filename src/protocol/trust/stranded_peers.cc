@@ -1,6 +1,6 @@
 #include "protocol/trust/stranded_peers.h"
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 #include "protocol/trust/summons.h"
 
 namespace tenure {

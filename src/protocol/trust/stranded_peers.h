@@ -4,7 +4,7 @@
 // only that newcomer may be able to repair their disk. They do answer a Summons, in a pulse that is
 // provably new, and each can vouch there for the disks that it still has.
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

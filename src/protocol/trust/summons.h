@@ -4,8 +4,8 @@
 // pulses. What a host said before it was asked may have ceased to be true, and a host that has hung
 // or died cannot take it back.
 
-#include "protocol/core/pulses.h"
-#include "protocol/core/roster.h"
+#include "protocol/io/pulses.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

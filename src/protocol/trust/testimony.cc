@@ -1,6 +1,6 @@
 #include "protocol/trust/testimony.h"
 
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/witnesses.h"
 
 namespace tenure {
 

@@ -2,7 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/in_quotes.h"
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/core/rings.h"
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

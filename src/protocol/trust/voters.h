@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 #include "protocol/trust/rises.h"
 
 namespace tenure {

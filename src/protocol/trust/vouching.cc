@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "base/backoff.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 #include "protocol/trust/rises.h"
 
 namespace tenure {
@@ -84,19 +84,6 @@ DiskSet records_showing(const Reading& reading, const Layout& layout, HostId id,
   for (const size_t place : places_in(disks))
     disks[place] = decode_record(reading.copy(place, sector)).highest >= trace.highest;
   return disks;
-}
-
-Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
-                         HostId id) {
-  const Record& record = roster.record(id);
-  const SectorNo sector = disks.layout().record(id);
-  const DiskSet sound = disks.vouched_for(true) & disks.settled(reading.started());
-  const DiskSet lacking = sound & reading.intact(sector) & ~reading.at_least(sector, record.stamp);
-  if (!disks.is_majority(lacking)) return record.highest;
-  Generation highest = 0;
-  for (const size_t place : places_in(lacking))
-    highest = std::max(highest, decode_record(reading.copy(place, sector)).highest);
-  return highest;
 }
 
 Task<> await_on_majority(Disks& disks, Roster& roster, Traces traces, Time excused_from,

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 
@@ -25,11 +25,6 @@ using Traces = std::map<HostId, Trace>;
 DiskSet doors_showing(const Reading& reading, const Layout& layout, HostId id, const Trace& trace);
 DiskSet records_showing(const Reading& reading, const Layout& layout, HostId id,
                         const Trace& trace);
-
-// At least the `highest` of each record of the ID that has been on a majority, unless the board
-// tells of it already. That is less than the roster's only if a majority of sound disks lacks that.
-Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
-                         HostId id);
 
 // Returns once each trace is on a majority. From `excused_from`, when the board has stood in for
 // them long enough, it waits only for the records of hosts that have no verdict.

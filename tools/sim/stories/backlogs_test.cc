@@ -2,8 +2,8 @@
 
 #include "sim/stories/backlogs.h"
 
-#include "protocol/core/board.h"
 #include "protocol/layout/notices.h"
+#include "protocol/roster/board.h"
 #include "sim/world/maintainer.h"
 
 namespace tenure::sim {

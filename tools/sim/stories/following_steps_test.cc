@@ -231,7 +231,7 @@ TEST_F(LateClaimant, GivesItUpThoughTheMarksHaveLostTheStep) {
   EXPECT_TRUE(gives_its_claim_up());
 }
 
-// The timeline in core/promises.h.
+// The timeline in roster/promises.h.
 TEST(Fork, GivesNoLeaseToTwoHosts) {
   ForgedSteps cluster({.hostility = kHostile});
   cluster.wait(1min);

@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "protocol/admin/old_formats.h"
-#include "protocol/core/wall_floor.h"
 #include "protocol/layout/reseal.h"
+#include "protocol/layout/wall_floor.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 

@@ -1,6 +1,6 @@
 // The wall clock as a floor under generations, and what a wrong one may cost.
 
-#include "protocol/core/wall_floor.h"
+#include "protocol/layout/wall_floor.h"
 #include "sim/stories/forgotten_generations.h"
 #include "sim/world/maintainer.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/core/blind_doors.h"
+#include "protocol/roster/blind_doors.h"
 
 namespace tenure {
 

@@ -1,4 +1,4 @@
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 

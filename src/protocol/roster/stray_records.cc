@@ -1,10 +1,10 @@
-#include "protocol/trust/stray_records.h"
+#include "protocol/roster/stray_records.h"
 
 #include <ranges>
 
-#include "protocol/core/rings.h"
-#include "protocol/core/verdicts.h"
 #include "protocol/layout/entry.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/verdicts.h"
 
 namespace tenure {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/core/board.h"
+#include "protocol/roster/board.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "protocol/core/cells.h"
+#include "protocol/io/cells.h"
 
 #include "protocol/layout/record.h"
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
-#include "protocol/core/generation_clock.h"
 #include "protocol/io/disks.h"
+#include "protocol/io/generation_clock.h"
 #include "protocol/io/reading.h"
 #include "protocol/layout/cell.h"
 

@@ -1,8 +1,8 @@
-#include "protocol/trust/hidden_records.h"
+#include "protocol/roster/hidden_records.h"
 
 #include <algorithm>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "protocol/core/loss_watch.h"
 #include "protocol/io/disks.h"
+#include "protocol/io/loss_watch.h"
 #include "protocol/layout/pulse.h"
 
 namespace tenure {

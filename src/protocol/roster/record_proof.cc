@@ -1,4 +1,4 @@
-#include "protocol/core/record_proof.h"
+#include "protocol/roster/record_proof.h"
 
 #include <algorithm>
 

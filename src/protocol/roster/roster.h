@@ -5,18 +5,18 @@
 
 #include "base/sparse_array.h"
 #include "protocol/api.h"
-#include "protocol/core/blind_doors.h"
-#include "protocol/core/board.h"
-#include "protocol/core/drains.h"
-#include "protocol/core/filter_index.h"
-#include "protocol/core/generation_clock.h"
-#include "protocol/core/promises.h"
-#include "protocol/core/renewals.h"
+#include "protocol/io/generation_clock.h"
 #include "protocol/io/quorum_read.h"
 #include "protocol/layout/record.h"
-#include "protocol/trust/divergence.h"
-#include "protocol/trust/hidden_records.h"
-#include "protocol/trust/stray_records.h"
+#include "protocol/roster/blind_doors.h"
+#include "protocol/roster/board.h"
+#include "protocol/roster/divergence.h"
+#include "protocol/roster/drains.h"
+#include "protocol/roster/filter_index.h"
+#include "protocol/roster/hidden_records.h"
+#include "protocol/roster/promises.h"
+#include "protocol/roster/renewals.h"
+#include "protocol/roster/stray_records.h"
 
 namespace tenure {
 

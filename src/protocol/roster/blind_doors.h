@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/core/board.h"
+#include "protocol/roster/board.h"
 
 namespace tenure {
 

@@ -1,4 +1,4 @@
-#include "protocol/core/renewals.h"
+#include "protocol/roster/renewals.h"
 
 #include <gtest/gtest.h>
 

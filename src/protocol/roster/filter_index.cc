@@ -1,4 +1,4 @@
-#include "protocol/core/filter_index.h"
+#include "protocol/roster/filter_index.h"
 
 #include <bit>
 #include <span>

@@ -1,15 +1,13 @@
-#include "protocol/core/verdicts.h"
+#include "protocol/roster/verdicts.h"
 
 #include <algorithm>
 #include <map>
 
-#include "protocol/core/last_claims.h"
-#include "protocol/core/pulses.h"
-#include "protocol/core/rings.h"
+#include "protocol/io/pulses.h"
+#include "protocol/roster/last_claims.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/witnesses.h"
 #include "protocol/time_to_ripen.h"
-#include "protocol/trust/check_ins.h"
-#include "protocol/trust/vouching.h"
-#include "protocol/trust/witnesses.h"
 
 namespace tenure {
 namespace {
@@ -136,6 +134,17 @@ bool proves_reset(const Disks& disks, const Roster& roster, const Reading& readi
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
 }
 
+// Whether every disk may have lost a host's last pulses, so that their silence proves nothing.
+bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
+  const Time long_ago = reading.started() - disks.longest_span().fence_with_drift();
+  const DiskSet old = disks.where([&](size_t d) { return disks[d].session_opened() <= long_ago; });
+  // A newcomer trusts the disks on probation, but a pulse on old copies may state too short a span.
+  const bool doubts_spans =
+      disks.is_unvouched() && disks.scheduler().defends("newcomers-doubt-stated-spans");
+  return !disks.is_majority(doubts_spans ? old : disks.trusted() | old) &&
+         disks.scheduler().defends("no-expiry-before-check-ins");
+}
+
 bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {
   // The mark may be on no disk at all. Wrong disks are a minority, so hearing every place will do.
   if (roster.missed_a_replacement() && (reading.answered() | disks.blank()) != disks.all())
@@ -250,6 +259,19 @@ Time reset_by(const Disks& disks, const Roster& roster, HostId id, DiskSet heard
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard) {
   return disks.meets_every_majority(heard & settled(disks, reading), reading.started()) ||
          disks.has_all_in_use(heard, reading.started());
+}
+
+Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
+                         HostId id) {
+  const Record& record = roster.record(id);
+  const SectorNo sector = disks.layout().record(id);
+  const DiskSet sound = disks.vouched_for(true) & disks.settled(reading.started());
+  const DiskSet lacking = sound & reading.intact(sector) & ~reading.at_least(sector, record.stamp);
+  if (!disks.is_majority(lacking)) return record.highest;
+  Generation highest = 0;
+  for (const size_t place : places_in(lacking))
+    highest = std::max(highest, decode_record(reading.copy(place, sector)).highest);
+  return highest;
 }
 
 Task<> judge_due(Disks& disks, Roster& roster, std::vector<HostId> ids) {

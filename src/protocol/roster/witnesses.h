@@ -14,7 +14,7 @@
 
 #include <vector>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

@@ -1,10 +1,10 @@
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
 
 #include <algorithm>
 #include <numeric>
 
-#include "protocol/core/rings.h"
-#include "protocol/core/roster.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 namespace {

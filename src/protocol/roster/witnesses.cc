@@ -1,9 +1,9 @@
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/witnesses.h"
 
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/core/rings.h"
+#include "protocol/roster/rings.h"
 
 namespace tenure {
 namespace {

@@ -1,11 +1,11 @@
-#include "protocol/trust/divergence.h"
+#include "protocol/roster/divergence.h"
 
 #include <ranges>
 
 #include "base/in_quotes.h"
-#include "protocol/core/rings.h"
-#include "protocol/core/roster.h"
-#include "protocol/trust/hearing.h"
+#include "protocol/roster/hearing.h"
+#include "protocol/roster/rings.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 namespace {

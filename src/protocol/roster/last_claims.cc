@@ -1,4 +1,4 @@
-#include "protocol/core/last_claims.h"
+#include "protocol/roster/last_claims.h"
 
 #include "protocol/layout/entry.h"
 #include "protocol/layout/filler.h"

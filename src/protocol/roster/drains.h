@@ -3,8 +3,8 @@
 #include <functional>
 #include <map>
 
-#include "protocol/core/board.h"
-#include "protocol/core/generation_clock.h"
+#include "protocol/io/generation_clock.h"
+#include "protocol/roster/board.h"
 
 namespace tenure {
 

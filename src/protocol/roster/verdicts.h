@@ -2,13 +2,18 @@
 
 #include <vector>
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 
 // Whether those disks of the reading must show a running host's recent pulse. A loss from before a
 // connection could hide one for a fence time.
 bool is_conclusive(const Disks& disks, const Reading& reading, DiskSet heard);
+
+// At least the `highest` of each record of the ID that has been on a majority, unless the board
+// tells of it already. That is less than the roster's only if a majority of sound disks lacks that.
+Generation highest_saved(const Disks& disks, const Roster& roster, const Reading& reading,
+                         HostId id);
 
 // Retires the epoch of each of `ids` whose verdict is due and whose silence a fresh read proves, so
 // that its leases may move. The IDs must be in rising order.

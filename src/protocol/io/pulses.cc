@@ -1,4 +1,4 @@
-#include "protocol/core/pulses.h"
+#include "protocol/io/pulses.h"
 
 #include <algorithm>
 

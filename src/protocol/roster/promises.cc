@@ -1,7 +1,7 @@
-#include "protocol/core/promises.h"
+#include "protocol/roster/promises.h"
 
-#include "protocol/core/roster.h"
-#include "protocol/trust/witnesses.h"
+#include "protocol/roster/roster.h"
+#include "protocol/roster/witnesses.h"
 
 namespace tenure {
 namespace {

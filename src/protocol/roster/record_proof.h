@@ -2,7 +2,7 @@
 
 // A record with too few good copies is unknown, and may show any lease.
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 

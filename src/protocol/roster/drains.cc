@@ -1,4 +1,4 @@
-#include "protocol/core/drains.h"
+#include "protocol/roster/drains.h"
 
 #include "protocol/io/quorum_read.h"
 

@@ -1,10 +1,10 @@
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 #include <algorithm>
 #include <numeric>
 
 #include "base/in_quotes.h"
-#include "protocol/core/verdicts.h"
+#include "protocol/roster/verdicts.h"
 
 namespace tenure {
 namespace {

@@ -3,7 +3,7 @@
 // A verdict must say how high a generation its host's record may hide. Where that record is bad,
 // the area beside it can tell instead, as every claim and every generation is written there too.
 
-#include "protocol/core/roster.h"
+#include "protocol/roster/roster.h"
 
 namespace tenure {
 
