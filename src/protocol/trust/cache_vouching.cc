@@ -183,6 +183,9 @@ Task<> CacheVouching::do_the_job(Cells& cells) {
 
 Task<> CacheVouching::audit(Cells& cells) {
   const DiskSet audited = to_audit();
+  std::ignore =
+      scheduler_.check(disks_.is_majority(audited) && (audited & ~disks_.trusted()).none(),
+                       "pages are audited on a majority, and only on trusted disks");
   const auto eras = [&] {
     uint64_t sum = 0;
     for (const size_t place : places_in(audited)) sum += disks_[place].standing().era();

@@ -132,6 +132,8 @@ Task<DiskSet> Comparer::compare_every_block() {
 
 // What the next comparison posts meanwhile need not have landed.
 Task<> Comparer::check_posts(Job& job, Posted comparison) {
+  std::ignore = scheduler_.check(comparison.began >= last_posted_.began,
+                                 "comparisons are posted in the order in which they began");
   std::vector<Notice> known;
   for (HostId id = 1; id <= roster_.size(); ++id) known.push_back(roster_.board()[id]);
   co_await let_posts_land();

@@ -364,6 +364,10 @@ void Laggards::take_leave() {
       is_leave_ripe(disks_, shown_.since) || leaves_two_in_common(disks_, skipped);
   if (skipped.none() || (!is_worth_it && shown_.since == kNever)) return disks_.set_leave({});
   const Time from = is_worth_it ? kLongAgo : shown_.since + time_to_ripen(disks_.timers()) + 1us;
+  std::ignore = scheduler_.check(disks_.is_majority(disks_.in_use() & ~skipped),
+                                 "the disks that a ballot may not pass over are a majority");
+  std::ignore = scheduler_.check(surveyed <= now + kLastTurn,
+                                 "no date in the marks, however wrong, gives a lasting leave");
   disks_.set_leave({disks_.in_use() & ~skipped, surveyed + kLeaveLasts, shown_.since, from});
 }
 

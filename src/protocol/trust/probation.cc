@@ -78,6 +78,8 @@ Task<> Probation::keep_watching() {
     look_for_losses();
     lost_claims_ = roster_.hidden().lost_claims();
     if (before != std::tie(returned_, silent_since_, lost_claims_)) note();
+    std::ignore = scheduler_.check(is_served() || !saw_a_sign_ || disks_.trusted().none(),
+                                   "no disk is trusted between a sign of a restore and its end");
   }
 }
 
@@ -166,6 +168,7 @@ void Probation::begin(Sign sign, Time since) {
                     roster_.is_on_probation() || !roster_.board().has_joined() ||
                     disks_.could_be_a_majority(caught());
   is_unvouched_ = is_unvouched_ || !roster_.is_enrolled();
+  std::ignore = scheduler_.check(since <= scheduler_.now(), "a sign of a restore lies in the past");
   is_open_ = saw_a_sign_ = true;
   has_every_record_ = false;
   since_ = since_ == kNever ? since : std::max(since_, since);
@@ -271,6 +274,10 @@ Task<> Probation::find_out() {
   } else if (!may_hide_hosts_) {
     co_await await_saved_records(disks_, roster_, source_.lane, saved);
   }
+  std::ignore = scheduler_.check(source_.has_filled_the_roster(),
+                                 "a host has read the records before it ends its own probation");
+  std::ignore = scheduler_.check(accounted || scheduler_.now() >= reset_by(),
+                                 "a probation outlasts every host that it cannot account for");
   HiddenRecords& hidden = roster_.hidden();
   const DiskSet owed = accounted ? undrained_for_the_dead() : disks_.all();
   if (owed.any() && scheduler_.defends("lost-claims-are-drained")) {

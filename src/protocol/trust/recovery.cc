@@ -30,6 +30,11 @@ bool has_a_bad_sector(const Reading& reading, const Layout& layout, HostId id) {
          reading.answered();
 }
 
+// Timers can change, but no fence time that a host waits for is shorter than a claim's.
+bool has_lasted_a_fence_time(const Disks& disks, size_t place) {
+  return disks[place].session_opened() <= disks.scheduler().now() - disks.claim_span().fence;
+}
+
 }  // namespace
 
 Recovery::Recovery(Disks& disks, Roster& roster, Notebook& notebook)
@@ -216,6 +221,8 @@ Task<> Recovery::audit() {
   last_reads_.rings = rings_asked;
   const DiskSet passed = passing(waited);
   for (const size_t place : places_in(passed)) {
+    std::ignore = scheduler_.check(has_lasted_a_fence_time(disks_, place),
+                                   "a disk is trusted blind only after a fence time");
     trust(place, false, false);
     roster_.hidden().note_blindness(blind_trust_from(place) - disks_.timers().drain);
   }
@@ -268,6 +275,7 @@ Task<> Recovery::look_at_pulses() {
 }
 
 void Recovery::trust(size_t place, bool complete, bool fully) {
+  std::ignore = scheduler_.check(first_audit_ != kNever, "an audit that passes fills the roster");
   scheduler_.reached(fully ? "recovery: compared every disk" : "recovery: trusted a disk blind");
   roster_.hidden().note_audit(complete);
   disks_[place].standing().pass_audit(fully);
@@ -376,6 +384,8 @@ Task<Recovery::Comparison> Recovery::compare_disks(Lane lane, DiskSet passed_ove
 
 Traces Recovery::compare_ids(const Reading& reading, HostId first, HostId last,
                              const std::set<HostId>& saved) {
+  std::ignore =
+      scheduler_.check(first >= 1 && last <= roster_.size(), "only open IDs are compared");
   Traces on_a_minority;
   for (HostId id = first; id <= last; ++id) {
     if (const auto trace = post_what_a_majority_lacks(reading, id, saved.contains(id)))
@@ -515,6 +525,8 @@ Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
     const auto needless = [&] { return !is_due(); };
     if (co_await disks_.changed().until(needless, scheduler_.now() + turn_to_check())) continue;
     if (!co_await has_caught_up(place)) continue;
+    std::ignore = scheduler_.check(has_lasted_a_fence_time(disks_, place),
+                                   "a stale disk catches up only after a fence time");
     scheduler_.reached("recovery: a stale disk caught up");
     scheduler_.log(LogLevel::kInfo, "disk {} has caught up", place);
     Marks marks = roster_.board().marks();
