@@ -1,6 +1,6 @@
-"""Writes this folder's disks with the programs of Tenure 0.4.0 (commit 462efb08).
+"""Writes disks with the programs of Tenure 0.4.0 (commit 462efb08) or 0.4.1 (9ee57ad1).
 
-    python3 tests/format3/make.py OLD_PROGRAMS
+    python3 tests/format3/make.py OLD_PROGRAMS tests/format3/RELEASE
 
 The cluster has 54 host IDs, so that its notices take several sectors, and the `fast` timers. Two
 hosts are dead. "judged" has a verdict, and held "plain" and the guest "db". "last" has none, and
@@ -13,8 +13,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-HERE = Path(__file__).parent
-sys.path.insert(0, str(HERE.parent))
+KEPT = Path(sys.argv[2])
+sys.path.insert(0, str(Path(__file__).parent.parent))
 from small_cluster import Cluster, Host, eventually  # noqa: E402
 
 OPTIONS = ["--hosts", "40", "--will-size", "64KiB", "--timers", "fast", "--allow-no-wwid"]
@@ -45,8 +45,8 @@ def write_disks(cluster: Cluster) -> None:
     last.daemon.kill()
     last.daemon.wait()
     for file in files:
-        (HERE / f"{file.name}.xz").write_bytes(lzma.compress(file.read_bytes()))
-    (HERE / "generations.json").write_text(json.dumps(generations) + "\n")
+        (KEPT / f"{file.name}.xz").write_bytes(lzma.compress(file.read_bytes()))
+    (KEPT / "generations.json").write_text(json.dumps(generations) + "\n")
 
 
 with tempfile.TemporaryDirectory(prefix="tenure-") as folder:
