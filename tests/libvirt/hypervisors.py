@@ -118,7 +118,8 @@ class Hypervisor:
         library = self._bin_dir.parent / "lib/libvirt"
         self._lab.spawn(self.number, "env", f"LD_LIBRARY_PATH={library}", "unshare",
                         "--mount", "--uts", Path(__file__).with_name("boot-host"), self._folder,
-                        self.name, *(f"{i.name}={i.uri(self.name)}" for i in self._images))
+                        self.name, str(self.number),
+                        *(f"{i.name}={i.uri(self.name)}" for i in self._images))
 
     def await_libvirtd(self):
         wait_until(lambda: self.attempt("list").returncode == 0, f"{self.name}'s libvirtd")
@@ -188,6 +189,9 @@ class Hypervisor:
 
     def shell(self, script):
         subprocess.run([*self._inside(), "sh", "-ec", script], check=True)
+
+    def open_for_writing(self, image):
+        return open(f"/proc/{self._inside()[-1]}/root{image.path}", "r+b")
 
     def tenure(self, *words):
         """Runs it where this host's /etc and /run are."""

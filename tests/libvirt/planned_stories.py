@@ -167,12 +167,8 @@ def await_one_copy(site, hosts, name="vm"):
     return host
 
 
-@pytest.mark.parametrize("moment", ["begun", "switching", "taken"])
-@pytest.mark.parametrize("victim, end", [(victim, end) for victim in CRASHES for end in (0, 1)
-                                         if (victim, end) != ("command", 1)])
-def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim, end, moment):
+def drain_until(site, moment):
     """The destination is held up in a hook, before it takes the leases, or just after."""
-    site = either_site
     alpha, beta, gamma = site.hosts
     serve(site)
     run(alpha, "vm", image=site.boot)
@@ -182,23 +178,33 @@ def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim,
     drain = alpha.spawn_tenure(*drain_words(alpha))
     [target] = wait_until(lambda: [host for host in (beta, gamma)
                                    if host.file("/run/waiting").exists()], "the destination's QEMU")
-
-    def go_on():
-        for host in beta, gamma:
-            host.file("/run/waited").touch()
-
     qemu = target.qemu_pid("vm")
     if moment != "begun":
         site.lab.do("freeze_host", hosts=[target.number], only="daemon", for_=7)
-        go_on()
+        go_on(site)
         wait_until(lambda: alpha.lease(own_lease("vm"))["offered"], "the source's offer")
     if moment == "taken":
         time.sleep(1)  # For libvirtd to finish with QEMU, and ask for the leases.
         os.kill(qemu, signal.SIGSTOP)
         await_holder(site, target, own_lease("vm"))
+    return drain, target, qemu
+
+
+def go_on(site):
+    for host in site.hosts[1:]:
+        host.file("/run/waited").touch()
+
+
+@pytest.mark.parametrize("moment", ["begun", "switching", "taken"])
+@pytest.mark.parametrize("victim, end", [(victim, end) for victim in CRASHES for end in (0, 1)
+                                         if (victim, end) != ("command", 1)])
+def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim, end, moment):
+    site = either_site
+    alpha = site.hosts[0]
+    drain, target, qemu = drain_until(site, moment)
     struck = (alpha, target)[end]
     CRASHES[victim](site, struck)
-    go_on()
+    go_on(site)
     if victim == "daemon":
         site.lab.wait_for("resumed", host=struck.number)
     with contextlib.suppress(ProcessLookupError):
@@ -218,6 +224,24 @@ def test_an_interrupted_drain_leaves_the_guest_running_once(either_site, victim,
     assert home is not alpha
     writers = turns(site.boot)
     assert writers[-1] == home.name and len(writers) == len(set(writers)), writers
+
+
+@pytest.mark.parametrize("seconds", [0, 140])
+def test_a_drain_boots_its_guest_however_long_the_other_host_keeps_the_image(either_site, seconds):
+    """S800. A libvirtd that crashes before it has resumed a guest ends that when it is back. An
+    idle writer stands in for a stalled device, for longer than a boot may otherwise be late."""
+    site = either_site
+    drain, target, qemu = drain_until(site, "taken")
+    with target.open_for_writing(site.boot):
+        CRASHES["libvirtd"](site, target)
+        os.kill(qemu, signal.SIGKILL)
+        target.await_libvirtd()
+        assert hosts_running("vm", site.hosts[1:]) == []
+        time.sleep(seconds)
+        assert hosts_running("vm", site.hosts[1:]) == []
+    assert outcomes(drain.communicate(timeout=300)[0])["vm"][0] == "moved"
+    home = await_one_copy(site, site.hosts)
+    assert turns(site.boot) == ["alpha", home.name]
 
 
 def park(host, *words):

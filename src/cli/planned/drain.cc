@@ -12,6 +12,7 @@
 #include "libvirt/comeback/xml.h"
 #include "platform/clock.h"
 #include "protocol/guests.h"
+#include "tenure/proxy.h"
 
 namespace tenure::cli {
 namespace {
@@ -90,6 +91,9 @@ class Drain {
     std::string xml;      // Its definition, from just before that migration.
     Time ran_here = kLongAgo;
     bool must_boot = false;
+    std::vector<std::string> leases;        // Those that it held alone then.
+    std::map<std::string, uint64_t> ended;  // The grant of each that was first seen to be ending.
+    std::optional<Time> waits_since;        // For one of those to be free.
   };
   struct Route {
     ha::Berth berth;  // As it was packed.
@@ -204,6 +208,7 @@ class Drain {
             fmt::format("it was lost with {}, and no host has started it", listed->host_name));
       }
     } else if (is_stale && may_boot(trip)) {
+      if (awaits_a_lease(trip)) return false;
       if (!std::exchange(trip.must_boot, true)) trip.refused_by.clear();
       return true;
     } else {
@@ -220,6 +225,32 @@ class Drain {
   // Given time, it may have run elsewhere, got other images, and been stopped on purpose.
   static bool may_boot(const Trip& trip) {
     return !trip.xml.empty() && host_now() < trip.ran_here + kPatience;
+  }
+
+  // The other host keeps an ended QEMU's images until it has proof that the writes have ended, and
+  // a stalled device can hold that up for minutes. Every boot would be refused meanwhile. So would
+  // any other start on those images, so neither that time nor those refusals count.
+  bool awaits_a_lease(Trip& trip) {
+    if (trip.leases.empty()) return false;
+    for (const Status::Lease& lease : site_.client.status(trip.leases).value_or(Status()).leases) {
+      if (lease.state != "ending" && lease.state != "draining") continue;
+      const LeaseHolder last = lease.holder.value_or(lease.last_holder.value_or(LeaseHolder()));
+      if (trip.ended.try_emplace(lease.name, last.generation).first->second != last.generation)
+        continue;
+      const std::string why =
+          fmt::format("the lease {} waits for {}", in_quotes(lease.name), lease.waits_for);
+      if (!trip.waits_since) {
+        trip.waits_since = host_now();
+        progress_.step(trip.guest, "waiting", "has ended in its migration, and waits to boot",
+                       last.host_name, why);
+      } else if (host_now() > *trip.waits_since + std::max(wishes_.timeout, kPatience)) {
+        progress_.fail(trip.guest, "it is paused here with no lease, and runs nowhere: " + why);
+      }
+      trip.ran_here = host_now();
+      trip.must_boot = false;
+      return true;
+    }
+    return false;
   }
 
   // No will has the needs of a guest that has no definition.
@@ -341,6 +372,13 @@ class Drain {
 
   Result<> migrate(Trip& trip, const std::string& host) {
     trip.xml = site_.client.definition(trip.guest.name, 0).value_or(Definition()).body;
+    trip.leases.clear();
+    trip.ended.clear();
+    trip.waits_since.reset();
+    const Proxy qemu(static_cast<pid_t>(trip.guest.pid), site_.config.socket);
+    for (const Holding& holding : qemu.list().value_or(std::vector<Holding>())) {
+      if (!holding.shared) trip.leases.push_back(holding.name);
+    }
     auto moved = std::async(std::launch::async, &Migrator::migrate, &migrator_, uuid_of(trip.guest),
                             host, wishes_.timeout);
     do {
