@@ -1076,3 +1076,12 @@ Two testers also read the limits that the fixes of S180 and S181 raised. Most ar
 | --- | --- | --- |
 | Every story of `tests/libvirt` | Rig corrected | Each host's file for an image has its own inode number. With one number, a daemon waited for another host's QEMU, which no real one can see ([S800](bugs/S800.md)). No limit, timing or check changed. |
 | `test_a_drain_boots_its_guest_however_long…` | New | It forces the case that `test_an_interrupted_drain…` reaches only now and then. |
+
+## A quiet stage in CI
+
+No limit, workload, seed or check changed. See [F100](leads/F100.md).
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `test_blackbox.py`, the tests that `replay` a workload with fixed times, `scripts/test-memory` and `scripts/test-threads` | Less load beside them | They run after the seeds, linters and models. Their own load is the same, but they no longer meet a machine that is full by chance. |
+| `test_blackbox.py` keeps its hosts' folders in `/dev/shm` | Set-up | They stand for `/run`, which is in memory on a real host. |

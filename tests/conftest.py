@@ -11,6 +11,11 @@ os.environ.pop("TENURE_CONFIG", None)
 os.environ.pop("RUNTIME_DIRECTORY", None)
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers",
+                            "quiet: has little time to spare, so scripts/test-quiet runs it")
+
+
 @pytest.fixture(scope="session")
 def bin_dir():
     """The folder of the programs under test."""

@@ -11,11 +11,11 @@ from xdist.scheduler import LoadScheduling
 QUEUE = 2
 # These take over a minute, the longest first.
 LONG = ["an_autostart_outlasts",
-        "its_targets[hot-fifo", "test_overload.py", "test_every_promise_holds_under_load",
+        "its_targets[hot-fifo", "test_overload.py",
         "while_both_daemons_crash", "test_chaos_with", "in_the_lab[chaos", "pauses_for_90_s",
         "joins_no_revision_that_starts_below", "test_released_disks.py", "whose_disk_missed_it",
         "not_taken_for_lost[2]", "a_yes_that_follows", "told_to_leave_goes_down",
-        "test_crossed_faults_cost", "test_blackbox.py", "though_every_claim_ripens",
+        "test_crossed_faults_cost", "though_every_claim_ripens",
         "test_relays.py"]
 
 

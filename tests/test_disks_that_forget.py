@@ -133,6 +133,7 @@ def test_generations_rise_though_every_host_died_before_b_returned(bin_dir, tmp_
         assert second.generation > first.generation
 
 
+@pytest.mark.quiet
 def test_an_array_pauses_for_90_s_with_a_dead_holders_writes_queued(bin_dir, tmp_path):
     paused, others = images_on(B, 4), images_on(A, 4) + images_on(C, 4)
     run = replay(
@@ -198,6 +199,7 @@ def test_an_array_is_replaced_under_load_and_then_stands_in_for_another(bin_dir,
         assert lab.history().all("down") == []
 
 
+@pytest.mark.quiet
 def test_a_corrupt_sector_stops_nothing(bin_dir, tmp_path):
     """In turn, every sector that three hosts share or own, up to their areas."""
     run = replay(
@@ -217,6 +219,7 @@ def test_a_corrupt_sector_stops_nothing(bin_dir, tmp_path):
     assert run.history.all("down") == []
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("seed, loss", [(1, "snapshot_disk"), (4, "repair_disk"), (6, "corrupt")])
 def test_chaos_with_a_disk_that_forgets(bin_dir, tmp_path, seed, loss):
     run = replay_generated(bin_dir, tmp_path, "chaos", "--hosts", 6, "--renew", 1, "--fence", 10,

@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from lab import at, generate, replay, replay_file, replay_generated, write_workload
 from small_cluster import PATIENCE, RawClient
 
@@ -15,6 +16,7 @@ def move(seconds, giver, receiver, leases, **fields):
     return at(seconds, "handover", from_=giver, to=receiver, leases=leases, **fields)
 
 
+@pytest.mark.quiet
 def test_leases_keep_moving_and_no_host_that_polls_cuts_in(bin_dir, tmp_path):
     run = replay_generated(bin_dir, tmp_path, "handover", "--hosts", 6, "--leases", 60,
                            "--rate", 10, "--names", 60, "--length", 10, "--racers", 5)
@@ -26,6 +28,7 @@ def test_leases_keep_moving_and_no_host_that_polls_cuts_in(bin_dir, tmp_path):
     assert run.report["handovers"]["cut_in"] == run.report["handovers"]["taken_back"] == 0
 
 
+@pytest.mark.quiet
 def test_hold_and_writes_go_with_the_lease(bin_dir, tmp_path):
     run = replay(bin_dir, tmp_path,
                  at(0, "acquire", hosts=[0], leases=["a"], write_every=0.1, hold=5),
@@ -46,6 +49,7 @@ def test_hold_and_writes_go_with_the_lease(bin_dir, tmp_path):
     assert history.outcomes(line=7) == ["granted"]
 
 
+@pytest.mark.quiet
 def test_a_giver_takes_back_what_was_not_taken_unless_it_was_released(bin_dir, tmp_path):
     run = replay(bin_dir, tmp_path,
                  at(0, "acquire", hosts=[0], leases=["kept", "released"], write_every=0.1),
@@ -65,6 +69,7 @@ def test_a_giver_takes_back_what_was_not_taken_unless_it_was_released(bin_dir, t
     assert run.report["handovers"]["cut_in"] == 0
 
 
+@pytest.mark.quiet
 def test_a_giver_that_makes_no_offer_in_time_keeps_the_lease(bin_dir, tmp_path):
     run = replay(bin_dir, tmp_path,
                  at(0, "acquire", hosts=[0], leases=["a"]),
@@ -77,6 +82,7 @@ def test_a_giver_that_makes_no_offer_in_time_keeps_the_lease(bin_dir, tmp_path):
     assert run.history.grant(line=0).host == 0
 
 
+@pytest.mark.quiet
 def test_a_dead_givers_offer_fails_over(bin_dir, tmp_path):
     run = replay(bin_dir, tmp_path,
                  at(0, "acquire", hosts=[0], leases=["a"], write_every=0.1),
@@ -100,6 +106,7 @@ def relays(hosts, until):
         yield at(start + 1, "acquire", hosts=[third], leases=lease, hold=0)
 
 
+@pytest.mark.quiet
 def test_chaos_with_handovers(bin_dir, tmp_path):
     cluster, events = generate(bin_dir, "chaos", "--hosts", 6, "--renew", 1, "--fence", 10,
                                "--rate", 20, "--without", "together,restart")

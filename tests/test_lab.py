@@ -33,6 +33,7 @@ def run_lab(bin_dir, *arguments):
     return subprocess.run([bin_dir / "tenure-lab", *arguments], capture_output=True, text=True)
 
 
+@pytest.mark.quiet
 def test_requests_follow_their_fields_and_defaults(bin_dir, tmp_path):
     odd = "-a \"b\"\\n{é}"
     run = replay(
@@ -65,6 +66,7 @@ def test_requests_follow_their_fields_and_defaults(bin_dir, tmp_path):
     assert run_lab(bin_dir, "check", tmp_path / "out" / "history.jsonl").returncode == 0
 
 
+@pytest.mark.quiet
 def test_a_wait_includes_the_boot_and_the_join(bin_dir, tmp_path):
     run = replay(
         bin_dir, tmp_path,
@@ -78,6 +80,7 @@ def test_a_wait_includes_the_boot_and_the_join(bin_dir, tmp_path):
     assert run.history.one("result", lease="hasty", outcome="unavailable").t < joined.t
 
 
+@pytest.mark.quiet
 def test_a_clean_stop_frees_the_leases_at_once(bin_dir, tmp_path):
     run = replay(
         bin_dir, tmp_path,
@@ -94,6 +97,7 @@ def test_a_clean_stop_frees_the_leases_at_once(bin_dir, tmp_path):
     assert len(history.all("down")) == 1
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("mode", ["silent", "error", "lose_replies"])
 def test_a_write_with_no_acknowledgement_ends_only_after_a_drain_check(bin_dir, tmp_path, mode):
     run = replay(
@@ -111,6 +115,7 @@ def test_a_write_with_no_acknowledgement_ends_only_after_a_drain_check(bin_dir, 
     assert history.grant(host=1).t > ended.t
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("fault", [
     at(2, "freeze_host", hosts=[0], for_=60),
     at(2, "freeze_host", hosts=[0], for_=60, only="daemon"),
@@ -130,6 +135,7 @@ def test_the_watchdog_resets_a_host_that_stops_renewing(bin_dir, tmp_path, fault
     assert wrote_on == (fault["do"] == "kill_daemon" or "only" in fault)
 
 
+@pytest.mark.quiet
 def test_frozen_clients_keep_their_leases_and_go_on_writing(bin_dir, tmp_path):
     run = replay(
         bin_dir, tmp_path,

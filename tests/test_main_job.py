@@ -2,7 +2,10 @@
 
 from collections import Counter
 
+import pytest
 from lab import QUICK, at, replay, replay_generated
+
+pytestmark = pytest.mark.quiet
 
 
 def share_of(host, count):

@@ -443,6 +443,7 @@ def test_a_feeder_that_is_told_to_stop_still_sees_a_restart_through(hosts):
     assert host.feeder.wait(PATIENCE) == 0
 
 
+@pytest.mark.quiet
 def test_a_rolling_restart_under_churn_resets_nobody_and_loses_no_lease(bin_dir, tmp_path):
     run = replay_generated(bin_dir, tmp_path, "restart", "--hosts", 4, "--timers", "fast",
                            "--length", 4, "--rate", 50)
@@ -452,6 +453,7 @@ def test_a_rolling_restart_under_churn_resets_nobody_and_loses_no_lease(bin_dir,
     assert restarts["leases_held"] > 0 and restarts["leases_lost"] == 0
 
 
+@pytest.mark.quiet
 def test_daemons_killed_at_random_instants_leave_no_lease_stuck(bin_dir, tmp_path):
     dice = random.Random(1)
     names = [f"vm-{number}" for number in range(6)]

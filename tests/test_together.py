@@ -1,5 +1,6 @@
 """Leases that are asked for all or none, through the lab and the daemon's socket."""
 
+import pytest
 from lab import at, replay
 from small_cluster import PATIENCE, RawClient
 
@@ -8,6 +9,7 @@ def together(seconds, host, leases, **fields):
     return at(seconds, "acquire", hosts=[host], leases=leases, together=True, **fields)
 
 
+@pytest.mark.quiet
 def test_a_call_gets_all_or_none_and_opposing_orders_do_not_deadlock(bin_dir, tmp_path):
     orders = [["x", "y"], ["y", "z"], ["z", "y", "x"]]
     run = replay(bin_dir, tmp_path,
