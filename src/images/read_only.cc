@@ -7,7 +7,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <cstring>
+#include <cerrno>
 
 #include "platform/disks/mounted_devices.h"
 #include "platform/file_descriptor.h"
@@ -55,17 +55,6 @@ int FlagChange::make() const {
   if (error != 0) return error;
   if (fstat(node.get(), &status) != 0 || status.st_rdev != device_.number) return ENODEV;
   return ioctl(node.get(), BLKROSET, &read_only_) == 0 ? 0 : errno;
-}
-
-Result<> set_read_only(const BlockDevice& image, bool read_only) {
-  for (const BlockDevice& device : with_partition_maps(image)) {
-    const FlagChange change(device, read_only);
-    if (const int error = change.make(); error != 0) {
-      return failure("cannot make {} {}: {}", change.path(), read_only ? "read-only" : "writable",
-                     std::strerror(error));
-    }
-  }
-  return {};
 }
 
 }  // namespace tenure

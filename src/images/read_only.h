@@ -39,8 +39,4 @@ class FlagChange {
   std::string folder_;  // In sysfs.
 };
 
-// Changes the flags of the image and its partition maps. It may block, so the daemon does not call
-// it.
-Result<> set_read_only(const BlockDevice& image, bool read_only);
-
 }  // namespace tenure
