@@ -37,8 +37,10 @@ class Claim {
   bool won() const { return disks_.is_majority(won_); }
 
   Task<> contend() {
-    // Having seen the next door open while armed, we are reset before the one after it is used:
-    // see Joiner::have_claimants_ended.
+    // An ID's epochs use its two doors by turns, so a very late write of this claimant's could
+    // reopen the door of a later epoch. But it is armed, and now sees that no later epoch has
+    // begun. So it is reset before this door is used again: see Joiner::have_claimants_ended.
+    //
     // A disk that forgets after this look may have reopened a door, so only these sessions count.
     for (size_t place = 0; place < disks_.size(); ++place)
       sessions_[place] = disks_[place].session();
@@ -138,8 +140,9 @@ class Claim {
     return write(link, door.finish());
   }
 
-  // A claimant that loses is reset if a write is stuck on another disk, so one error must not cost
-  // it this one. A late copy of a nonce could make two winners, so the first must have ended.
+  // Tries twice. A claimant that loses while a write is stuck on another disk cannot disarm, and is
+  // reset, so one error should not cost it this disk. But the first try must have ended: if it
+  // landed after a rival's nonce, each of the two could read its own back, and both would win.
   Task<bool> write(Link& link, Extent extent) {
     const uint64_t session = link.session();
     const SectorNo sector = extent.first;

@@ -17,15 +17,18 @@ bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
   const Step& own = disks.step();
   const size_t formatted = disks.cluster().disks;
   if (!next.fits(formatted)) return false;
-  // It would otherwise drop a promise, or rely on one, before the others are ready.
+  // A host that skipped a notch would audit without a disk on which a peer still counts, or count
+  // on one that a peer's audits still leave out.
   if (!next.is_within_a_notch_of(own, formatted) &&
       scheduler.defends("a-member-moves-by-one-notch"))
     return false;
-  // A leader that ended before this host joined can say nothing of the hosts that have run since.
+  // A disk goes out only under the leader whose round put it on standby. An earlier leader's round
+  // may have ended before this host joined, and says nothing of the hosts that have run since.
   if ((next.out & ~own.out).any() && next.term != own.term &&
       scheduler.defends("a-disk-goes-out-within-a-term"))
     return false;
-  // A host that needs the disk carries on as it was, and the leader takes the step back.
+  // A host that would be left with no majority must not adopt the step, or it would be reset. It
+  // carries on as it was, so the round never ends, and the leader takes the step back.
   DiskSet reached = member.pulses().holders() & disks.taking_writes() & ~disks.disowned();
   const bool gains_a_voter = next.is_joint() && !own.is_joint() && !next.leaving;
   // Its ballots would wait for a new disk that it does not trust yet.
@@ -43,9 +46,14 @@ Task<Step> await_next_step(Disks& disks, Board& board, const Membership& member)
   co_return heard;
 }
 
-// A host that joins at an old step closes its door and then reads the records. This host has a
-// record and now reads the doors, so one of the two sees the other: see Promises. Most disputes
-// only come from a record that this host had not read since the round, and those end here too.
+// Looks for hosts that still count on a disk which is out: see Promises. Each side writes before it
+// reads, so one sees the other:
+//
+//     A host that joins at the old step closes its door,    and then reads the records.
+//     This host has written its record,                     and then reads the doors.
+//
+// Most disputes only come from a record that this host has not read since the round. It reads again
+// for as long as there is one, which ends those too.
 Task<> look_for_disputes(Disks& disks, Roster& roster, bool is_first) {
   Scheduler& scheduler = disks.scheduler();
   Backoff backoff(scheduler, disks.timers().renew, kLongestRest);
@@ -106,8 +114,14 @@ Task<> follow_steps(Disks& disks, Roster& roster, Membership& member,
   }
 }
 
-// A claimant closes its door, and then reads the marks and some records. The marks may have lost
-// the step. So the survey that counts begins once an earlier one has shown every record with it.
+// One survey is not enough, as the marks may have lost the step:
+//
+//     The survey finds J's door open.
+//     J closes it, and reads the marks and H's record. Neither has the step, so J joins without it.
+//     H acknowledges, and the survey finds no holdout.
+//
+// So the survey that counts begins once an earlier one has shown every host with the step. A joiner
+// that closes its door after that learns of it from any record.
 Task<std::vector<HostId>> read_holdouts(Disks& disks, Roster& roster, Step step) {
   const std::vector<HostId> ids = co_await survey_holdouts(disks, roster, step);
   co_return ids.empty() ? co_await survey_holdouts(disks, roster, step) : ids;

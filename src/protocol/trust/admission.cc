@@ -50,8 +50,11 @@ Task<bool> await_mark(Disks& disks, Roster& roster, size_t place, uint32_t copy)
                                    keep_posting(disks, roster, place, copy)) == true;
 }
 
-// A claimant closes its door and then reads the marks. Here the order is the reverse, so either it
-// sees the mark or its door is seen.
+// A host that is joining has no record yet, so unaware_host misses it. But each side writes before
+// it reads, and so one sees the other:
+//
+//     The joiner closes its door,        and then reads the marks.
+//     This host has posted the mark,     and then reads the doors.
 Task<> admit_early(Disks& disks, Roster& roster, size_t place) {
   Scheduler& scheduler = disks.scheduler();
   const uint32_t copy = roster.board().marks().copies[place];

@@ -31,7 +31,8 @@ Duration CacheVouching::pace() const {
          std::min(kLatenciesInAPace * disks_.latency(), disks_.timers().refresh());
 }
 
-// No ballot uses a slow disk's cache. But it may be reads of the table that have just made it slow.
+// No ballot uses a slow disk's cache, so it is not worth a voucher. But a disk that was quick
+// lately is: it may be slow only because ballots, lacking that voucher, read the whole table.
 DiskSet CacheVouching::worthwhile() const {
   const Time lately = scheduler_.now() - disks_.timers().fence;
   return disks_.where([&](size_t d) {
@@ -72,7 +73,9 @@ Task<> CacheVouching::listen(size_t place) {
   }
 }
 
-// Any host's write can take a laggard off the board for a while, so the voucher counts them.
+// The auditor has posted the dead hosts whose pages are lost, for every search to suspect. A late
+// write of the board can hide such a post for a while. So the voucher counts them, and this host
+// takes it only if it finds as many.
 Task<> CacheVouching::accept(size_t place, CacheVoucher voucher) {
   Standing& standing = disks_[place].standing();
   const uint64_t era = standing.era();

@@ -14,8 +14,8 @@ constexpr Duration kTimeToConnect = 3s;
 // An audit reads 2 KiB for each ID. At most one knock stands in 2.7 times this wait, so all the
 // audits together read under 100 MiB/s.
 constexpr Duration kKnockPerId = 8us;
-// A table from one disk is an eighth of that from each.
-constexpr Duration kCensusPerId = 1ms;
+// An *overview* is a read of the table from one disk, which is an eighth of what an audit reads.
+constexpr Duration kOverviewPerId = 1ms;
 constexpr Duration kFirstRest = 100ms;
 constexpr int kRenewalsForAVoucher = 8;
 
@@ -38,13 +38,13 @@ Task<> Crowd::run(std::optional<HostId> wanted_id) {
       scheduler_.log(
           LogLevel::kInfo,
           "other hosts are starting too, so this one joins before it compares the disks");
-      tasks_.spawn(take_census());
+      tasks_.spawn(take_overview());
       co_await await_turn_to_audit();
     }
   }
   disks_.put_off_audit(false);
-  // A host that came early in a slow boot would take itself for one of few survivors, and judge
-  // all.
+  // In a slow boot, an early host has seen few of the others. It would take itself for one of a few
+  // survivors, and watch every ID for deaths. So it reads the table again a little later.
   co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
   const Duration third = disks_.timers().expiry / 3;
   co_await scheduler_.sleep(3 * third / 2 + scheduler_.random_up_to(third));
@@ -65,14 +65,16 @@ Task<bool> Crowd::read_group(uint32_t group) {
   Ranges ranges = survey_of_group(layout, group);
   // Both of the slots that pulses take turns in, to notice a snapshot.
   co_await roster_.read(add_rings(ranges, layout, ids, 2), From::kMajority);
-  // In a new fleet the first group goes first, and a few hosts of each other spare the rest the
-  // table.
+  // A host whose group is empty must read the whole table, below. In a new fleet that would be
+  // every host. So those of later groups wait and look again, and by then a few of each have
+  // joined.
   if (roster_.live_ids().empty() && disks_.puts_off_audit() && group != 0) {
-    const Duration spread = kCensusPerId * roster_.size() / 2;
+    const Duration spread = kOverviewPerId * roster_.size() / 2;
     co_await scheduler_.sleep(spread / 4 + scheduler_.random_up_to(spread));
     co_await roster_.read(ranges, From::kMajority);
   }
-  // Whether any host runs decides this one's clock and its probation.
+  // An empty group is no empty cluster. If any host runs, this one must set its generation clock
+  // from that host's, and can end its probation on that host's word.
   if (roster_.live_ids().empty() && disks_.puts_off_audit() &&
       scheduler_.defends("an-empty-group-is-no-empty-cluster")) {
     co_await roster_.read(layout.table(), From::kMajority);
@@ -90,26 +92,26 @@ Task<bool> Crowd::read_group(uint32_t group) {
 }
 
 // Most of the crowd has joined by then.
-Task<> Crowd::take_census() {
-  owes_a_census_ = true;
-  const Duration spread = kCensusPerId * roster_.size();
+Task<> Crowd::take_overview() {
+  owes_an_overview_ = true;
+  const Duration spread = kOverviewPerId * roster_.size();
   co_await roster_.changed().until([this] { return roster_.board().has_joined(); },
                                    scheduler_.now() + spread);
   co_await scheduler_.sleep(spread / 4 + scheduler_.random_up_to(spread));
   co_await roster_.read(disks_.layout().table(), {From::kOne, Lane::kHint});
-  owes_a_census_ = false;
+  owes_an_overview_ = false;
   recovery_.note_roster_filled();
 }
 
-Task<> Crowd::await_census() {
-  co_await disks_.changed().until([this] { return !owes_a_census_; });
+Task<> Crowd::await_overview() {
+  co_await disks_.changed().until([this] { return !owes_an_overview_; });
 }
 
 Task<> Crowd::await_turn_to_audit() {
   const auto is_turn = [this] {
     const HostId id = recovery_.own_id();
     return !disks_.may_do_without_audit() || (id != 0 && id <= first_auditors(disks_.layout())) ||
-           (disks_.is_everything(disks_.trusted()) && !owes_a_census_);
+           (disks_.is_everything(disks_.trusted()) && !owes_an_overview_);
   };
   const Duration all_knock = kKnockPerId * roster_.size() * roster_.size();
   Time deadline = scheduler_.now() + kRenewalsForAVoucher * disks_.timers().renew +

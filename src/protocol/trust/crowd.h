@@ -19,13 +19,13 @@ class Crowd {
   // The IDs that this host has read in the place of an audit, if any.
   const std::vector<HostId>& group() const { return group_; }
   // Returns once the roster has a rough picture of the whole fleet.
-  Task<> await_census();
+  Task<> await_overview();
 
  private:
   Task<> run(std::optional<HostId> wanted_id);
   Task<bool> is_alone();
   Task<bool> read_group(uint32_t group);
-  Task<> take_census();
+  Task<> take_overview();
   Task<> await_turn_to_audit();
 
   Disks& disks_;
@@ -33,7 +33,7 @@ class Crowd {
   Recovery& recovery_;
   Scheduler& scheduler_ = disks_.scheduler();
   std::vector<HostId> group_;
-  bool owes_a_census_ = false;
+  bool owes_an_overview_ = false;
   Tasks tasks_;
 };
 

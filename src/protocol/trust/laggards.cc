@@ -110,8 +110,10 @@ bool is_leave_ripe(const Disks& disks, Time shown) {
          !disks.scheduler().defends("leave-ripens") || !disks.scheduler().defends("claims-ripen");
 }
 
-// The date may be as old as a peer lets it get, before and after a short rollback. A survey learns
-// of the loss from the second pulse after it, or finds that pulse late.
+// A peer may be using leave whose date looks old here: it accepts one that is kShownFor old, and a
+// short rollback may have erased later ones. Its leave ends once a survey has learnt of this host's
+// loss, from the second pulse after it or by finding that pulse late, and the last date has run
+// out.
 Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time lost) {
   const Timers& timers = disks.timers();
   const Duration tells_for = kShownFor + 2 * time_to_ripen(timers) + kLeaveLasts;
@@ -333,7 +335,8 @@ Task<> Laggards::survey() {
     skipped |= word.value_or(disks_.all());
     if (!word) late.push_back(id);
   }
-  // A post hides all that its host has not read.
+  // A post overwrites the whole sector with what this host knows, so it first reads what others
+  // have put there.
   co_await roster_.read({layout.marks()}, {From::kMajority, Lane::kUrgent});
   Marks marks;
   skipped &= disks_.in_use();
@@ -371,7 +374,8 @@ void Laggards::take_leave() {
   disks_.set_leave({disks_.in_use() & ~skipped, surveyed + kLeaveLasts, shown_.since, from});
 }
 
-// A post may fail or be hidden, so this goes by what it has read on each disk that the leave needs.
+// Leave ripens only while each disk that it needs has kept showing it. A post may fail or be
+// overwritten, so this goes by what it has read on those disks, and not by what it posted.
 void Laggards::follow_the_marks(DiskSet passed_over) {
   const Time now = scheduler_.now();
   const Board& board = roster_.board();

@@ -17,7 +17,8 @@ class PageAudit {
   PageAudit(Disks& disks, Roster& roster, Cells& cells, DiskSet audited)
       : disks_(disks), roster_(roster), cells_(cells), audited_(audited) {}
 
-  // A page that the survey finds may never have had a flag, even on a disk that lost nothing.
+  // The sweep must come last. A host that writes a lost page again raises no flag, so a note from
+  // before the survey could lack a name that the page now has.
   Task<bool> run() {
     const bool sweeps_last = scheduler_.defends("audit-sweeps-last");
     const std::vector<HostId> ids = co_await prove_used_ids();

@@ -55,7 +55,9 @@ void Probation::resume(Time renewed) {
   run();
 }
 
-// It counts from the next commit, which comes before any write that could cover up a sign.
+// A sign must outlast a crash of the daemon. This host's next write may erase it from the disks, as
+// a new pulse covers up a lost one. The notebook is committed before each write, so this is in
+// time.
 void Probation::note() {
   std::apply([this](auto&... fields) { notebook_.put(Notebook::Kind::kProbation, "", fields...); },
              noted());
@@ -69,7 +71,7 @@ void Probation::set_unmarked(size_t place, bool unmarked) {
   note();
 }
 
-// No disk is trusted without a read, so this sees each new connection first.
+// This wakes at each new connection. That is before the disk can be trusted, which takes a read.
 Task<> Probation::keep_watching() {
   for (;; co_await disks_.changed().wait(kNever)) {
     const auto before = std::tuple(returned_, silent_since_, lost_claims_);
@@ -83,7 +85,8 @@ Task<> Probation::keep_watching() {
   }
 }
 
-// Disks return one by one, so those that are still away count towards the majority.
+// Most disks may be restored together, and then return one by one. If the first were judged alone,
+// it would look like a minority. So the disks that are still away count as restored too.
 void Probation::look_for_an_outage() {
   const Time lately = scheduler_.now() - time_for_a_restore(disks_.timers());
   DiskSet away;
@@ -133,8 +136,10 @@ void Probation::look_for_a_break() {
       last_break_[place] = scheduler_.now();
     }
   }
-  // An audit reads no pulses, so disks that are restored in turn can each lose a silent host's
-  // last. If that is more than a moment apart, the later has also lost this host's own.
+  // Two disks may be restored in turn, with an audit in between. An audit compares no pulses, so
+  // both can lose a peer's last one unnoticed, and that peer would seem dead too soon. So recent
+  // breaks add up. If they are far apart, the later restore goes back so far that it also loses
+  // this host's own pulses, and is caught.
   const Duration lately = caught().any() ? disks_.longest_span().fence_with_drift()
                                          : time_for_a_restore(disks_.timers());
   const DiskSet in_turn = disks_.where([&](size_t d) {
@@ -161,7 +166,9 @@ void Probation::look_for_losses() {
     begin(Sign::kLoss, scheduler_.now());
 }
 
-// Copies that have a running host's last pulse are too young to lack another host that votes.
+// Starts the wait again. If the disks only broke their connections, and still have this host's last
+// pulse, any restore was to a moment ago. They then list every host that votes, and it is enough to
+// hear from those. In any other case they may lack whole hosts.
 void Probation::begin(Sign sign, Time since) {
   scheduler_.reached("probation: saw a sign of a restore");
   may_hide_hosts_ = sign == Sign::kLoss || (is_open_ && may_hide_hosts_) ||
@@ -209,7 +216,9 @@ Task<> Probation::serve() {
   if (!needs_no_word()) co_await unless(disks_.changed(), needs_no_word, listen_for_a_voter());
 }
 
-// It goes on after the probation, since a peer may drain a disk that this host cannot reach.
+// A peer that votes has served its own probation, so this host can take its word. It keeps
+// listening afterwards for as long as it owes drain checks, since a peer may drain a disk that it
+// cannot reach.
 Task<> Probation::listen_for_a_voter() {
   const Timers& timers = disks_.timers();
   Voters voters(disks_, roster_);
@@ -234,7 +243,9 @@ Task<> Probation::listen_for_a_voter() {
   }
 }
 
-// A summons would disturb a running peer's own repair, so such a peer gets its time to be heard.
+// The marks hold one summons at a time, so this host's would cancel that of a peer which is
+// repairing a disk. Such a peer renews. So this first waits two and a half renewals, in which that
+// would show.
 Task<> Probation::ask_stranded_peers() {
   co_await disks_.changed().until(
       [this] { return since_ != kNever && (disks_.reached() & ~disks_.usable()).any(); });
@@ -248,6 +259,8 @@ Task<> Probation::ask_stranded_peers() {
   co_await unless(disks_.changed(), is_needless, hear());
 }
 
+// The peer answers for every host that the disks may have forgotten, but not for their last writes
+// on the disks that it `owed` a drain check. This host takes that debt on.
 void Probation::take_word(DiskSet owed) {
   HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
   if (!is_served() && scheduler_.defends("a-voter-passes-on-its-drains"))
@@ -265,6 +278,8 @@ bool Probation::listens_to_the_first() const {
          (now > reset_by() - wait / 2 && now < reset_by() + wait);
 }
 
+// Ends the probation with no help from a peer: by hearing of every host, or else by outlasting them
+// all.
 Task<> Probation::find_out() {
   Traces saved;
   const bool accounted =
@@ -287,7 +302,8 @@ Task<> Probation::find_out() {
   has_every_record_ = true;
   on_change();
 
-  // A peer that takes this host's word lacks its roster.
+  // This host can go by its roster now. A peer that takes its word has only the disks, so those
+  // must show the records first.
   co_await await_on_majority(disks_, roster_, std::move(saved), kLongAgo);
   co_await await_quick_drains();
   is_open_ = false;
@@ -369,8 +385,9 @@ Task<> Probation::outlast_every_host(Traces& saved) {
   }
 }
 
-// A snapshot with no WWID shows only once it is two renewals old. This host may have been frozen
-// since it last looked, or have connected again while it waited for an ID.
+// Lets a new host cast ballots. If most disks have no WWID, it may be on snapshots, which show only
+// by lacking a peer's later pulses. That takes two renewals from when it connected. It may have
+// connected again, or been frozen, since it last looked, so it looks once more.
 Task<> Probation::admit_newcomer() {
   co_await disks_.changed().until([this] { return is_served(); });
   if (has_every_record_) co_await await_quick_drains();
@@ -388,7 +405,8 @@ Task<> Probation::admit_newcomer() {
   roster_.end_probation();
 }
 
-// Hosts that still wait read the table before this one had an ID.
+// This host has joined on nobody's word, and other newcomers could now take its own. But they read
+// the table before it had an ID, and do not know where to listen. So it puts its ID in the marks.
 Task<> Probation::announce_pioneer() {
   co_await roster_.changed().until([this] { return roster_.board().has_joined(); });
   if (!has_every_record_ || !scheduler_.defends("a-pioneer-says-where-it-is")) co_return;

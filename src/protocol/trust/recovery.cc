@@ -64,21 +64,24 @@ Recovery::Sessions Recovery::sessions() const {
   return sessions;
 }
 
-// By then each host has renewed on a majority, or has been reset and its writes have had time to
-// end. Hosts that can reach the other disks have posted what this one lacks.
+// Whatever the disk lost, it lost before this connection began. A fence time later each host has
+// renewed on a majority, or has been reset. The rest of the wait lets its last writes end, and lets
+// hosts that reach the other disks post what this one lacks.
 Time Recovery::blind_trust_from(size_t place) const {
   if (disks_[place].session() == 0) return kNever;
   return disks_[place].session_began() + disks_.time_to_settle();
 }
 
-// One disk that is trusted blind makes every grant wait for drains. Of five, three others may do.
+// Blind trust in even one disk makes every grant wait for drain checks. So a host that already has
+// a fully trusted majority, such as three of five, avoids it while some disk is away.
 bool Recovery::needs_blind_trust() const {
   return !disks_.is_majority(disks_.audited(true) & disks_.trusted() & disks_.taking_writes()) ||
          disks_.has_all_in_use(disks_.answering()) ||
          !scheduler_.defends("no-needless-blind-trust");
 }
 
-// Whether the disks that answer have passed those drains. It starts them.
+// Starts the drain checks that blind trust in those disks would call for, and returns whether they
+// have passed. Such trust then costs no grant anything.
 bool Recovery::has_drained_to_trust(DiskSet places) {
   Time from = kLongAgo;
   for (const size_t place : places_in(places)) from = std::max(from, blind_trust_from(place));
@@ -112,7 +115,8 @@ bool Recovery::can_prove(DiskSet disks) const {
              : disks_.has_all_in_use(disks);
 }
 
-// A disk that was only slow or stalled returns on its old connection.
+// Whether a new audit could prove a disk that the last one did not. Every disk must answer now. It
+// is no use if the last audit read them all on these same connections, as it would find the same.
 bool Recovery::could_end_blindness() const {
   if (unproved().none() || !can_prove(disks_.answering())) return false;
   const auto is_older = [this](size_t d) {
@@ -122,7 +126,9 @@ bool Recovery::could_end_blindness() const {
          !can_prove(last_reads_.surveyed & disks_.where(is_older));
 }
 
-// No voucher can spare the fleet its audits of a stale disk, which are void once it has caught up.
+// Nobody can vouch for a stale disk, so every host would audit it, and in vain: the disk starts
+// again as unverified once it has caught up. So only hosts whose audits are urgent do: see
+// audit_lane.
 bool Recovery::wants_an_audit() const {
   if (first_audit_ == kNever) return true;
   if (unaudited().none() && !could_end_blindness()) return false;
@@ -130,8 +136,8 @@ bool Recovery::wants_an_audit() const {
          !scheduler_.defends("few-hosts-audit-a-stale-disk");
 }
 
-// An audit is dropped once vouchers have made it needless, but for the first, which fills the
-// roster.
+// A voucher that arrives during an audit cancels it. But the first audit always runs to its end,
+// since it also tells this host which others there are.
 Task<> Recovery::keep_auditing() {
   co_await disks_.changed().until([this] { return !disks_.puts_off_audit(); });
   for (;;) {
@@ -158,8 +164,12 @@ Task<> Recovery::audit_until_all_pass() {
   }
 }
 
-// The roster keeps the newest record that any disk shows, so once every disk has been read, nothing
-// that one of them forgot can be missed. For what they all forgot, see Probation.
+// Reads the doors, board and records, and trusts the disks that this proves, or that have waited
+// for long enough to be trusted blind.
+//
+// The roster keeps the newest record that any disk shows. So once every disk has been read, nothing
+// that one of them forgot can be missed. For what they all forgot, see Probation. A disk that
+// connects again meanwhile may have been restored after it was read, and so does not pass.
 Task<> Recovery::audit() {
   std::optional<Disks::Hurry> hurry;
   if (audits_first()) hurry.emplace(disks_);
@@ -184,11 +194,12 @@ Task<> Recovery::audit() {
     const bool complete = disks_.is_everything(reading.answered()) ||
                           !scheduler_.defends("an-out-disk-can-hide-a-record");
     for (const size_t place : places_in(passed)) trust(place, complete, fully);
-    // A holder that the step's leader could not see had been reset before the step was posted.
+    // The host that voted a disk out was blind, and may have missed a dead holder. That holder had
+    // been reset before the vote, so drain checks since then outlast its writes.
     if (!fully && passed.any()) roster_.hidden().note_blindness(disks_.stepped_at());
-    // With a disk out, a restart has the whole fleet audit at once, and each host that wrote
-    // meanwhile is on a minority. If all watched those hosts catch up, their reads would hold up
-    // every grant.
+    // While a disk is out, a restart of another makes every host audit at once. Each finds the
+    // records that were written meanwhile on a minority, and would poll them until it could vouch.
+    // A whole fleet's polls would hold up every grant, so only the first auditors go on to vouch.
     const bool leaves_it =
         !on_a_minority.empty() && disks_.step().out.any() && roster_.are_many() && !audits_first();
     if (!leaves_it || !scheduler_.defends("few-hosts-vouch-while-a-disk-is-out"))
@@ -234,7 +245,9 @@ void Recovery::note_roster_filled() {
   disks_.changed().notify();
 }
 
-// A host that vouches fully for every disk knows that none has lost anything since it answered.
+// When this host last knew all that some disks hold to be on a majority too. That is the Comparer's
+// last comparison. But while this host vouches fully for every disk, none has lost anything up to
+// its last answer, which is as good as a comparison at that moment.
 Pulse::Comparison Recovery::last_comparison() const {
   Time sound_until = disks_.is_everything(disks_.vouched_for(true)) ? kNever : kLongAgo;
   for (const size_t place : places_in(disks_.all()))
@@ -256,8 +269,13 @@ bool Recovery::has_leave_to_claim() const {
   return disks_.blind_since() == kLongAgo || disks_.blind_since() == may_claim_as_of_;
 }
 
-// Those in use, from every disk, show whether the disks are the ones that peers use. Any one peer
-// may be the only one to tell. All from one disk start the clock on each host that has died.
+// A host that starts reads the pulses for two reasons:
+//
+// - It may have been shown a snapshot. That shows as a disk which lacks a pulse that a peer wrote
+//   there, and one peer may be the only one to tell. So it reads each running host's, from every
+//   disk.
+// - It can find a host dead only a fence time after it first saw that host's last pulse. So it
+//   reads all the others' too, for which one disk will do.
 Task<> Recovery::look_at_pulses() {
   if (roster_.live_ids().empty()) co_return;
   tasks_.spawn([](Roster& roster, Range pulses) -> Task<> {
@@ -296,7 +314,9 @@ Task<> Recovery::await_another_chance(Duration rest) {
   co_await disks_.changed().until(all_answer, deadline);
 }
 
-// This host can trust the disks for what its roster remembers. Others have no such memory.
+// This host may trust those disks already, as its roster remembers what they lost. A peer that
+// takes its word has no such memory. So it vouches only once those `traces` are on a majority
+// again.
 Task<> Recovery::vouch_once_sound(DiskSet passed, Traces traces, bool fully) {
   if (passed.none()) co_return;
   const Sessions before = sessions();
@@ -326,7 +346,8 @@ Task<> Recovery::keep_hearing_vouchers(size_t place) {
   }
 }
 
-// The voucher's word stands for the wait of blind trust, but not for what the board tells.
+// A voucher says that the board now stands in for whatever the disk lost. So this host must read
+// the board after it has heard the voucher, and before it trusts the disk.
 Task<> Recovery::accept_a_voucher(size_t place) {
   Link& link = disks_[place];
   const auto before = std::pair(link.session(), link.standing().audited());
@@ -360,16 +381,18 @@ Task<DiskSet> Recovery::compare_for_others(HostId first, HostId last) {
 Task<Recovery::Comparison> Recovery::compare_disks(Lane lane, DiskSet passed_over) {
   const Ranges survey = survey_of(disks_.layout());
   ReadOptions options(From::kEvery, lane);
-  // The first auditors wait until a slow disk could have sent a large table. Their posts should
-  // still come before blind trust. Once that has come, there is no hurry.
+  // An audit fails if it gives up on a slow disk, so the first auditors wait as long as such a disk
+  // needs to send the table. But they stop short of a fence time, so that their posts land before
+  // any peer goes blind. If every disk is trusted already, if only blind, no grant waits for this
+  // audit.
   if (unaudited().none() && unproved().any()) {
     options = ReadOptions::patiently(lane);
   } else if (audits_first()) {
     const Duration fence = disks_.timers().fence;
     options.patience =
         std::clamp<Duration>(survey.sectors() * kSlowestPerSector, fence / 3, fence * 3 / 4);
-    // Blind trust takes an audit that begins after its time, and nothing is granted until that
-    // ends.
+    // With no trusted majority this host grants nothing. Only an audit that begins after the wait
+    // can give blind trust, so this one must end when that wait does.
     if (!disks_.is_majority(disks_.trusted())) {
       const Duration left = next_blind_trust() - scheduler_.now();
       options.patience = std::min(*options.patience, left > 0us ? left : fence / 3);
@@ -418,7 +441,8 @@ std::optional<Trace> Recovery::post_what_a_majority_lacks(const Reading& reading
   return known;
 }
 
-// The disk may be leaving because it is slow. Whatever counted is on a trusted voter too.
+// For a vote on a disk. It does not wait for the disk that is leaving, which may be why it is: each
+// write that counted is on one of a trusted majority of the voters too.
 Task<bool> Recovery::post_what_a_majority_lacks() {
   auto [reading, on_a_minority] = co_await compare_disks(Lane::kBallot, ~disks_.voting());
   if (!disks_.is_majority(reading.answered() & disks_.trusted())) co_return false;
@@ -449,7 +473,9 @@ void Recovery::report_loss(size_t place) {
   marking_[place].spawn(mark_stale(place));
 }
 
-// The count must pass the one that was last healed, so it is read first.
+// A disk is stale while the marks count more losses than healings for it. This host may not have
+// seen the last healing, and would then post a count that changes nothing. So it reads the marks
+// first.
 Task<> Recovery::mark_stale(size_t place) {
   co_await roster_.read({disks_.layout().marks()}, From::kAll);
   Marks marks = roster_.board().marks();
@@ -468,15 +494,17 @@ Task<> Recovery::mark_stale(size_t place) {
   probation_.set_unmarked(place, false);
 }
 
-// A host with no majority must still hear of a new disk, which others may need before it has been
-// reset. Each of its other readers can be stuck in a read that needs a majority.
+// Polls the marks on any one disk, for news that must not wait for a majority. A host that has lost
+// its majority may get it back only by hearing of a replacement, and all its other reads are stuck
+// until then.
 Task<> Recovery::keep_listening() {
   for (uint64_t turn = scheduler_.random();; ++turn) {
     co_await scheduler_.sleep(kPollMarksEvery);
     // A host that loads a slow disk must also hear of takeovers.
     const auto could_give_way = [this](size_t d) { return disks_[d].queue().could_give_way(); };
     const bool loads = (disks_.where(could_give_way) & disks_.answering()).any();
-    // One that is giving way must hear if the takeover is prolonged, and its ballot lane is shut.
+    // A host that is giving way must hear if the takeover goes on for longer. Its ballots' lane is
+    // held back, so it reads in the urgent one.
     const bool rests =
         disks_.where([this](size_t d) { return disks_[d].queue().backlog(Lane::kBallot) > 0us; })
             .any();
@@ -487,7 +515,7 @@ Task<> Recovery::keep_listening() {
   }
 }
 
-// A check is dropped once another host's has succeeded.
+// Any host may lift a disk's stale mark. This one tries until it sees that some host has.
 Task<> Recovery::keep_healing(size_t place) {
   const Link& link = disks_[place];
   const Duration patience = 10 * spread();
@@ -536,7 +564,9 @@ Task<> Recovery::keep_checking_stale_disk(size_t place, Duration patience) {
   }
 }
 
-// Each write that the disk forgot is also on one of any majority of the sound disks.
+// A stale disk has caught up once nothing that it forgot is needed from it. Each write that counted
+// was on a majority, so a majority of the sound disks shows them all. This waits until those are on
+// a majority again, and the disk has the whole board.
 Task<bool> Recovery::has_caught_up(size_t place) {
   const uint64_t session = disks_[place].session();
   const auto is_enough = [&, began = scheduler_.now()](DiskSet disks) {
@@ -549,7 +579,8 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   if (!is_enough(reading.answered())) co_return false;
   // Until then, a second loss could take the only copy of a running host's record.
   co_await await_on_majority(disks_, roster_, std::move(on_a_minority), kLongAgo, audit_lane());
-  // A host that starts once the marks are lifted has no sign of what these disks forgot.
+  // If most disks are stale, their marks are all that tells a new host of the restore. So they stay
+  // until this host has waited out the holders that those disks forgot, and has drained for them.
   co_await disks_.changed().until([&] {
     const DiskSet undrained = roster_.hidden().lost_claims().undrained & disks_.answering();
     return disks_.is_majority(sound()) || (probation_.is_served() && undrained.none());
@@ -569,7 +600,9 @@ Task<bool> Recovery::has_caught_up(size_t place) {
   co_return false;
 }
 
-// A claim that began before the replacement has by now left a record, or failed.
+// A host that has not heard of a replacement may still count its writes on the old disk. Records
+// say who has heard. This is asked a fence time after the new disk appeared, so each host that was
+// joining then has a record by now, or has failed.
 Task<bool> Recovery::all_heard_of_replacement(size_t place) {
   const std::optional<HostId> behind = unaware_host(roster_);
   if (!behind) co_return true;

@@ -8,15 +8,26 @@
 
 namespace tenure {
 
-// Decides when a disk that may have forgotten can vote again.
+// Decides when a disk that may have lost writes can vote again, which is when reads of it count.
 //
-// Nothing is ever copied onto it. Live hosts rewrite their own sectors, and what dead hosts left on
-// too few disks, an epoch and a generation each, goes on the board.
+// Any new connection may lead to a disk that was restored from an older copy:
 //
-// A new connection is trusted in the first of three ways to succeed: this host compares every
-// disk, or another host vouches for it, or this host waits a fence time and trusts it blind.
-// Nothing shows that other hosts have posted in that time. So while its trust is blind, or rests on
-// the word of a host whose trust is, it drains each lease's image disks as for a hidden record.
+//     H reaches A and B, and wins a lease there.
+//     B is restored, which breaks its connections.
+//     O reaches B and C. They are a majority, and show the lease as free.
+//
+// So O must not *trust* B at once. It does so in the first of three ways to succeed:
+//
+// - An *audit*. O reads every disk, and so finds on A what B has forgotten.
+// - A *voucher*. A peer has done that, and says so in its pulses on B: see vouching.h.
+// - *Blind*. O waits a fence time. By then H has written its record again, or has been reset.
+//
+// If H died, a host that reaches A should have posted H's epoch and generation on the board. But O
+// cannot know that any host did. So while its trust is blind, or rests on the word of a host whose
+// trust is, O drains each lease's image disks before a grant: see HiddenRecords.
+//
+// Nothing is ever copied onto the disk. Running hosts write their own sectors again, and the board
+// stands in for those of the dead.
 class Recovery {
  public:
   Recovery(Disks& disks, Roster& roster, Notebook& notebook);
@@ -27,7 +38,8 @@ class Recovery {
   Probation& probation() { return probation_; }
   const Probation& probation() const { return probation_; }
 
-  // The first hosts in rank audit before the others, who can then take their word.
+  // The three running hosts with the lowest IDs audit first, so that the others can take their
+  // word.
   void set_own_id(HostId id) { own_id_ = id; }
   HostId own_id() const { return own_id_; }
   // For a host that has read the records in another way than by an audit.
@@ -35,7 +47,8 @@ class Recovery {
 
   // The disk has been caught losing writes. Marks it stale for every host.
   void report_loss(size_t place);
-  // A write that was only under way looks like a loss, until a second look.
+  // An audit may read a record while it is on its way to the disks, and take it for lost. This
+  // reads again, and forgets each such loss that a majority now shows.
   Task<> drop_false_losses();
 
   // Returns once a majority has each running host's record, and the notices that stand in for the
@@ -50,9 +63,6 @@ class Recovery {
 
   // When this host had first read the hosts' records and pulses.
   Time first_audit() const { return first_audit_; }
-  Task<> await_first_audit() {
-    co_await disks_.changed().until([this] { return first_audit_ != kNever; });
-  }
   // Whether the last comparison of the disks found a bad door or record of that ID.
   bool is_damaged(HostId id) const { return damaged_[id]; }
 

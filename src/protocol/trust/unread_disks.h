@@ -4,9 +4,14 @@
 
 namespace tenure {
 
-// A disk that a blind host has not read may be the only one to show that an epoch has been won. So
-// that host claims no ID until it has read the disk, or a peer has posted what the disk holds, or
-// the disk is down for this host and for every running peer.
+// A host that is blind must not win an ID that a disk which it has not read shows as taken:
+//
+//     H wins epoch 5 of an ID on A and B.
+//     B is restored.
+//     J trusts B blind, finds the door open on B and C, and wins epoch 5 too.
+//
+// So J claims no ID until it has read A, or a peer has posted what A holds, or A is down for J and
+// for every running peer. For that last case, see StrayRecords.
 
 // The disks that are not down for this host, however slow they are. Its pulses name them.
 DiskSet heard_disks(const Disks& disks);

@@ -8,10 +8,16 @@ namespace tenure {
 
 // Lets one host's audit of a disk serve for the others.
 //
-// A host vouches for a disk in its pulses there, once nothing that the disk may have lost is needed
-// any more, and for as long as that connection lasts. A disk that loses writes breaks its
-// connections. So if the voucher's connection was alive after ours began, the disk has lost nothing
-// since it was found sound.
+// A host *vouches* for a disk in its pulses there, once nothing that the disk may have lost is
+// needed any more. It stops when that connection breaks, as it would if the disk lost writes again.
+// But the pulses that it has written stay, so an old one proves nothing:
+//
+//     V audits B, and vouches in a pulse.
+//     B is restored to just after that pulse, and loses H's claim.
+//     O connects to B, and reads that pulse.
+//
+// So O believes only a pulse that was sent after its own connection began. V's connection was then
+// still alive, and any later loss breaks O's too.
 
 // What a disk must show of one ID: a closed door, and a record at least so new.
 struct Trace {
