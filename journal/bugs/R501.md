@@ -29,12 +29,29 @@ Neither reads anything that the other wrote after the backup, so no wait or rule
 | Withdraw `--add-disks` | A new format on three disks has the same two runs once disk 0 is restored. |
 | A host joins only on an operator's word | The fleet must come back from a power loss by itself. |
 
-Changes of disks while guests run leave the same two runs: see [S903](S903.md) and [the number of disks](../number-of-disks.md). A tester agreed for a replaced disk. Nobody has checked it for disks that are added or removed.
+Changes of disks while guests run leave the same two runs: see [S903](S903.md) and [the number of disks](../number-of-disks.md). A tester agreed for a replaced disk.
 
 ## Checked
 
 A second reader, who wrote none of this, checked it against the brief alone. It stands. The brief's hosts talk only through the disks, and it wants leases moved after a power loss, which is what R reads.
 H has done nothing but lose a minority, and R has no way to hear of it. The brief does not ask for added disks, but any move to other disks leaves the same backup.
+
+A third reader, a model that wrote none of this, checked it for disks that are added or removed while guests run, and tried each row once on real daemons. **It stands.**
+R reads only copies from before the change, so it reads a sound cluster after a power loss, with a minority down. H has lost at most a minority of its own disks.
+
+| Change | Restored to before it | R, which was off | R, which saw the change |
+| --- | --- | --- | --- |
+| One disk to three | The first | **Is granted H's lease** | Does not join |
+| Three to five | Two of the first three | **Is granted it** | Does not join |
+| Three to five | One, and R reaches two | Does not join | Not tried |
+| Five to three | Both that left, and one that stayed | **Is granted it** | Does not join |
+| Five to three | The one that stayed, and R reaches those that left too | Does not join | Not tried |
+| Three to five, and then two of the first leave | Both that left | **Is granted it** | Does not join |
+
+So a change never lowers the number of restores that it takes: each of the former disks has the step in its header first, and a whole majority of them must forget it.
+
+The last row is the easiest to meet. None of the cluster's present disks has any fault, and no running host can get there first, as hosts close a disk two fence times after it has left.
+Hosts could go on watching such disks, but R may be the only one to reach them, so that would narrow the gap and not close it. Only the contract's rule does: unmap each disk that has left.
 
 ## Cost
 
