@@ -80,3 +80,7 @@ A host backs off only after two slow table reads, and for at most 12 s, while mo
 every host has at once, such as the delay of its small requests, and a rest that can be longer.
 
 A replay of the `fast` case had the same queue with and without the limits on a rest (`6c85433`, `258028a`), so those are not the cause.
+
+## The question for the release of 0.5.0
+
+Does the soak pass at 800 hosts, on seed 1 and on a new seed, with 16 cores for each? The usual machine is full of other tests, so it runs on a borrowed one of 32 cores.
