@@ -9,9 +9,10 @@ namespace {
 
 using Length = uint32_t;
 
-// The log is rewritten when it has grown this much, so that a change costs constant time.
-constexpr size_t kLeastCompactedBytes = 8 << 10;
-constexpr size_t kGrowth = 4;
+// The log is rewritten when it has grown this much, so that a change costs constant time. It and
+// its keeper's copy are locked in memory, so the factor is small.
+constexpr size_t kLeastCompactedBytes = 16 << 10;
+constexpr size_t kGrowth = 2;
 
 // Calls `visit` with each change's name, which is its kind and key, and its fields.
 template <typename Visit>

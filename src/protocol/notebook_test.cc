@@ -54,6 +54,18 @@ TEST(Notebook, ASuccessorFindsExactlyWhatWasCommitted) {
   }
 }
 
+TEST(Notebook, ItsLogStaysNearTwiceTheSizeOfItsNotes) {
+  constexpr size_t kNotes = 200;
+  const std::string fields(500, 'f');
+  Shelf shelf;
+  Notebook notebook(shelf);
+  for (size_t change = 0; change < 20 * kNotes; ++change) {
+    notebook.put(Kind::kEntries, std::to_string(change % kNotes), fields);
+    notebook.commit();
+    ASSERT_LT(shelf.log.size(), 2 * kNotes * (fields.size() + 20)) << change;
+  }
+}
+
 TEST(Notebook, ALaterVersionMayAddFields) {
   Shelf shelf;
   Notebook notebook(shelf);

@@ -16,8 +16,8 @@ namespace tenure {
 namespace {
 
 constexpr size_t kLeastBytes = 64 << 10;
-// A log grows fourfold before the next begins after it, and so does that one.
-constexpr size_t kRoomForALog = 8;
+// A log doubles before the next begins after it, and so does that one.
+constexpr size_t kRoomForALog = 4;
 constexpr uint32_t kNoLog = 2;
 // The same format, under a number that release 0.4.1 does not know.
 constexpr uint32_t kFormatOfLevel2 = 200 + Notebook::kFormat;
