@@ -115,7 +115,7 @@ void add_set_timers(CLI::App& timers, Invocation& invocation) {
       "It returns once every live host has adopted them. Longer timers need every disk, and must\n"
       "be within the cluster's limit.\n"
       "Under quick, every host is reset if two arrays pause together for about 2 s.\n\n"
-      "Example:\n  tenure timers set patient\n\n"
+      "Examples:\n  tenure timers set fast\n  tenure timers set --ride-out 20\n\n"
       "Exit status: 0 done, 2 bad timers or not permitted, 69 a disk is missing or some hosts\n"
       "have not adopted them, 75 another command has set other timers.");
   with_outage(command, invocation, [](Client& client, std::chrono::milliseconds outage) {

@@ -65,8 +65,12 @@ const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
       ->take_all();
 }
 
-void allow_lease_names(CLI::App& command, std::string operands) {
+void show_operands(CLI::App& command, std::string operands) {
   command.formatter(std::make_shared<UsageWithOperands>(std::move(operands)));
+}
+
+void allow_lease_names(CLI::App& command, std::string operands) {
+  show_operands(command, std::move(operands));
   command.allow_extras();
   add_repeatable(command, "--lease", "NAME", "A name that looks like an option, as in --lease=-a");
 }

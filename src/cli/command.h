@@ -66,6 +66,8 @@ const CLI::Option* add_repeatable(CLI::App& command, const std::string& name,
 // Lets `command` take lease names. CLI11's own lists would split a name such as "[a,b]".
 // `operands` end the usage line of its help.
 void allow_lease_names(CLI::App& command, std::string operands);
+// Gives the end of its usage line.
+void show_operands(CLI::App& command, std::string operands);
 // These throw CLI11's errors for a bad name or number.
 std::vector<std::string> lease_names(const CLI::App& command, std::vector<std::string> more = {});
 // The values of an option that takes the paths of images.

@@ -6,9 +6,12 @@
 #include <charconv>
 #include <filesystem>
 #include <future>
+#include <map>
+#include <set>
 
 #include "base/in_quotes.h"
 #include "cli/ask_daemon.h"
+#include "protocol/core/drain_wording.h"
 #include "tenure/client.h"
 
 namespace tenure::cli {
@@ -58,14 +61,20 @@ Expected<> with_progress(const std::string& socket,
                          const std::function<Expected<>(Client&&)>& command) {
   std::future<Expected<>> outcome =
       std::async(std::launch::async, [&] { return Client::connect(socket).and_then(command); });
-  std::map<size_t, std::string> last;
+  std::set<std::string> last;
   while (outcome.wait_for(kLookEvery) != std::future_status::ready) {
+    // Two disks that come or go together wait for the same thing.
+    std::map<std::string, DiskSet> waits;
     const std::vector<Status::Disk> disks = ask_for_hosts(socket).value_or(Status()).disks;
     for (size_t place = 0; place < disks.size(); ++place) {
-      const std::string& progress = disks[place].progress;
-      if (!progress.empty() && std::exchange(last[place], progress) != progress)
-        say_progress(fmt::format("disk {}: {}", place, progress));
+      if (!disks[place].progress.empty()) waits[disks[place].progress].set(place);
     }
+    std::set<std::string> lines;
+    for (const auto& [progress, places] : waits) {
+      const std::string& line = *lines.insert(list_disks(places) + ": " + progress).first;
+      if (!last.contains(line)) say_progress(line);
+    }
+    if (!lines.empty()) last = std::move(lines);
   }
   return outcome.get();
 }
@@ -109,13 +118,14 @@ void add_removal(CLI::App& disk, Invocation& invocation) {
   };
   const auto given = std::make_shared<Arguments>();
   command.add_option("DISK", given->disks, "Its number or address")->required()->expected(1, 2);
+  show_operands(command, "DISK [DISK]");
   command.add_flag("--keep-out", given->keep_out, "Do not vote one back in when its array returns");
   command.add_flag("--vacated", given->vacated, "No image is left on the arrays of the two");
   command.footer(
-      "One disk is voted out, and keeps its place. A restart of another array then holds up no\n"
-      "grant. Leases with images on its array still wait for that to drain. A disk that some host\n"
-      "still uses stays out until `tenure disk add`. With three disks, every host is reset if\n"
-      "another fails while this one is out.\n"
+      "One disk is voted out, and keeps its place. A restart of another array then holds up\n"
+      "grants only briefly. Leases with images on its array still wait for that to drain. A disk\n"
+      "that some host still uses stays out until `tenure disk add`. With three disks, every host\n"
+      "is reset if another fails while this one is out.\n"
       "Two of five leave for good, and the others keep their numbers.\n\n"
       "Examples:\n  tenure disk remove 2\n  tenure disk remove 0 1\n\n"
       "Exit status: 0 done, 2 some host needs a disk, another is out or an image may be on the\n"
@@ -143,6 +153,7 @@ void add_addition(CLI::App& disk, Invocation& invocation) {
   command.add_option("DISK", *words, "Its number or address, or two blank disks' addresses")
       ->required()
       ->expected(1, 2);
+  show_operands(command, "DISK [DISK]");
   command.footer(
       "New disks get the lowest free numbers, and every host finds them by itself.\n\n"
       "Examples:\n  tenure disk add 2\n  tenure disk add /dev/mapper/array-d "

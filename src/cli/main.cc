@@ -77,7 +77,7 @@ int main(int argc, char** argv) {
   add_maintain(app, invocation);
   app.footer(
       "Examples:\n"
-      "  tenure format nbd://array-a nbd://array-b nbd://array-c --hosts 100\n"
+      "  tenure format /dev/mapper/array-{a,b,c} --hosts 100\n"
       "  tenure run --image /dev/images/vm-1 --wait 60 -- qemu-system-x86_64 /dev/images/vm-1\n"
       "  tenure who --image /dev/images/vm-1\n\n"
       "Exit status: 0 done, 1 failed, 2 refused or bad usage, 69 the daemon or the disks are\n"

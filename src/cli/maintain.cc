@@ -188,11 +188,10 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
   add_state_dir_option(command, arguments->state_dir);
   add_json_flag(command);
   command.footer(
-      "It takes a fence time, in which no host can join. What is not given stays as it is, and "
-      "bad\n"
-      "sectors are mended. If it is interrupted, run it again.\n\n"
+      "It takes the longest fence time, in which no host can join. What is not given stays as it\n"
+      "is, and bad sectors are mended. If it is interrupted, run it again.\n\n"
       "Examples:\n"
-      "  tenure maintain --timers patient\n"
+      "  tenure maintain --timers fast\n"
       "  tenure maintain --add-disks /dev/mapper/array-{a,b,c,d,e}\n"
       "  tenure maintain --hosts 1200 /dev/mapper/array-{a,b,c}\n\n"
       "Exit status: 0 done, 2 refused, 69 a disk is unavailable,\n"

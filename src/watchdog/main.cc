@@ -129,7 +129,8 @@ void describe(CLI::App& app, Options& options) {
 int main(int argc, char** argv) {
   using namespace tenure;
   Options options;
-  CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.");
+  CLI::App app("Feeds this host's watchdog device until tenured's fence deadline.",
+               "tenure-watchdog");
   describe(app, options);
   try {
     tenure::parse_words(app, {argv + 1, argv + argc});
