@@ -83,6 +83,11 @@ def test_the_manual_gives_no_result_of_an_old_commit():
                 if commit.search(line) and "baseline" not in line and page.name != "CHANGELOG.md"]
 
 
+def test_no_page_has_the_marks_of_a_conflict():
+    assert not [page.name for page in MANUAL + JOURNAL
+                if re.search(r"^(<{7}|>{7}) ", page.read_text(), re.M)]
+
+
 def test_the_proof_can_be_read_at_one_sitting():
     """A rule that it does not need belongs in safety.md."""
     assert len((ROOT / "docs/dev/proof.md").read_text().split()) <= 2500

@@ -4,7 +4,7 @@
 - **Rank:** 5
 - **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
 - **Found by:** a reader who compared the journal with the ledger, and wrote none of the code
-- **Known issue:** None beyond U20 and T424, whose waits the sweep of crossed faults expects.
+- **Known issue:** The sweep of crossed faults excuses the runs that are late because of U20 or T424.
 
 ## How it showed
 

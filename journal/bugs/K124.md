@@ -1,10 +1,10 @@
-# K124. Fifteen stories fail with the cache on
+# K124. Some stories fail with the cache on
 
 - **Status:** open
 - **Rank:** 5
 - **Test:** `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py`
 - **Found by:** a reader of the journal and the tests' history, who wrote none of the code
-- **Known issue:** Fifteen stories, most of slow or broken arrays, fail with the cache, which clusters of over 960 hosts use.
+- **Known issue:** About a dozen stories, most of slow or broken arrays, fail with the cache, which clusters of over 960 hosts use.
 
 ## How it showed
 

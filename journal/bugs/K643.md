@@ -4,7 +4,7 @@
 - **Rank:** 5
 - **Test:** `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc`
 - **Found by:** a review of the design, by somebody who wrote none of the code
-- **Known issue:** Two stories of failovers on slow arrays allow 3 s more than they once did.
+- **Known issue:** Two stories of failovers on slow arrays allow 3 s more than they once did. Many others were eased for the price of ripening: see `journal/test-changes.md`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - **Rank:** 5
 - **Test:** `idle_size` in `tools/qemu/endurance.py`
 - **Found by:** the QEMU suite
-- **Known issue:** An idle daemon takes about 18.5 MiB, where the manual of 0.4.0 gave 16. All of it is locked in memory.
+- **Known issue:** An idle daemon takes about 18.5 MiB, where its test allows 16. All of it is locked in memory.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_or_both_at_once` in `tests/test_lvm_luns.py`
 - **Found by:** the work on R541
-- **Known issue:** After `vgcfgrestore`, or `vgreduce` on a host of 0.4.0, the LUN stays busy if no LUN under `lvmlock` has the group's metadata. Make any change to the group, such as adding a tag.
+- **Known issue:** After `vgcfgrestore`, a LUN that has left the group stays busy if no LUN under `lvmlock` has the group's metadata. Make any change to the group, such as adding a tag.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ each letter. Those from T1 on were found by testing as a user. Each bug that is 
 
 To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
-Two leads have no failing test, and so no row: [K635](../leads/K635.md) and [S262](../leads/S262.md).
+[Leads](../leads) have no failing test, and so no row.
 
 <!-- scripts/ledger writes this. -->
 

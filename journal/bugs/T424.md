@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc`
 - **Found by:** a second reading of [Q1](Q1.md)'s fix
-- **Known issue:** If every host has died, no lease is granted for 59 s after the first one boots, even a new name. Release 0.3.0 granted at once. Ask with a longer wait.
+- **Known issue:** If every host has died, no lease is granted for 59 s after the first one boots, even a new name. Ask with a longer wait.
 
 **This is a regression,** and the price of Q1's fix, as [U20](U20.md) is of K6's.
 

@@ -1,14 +1,14 @@
-# T702. With an array down, the first grant after a power loss takes 41 to 42 s
+# T702. With an array down, the first grant after a power loss takes up to 100 s
 
 - **Status:** open
 - **Rank:** 4
 - **Test:** `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`; `VotedOut.AColdStartTakesASecondLongerThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc`
 - **Found by:** a tester of the fixes to probation and fencing, who wrote none of the code
-- **Known issue:** If every host loses power while an array is down, the first lease is granted after about 42 s, and not 38. Ask with a wait of a minute. To prevent it, vote a lost array out early, with `tenure disk remove`.
+- **Known issue:** If every host loses power while an array is down, a host that needs a dead one's ID or lease is granted after about 100 s, and not 59. Ask with a wait of two minutes. To prevent it, vote a lost array out early, with `tenure disk remove`.
 
 ## How it showed
 
-In 4 of 4 runs, where the manual allows 38 s.
+It took 41 to 42 s in 4 of 4 runs, where the manual allowed 38 s. Since the fixes of [T800](T800.md) and [S180](S180.md), its story takes 99.7 s.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_death_near_a_restart_of_every_array_delays_no_other_lease`, `test_no_run_needs_the_excuse_that_a_drain_is_owed`, `test_they_are_late_only_by_a_fence_time_after_the_break` in `tests/test_crossed_faults.py`; `HonestTwins.OfAQuickRestoreGrantBeforeTheHolderCanHaveExpired` in `tools/sim/open_bugs/brief_breaks_test.cc`; `RestoreSigns.LetAPeerDrainAnArrayThatThisHostHasLost` in `tools/sim/stories/restore_signs_test.cc`
 - **Found by:** the sweep of crossed faults
-- **Known issue:** If most of the arrays restart, or all of the daemons are away for over 5 s, and a host dies within a fence time before they return, no lease is granted for up to a fence time after that. A refusal says how long is left. Ask with a wait of over a fence time. If an array stalls meanwhile, or just after a power loss, no lease that has it among its image disks is granted until it drains or is declared gone.
+- **Known issue:** If most of the arrays restart, or all of the daemons do, and a host dies within a fence time before they return, no lease is granted for up to a fence time after that. A refusal says how long is left. Ask with a wait of over a fence time. If an array stalls meanwhile, or just after a power loss, no lease that has it among its image disks is granted until it drains or is declared gone.
 
 **This is a regression,** and the price of the fixes of [K6](K6.md), [Q1](Q1.md), [K251](K251.md) and [K255](K255.md).
 
