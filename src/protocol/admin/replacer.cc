@@ -101,7 +101,8 @@ void Replacer::let_go() {
 Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   place_ = plan.place;
   progress_ = "looking at " + plan.address;
-  const Plan last = (co_await read_addresses(disks_)).plan;
+  const AddressBook book = co_await read_addresses(disks_);
+  const Plan& last = book.plan;
   const bool goes_on = is_under_way(last);
   if (goes_on && last.place != plan.place) {
     co_return setback(Setback::kBusy, fmt::format("disk {} is still being replaced with {}",
@@ -114,19 +115,20 @@ Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
 
   // What would stop it halfway is refused now, while the old disk still votes.
   const auto check = [&]() -> Task<Chore<>> {
-    if (co_await has_the_place(**fresh, plan.place)) co_return {};
+    if (co_await has_the_place(**fresh, plan.place, book)) co_return {};
     Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
     if (fit && !plan.vacated)
       fit = co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true);
     co_return fit;
   };
   if (Chore<> fit = co_await while_wanted(scheduler_, wanted, check()); !fit) co_return fit;
-  co_return co_await carry_out(plan, **fresh, wanted);
+  co_return co_await carry_out(plan, **fresh, book, wanted);
 }
 
 Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
   co_await roster_.read({disks_.layout().marks()}, From::kMajority);
-  const Plan plan = (co_await read_addresses(disks_)).plan;
+  const AddressBook book = co_await read_addresses(disks_);
+  const Plan& plan = book.plan;
   if (plan.address != address) co_return {};
   if (!is_under_way(plan) && scheduler_.defends("a-plan-ends-with-its-vote")) {
     co_await post({});
@@ -134,11 +136,11 @@ Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
   }
   scheduler_.reached("replace: went on with another host's plan");
   place_ = plan.place;
-  co_return co_await carry_out(plan, fresh, always);
+  co_return co_await carry_out(plan, fresh, book, always);
 }
 
-Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, Wanted wanted) {
-  if (!co_await has_the_place(fresh, plan.place)) {
+Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted) {
+  if (!co_await has_the_place(fresh, plan.place, book)) {
     Chore<> done = co_await vote_out(plan, std::move(wanted));
     progress_ = "formatting " + plan.address;
     if (done) done = co_await parts_.adopt(plan.place, fresh, plan.vacated);
@@ -147,12 +149,17 @@ Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, Wanted wanted) {
   co_return co_await vote_in(plan);
 }
 
-Task<bool> Replacer::has_the_place(Disk& fresh, size_t place) {
+// Whether an earlier try has formatted the new disk. A clone of the old one has the same header,
+// but no host would ever move to it. A try publishes the address before it writes the header.
+Task<bool> Replacer::has_the_place(Disk& fresh, size_t place, const AddressBook& book) {
   RawDisk disk(scheduler_, fresh, place);
   if (!co_await disk.connect()) co_return false;
   const Result<Label> label = co_await disk.read_label();
+  const bool is_where_hosts_look =
+      book.disks[place].address == fresh.address() || parts_.places.is_at(place, fresh.address());
   co_return label && label->cluster == disks_.cluster() && label->place == place &&
-      label->copy >= marks().copies[place];
+      label->copy >= marks().copies[place] && !label->was_copied_to(disk.wwid()) &&
+      (is_where_hosts_look || !scheduler_.defends("a-clone-replaces-nothing"));
 }
 
 // The plan is posted once there is a step, since that is what makes other hosts look for it.

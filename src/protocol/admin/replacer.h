@@ -46,8 +46,8 @@ class Replacer {
   void let_go();
   Task<Chore<>> begin(Plan plan, Wanted wanted);
   Task<Chore<>> finish(Disk& fresh, std::string address);
-  Task<Chore<>> carry_out(Plan plan, Disk& fresh, Wanted wanted);
-  Task<bool> has_the_place(Disk& fresh, size_t place);
+  Task<Chore<>> carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted);
+  Task<bool> has_the_place(Disk& fresh, size_t place, const AddressBook& book);
   Task<Chore<>> vote_out(Plan plan, Wanted wanted);
   Task<Chore<>> give_up(Plan plan, Setback why);
   Task<Chore<>> vote_in(Plan plan);

@@ -1,6 +1,7 @@
 // How a leader adds two disks, or removes two. Step has the stages, and model/places.pml the rules.
 
 #include "base/on_exit.h"
+#include "protocol/admin/addresses.h"
 #include "protocol/admin/repair.h"
 #include "protocol/admin/step_leader.h"
 #include "protocol/admin/vacancy.h"
@@ -29,6 +30,20 @@ DiskSet origin_of(const Step& step) {
 }
 DiskSet goal_of(const Step& step) { return origin_of(step) ^ step.moving; }
 
+// Whether the disks in those places are the `fresh` ones, in either order.
+Task<bool> are_in(Disks& disks, DiskSet places, std::vector<Disk*> fresh) {
+  const auto take = [&](const std::string& address) {
+    return std::erase_if(fresh, [&](Disk* disk) { return disk->address() == address; }) != 0;
+  };
+  for (const size_t place : places_in(places)) {
+    // This host's address for it has "{name}" filled in, and the book's is as it was given.
+    if (!take(disks[place].disk().address()) &&
+        !take((co_await read_addresses(disks)).disks[place].address))
+      co_return false;
+  }
+  co_return fresh.empty();
+}
+
 }  // namespace
 
 Task<Chore<>> StepLeader::grow(std::vector<Disk*> fresh, Wanted wanted) {
@@ -47,8 +62,10 @@ Task<Chore<>> StepLeader::change_places(Job job) {
     about_ = found.moving;
     scheduler_.reached("places: took over a change");
     Chore<> done = co_await see_through(found, !found.is_joint());
-    const bool was_asked_for =
-        found.leaving ? job.leaving == found.moving : job.wish == Wish::kMore;
+    bool was_asked_for = found.leaving ? job.leaving == found.moving : job.wish == Wish::kMore;
+    if (was_asked_for && done && !found.leaving &&
+        scheduler_.defends("a-growth-answers-for-its-own"))
+      was_asked_for = co_await are_in(disks_, found.moving, job.fresh);
     if (job.wish == Wish::kNone || was_asked_for) co_return done;
     co_return setback(Setback::kBusy, "the number of disks was changing: try again");
   }

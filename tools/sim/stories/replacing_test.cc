@@ -88,6 +88,15 @@ TEST(Replacing, EveryDiskInTurnWhileALeaseIsHeld) {
   }
 }
 
+// F902.
+TEST(Replacing, ACloneOfTheOldDiskIsRefused) {
+  Replacing cluster;
+  const std::string address = cluster.plug_in(kC);
+  cluster.contents(kC) = cluster.old(kC);
+  EXPECT_THAT(cluster.replace(kC, address), HasSubstr("it is this cluster's disk 2"));
+  EXPECT_EQ(cluster.step_of(kLeader).vote(kC), Vote::kVoting);
+}
+
 TEST(Replacing, AHostThatWasOffFollowsFromTheOnlyOldDiskThatIsLeft) {
   Replacing cluster;
   cluster.kill_host(kWitness);

@@ -121,6 +121,21 @@ TEST(Resizing, IsRefusedAtOnceIfItCannotWork) {
   EXPECT_THAT(remove(kDAndE), HasSubstr("disk 1 is not ok here"));
 }
 
+// F903. The second command waits for the lease, and so finishes the first one's change.
+TEST(Resizing, SucceedsOnlyForTheDisksThatWereAskedFor) {
+  for (const DiskSet asked : {kDAndE, DiskSet(1 << kC | 1 << kD)}) {
+    ResizeStage cluster;
+    cluster.change_until(kWaiting);
+    cluster.wait(2s);
+    const Result<> added = cluster.command([&](auto done) {
+      cluster.clients(kWitness).add_disks(asked, done);
+      cluster.kill_host(kLeader);
+    });
+    EXPECT_EQ(added.has_value(), asked == kDAndE) << (added ? "" : added.error());
+    EXPECT_TRUE(cluster.all_come_to(kLarge, 3min));
+  }
+}
+
 TEST(Resizing, NamesAHostThatLacksANewDiskAndIsTakenBack) {
   ResizeStage cluster;
   cluster.hide(kWitness, {kE}, 3min);
