@@ -26,4 +26,5 @@ _tenure() {
   mapfile -t COMPREPLY < <(compgen -W "$words" -- "$current")
 }
 
-complete -o default -F _tenure tenure tenured tenure-watchdog tenure-lab tenure-disk tenure-sim
+complete -o default -F _tenure tenure tenured tenure-ha tenure-protect tenure-watchdog \
+  tenure-disk tenure-lab tenure-lab-client tenure-sim

@@ -145,6 +145,15 @@ def test_the_page_of_commands_has_exactly_the_options_of_the_programs(help_of):
     assert not [command for command in commands if " ".join(command) not in page]
 
 
+def test_bash_completes_every_program_that_is_installed():
+    calls = re.findall(r"^install_programs\(\S+ (.*?)(?:SETTINGS|\))",
+                       (ROOT / "cmake/install.cmake").read_text(), re.M | re.S)
+    programs = " ".join(calls).split()
+    assert "tenure-ha" in programs
+    subprocess.run(["bash", "-c", '. "$0" && complete -p "$@"', ROOT / "packaging/completion.bash",
+                    *programs], check=True)
+
+
 def test_the_package_for_libvirt_names_the_oldest_release():
     """K621. apt installed it beside a libvirtd that it crashed."""
     source = (ROOT / "src/libvirt/releases.cc").read_text()
