@@ -1085,3 +1085,9 @@ No limit, workload, seed or check changed. See [F100](leads/F100.md).
 | --- | --- | --- |
 | `test_blackbox.py`, the tests that `replay` a workload with fixed times, `scripts/test-memory` and `scripts/test-threads` | Less load beside them | They run after the seeds, linters and models. Their own load is the same, but they no longer meet a machine that is full by chance. |
 | `test_blackbox.py` keeps its hosts' folders in `/dev/shm` | Set-up | They stand for `/run`, which is in memory on a real host. |
+
+## Two SAN stories that formatted under NFS 4.2
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `hidden_writers_on_nfs` and `direct_write_to_nfs_4_0` mount NFS 4.0 before the format, where they did so after it | The set-up was wrong | Each remounts to avoid the long drain checks of 4.2 ([W23](bugs/W23.md)). But a check follows the bound in the header, which the format had taken from the mount of 4.2, so the remount changed nothing. Their checks and limits are the same. |

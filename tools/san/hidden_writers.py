@@ -17,10 +17,8 @@ mount --mkdir -t nfs -o vers=3,nolock,nosharecache $source /mnt/again
 
 
 def hidden_writers_on_nfs(san: San) -> str:
-    alpha, beta = san.boot(ISCSI, nfs=True)
     # Each release ends with a drain, which NFS 4.2 would make long (W23).
-    for host in alpha, beta:
-        host.run(MOUNT_NFS_4_0)
+    alpha, beta = san.boot(ISCSI, nfs=True, mounting=MOUNT_NFS_4_0)
     san.join_all()
     refusal = alpha.attempt("tenure run --image /srv/images/vm --wait 60 -- true")
     expect(refusal.status == 2 and "NFS 4.0 shows none" in refusal.output, refusal.output)

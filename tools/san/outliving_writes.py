@@ -182,8 +182,7 @@ def direct_write_to_nfs(san: San) -> str:
 
 
 def direct_write_to_nfs_4_0(san: San) -> str:
-    for host in san.boot(ISCSI, nfs=True):
-        host.run(MOUNT_NFS_4_0)
+    san.boot(ISCSI, nfs=True, mounting=MOUNT_NFS_4_0)
     return expect_in_time(kill_in_a_direct_write_to_nfs(san))
 
 

@@ -128,12 +128,13 @@ class San(Rig):
 
     def boot(self, transport: Transport = ISCSI, nfs: bool = False, hosts: int = 2,
              options: Sequence[str] = tuple(I6300ESB), formatting: str = "",
-             watches_image: bool = True) -> list[Host]:
+             watches_image: bool = True, mounting: str = "") -> list[Host]:
         """Boots the guests, installs the package and formats the disks. No host joins yet.
 
         With `nfs`, the image is a file on NFS. `options` are QEMU's for each host, and
         `formatting` has more for `tenure format`. A watched image's first sector must have only
-        the writers' tags.
+        the writers' tags. Each host runs `mounting` before the format, which takes its queue bound
+        from the first one's mounts.
         """
         self.transport = transport
         self._arrays.append(Array("array", self._image, self._folder, self._share,
@@ -147,7 +148,7 @@ class San(Rig):
         if watches_image:
             self.watch_image(self.storage_of(FILES if nfs else "image"), offset)
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda host: self._attach(host, nfs), self.hosts))
+            list(pool.map(lambda host: self._attach(host, nfs, mounting), self.hosts))
         self.hosts[0].run(f"tenure format --hosts 4 {formatting} " + " ".join(self.disks))
         return self.hosts
 
@@ -193,12 +194,14 @@ class San(Rig):
         wait_for(f"all of {host.name}'s paths",
                  lambda: host.attempt(self.transport.paths).output.count("\n") == 2 * len(LUNS))
 
-    def _attach(self, host: Host, nfs: bool) -> None:
+    def _attach(self, host: Host, nfs: bool, mounting: str) -> None:
         host.wait_until_up()
         first, second = LINKS[host.name]
         host.run(ATTACH.format(f"{self.transport.name} {'nfs' if nfs else 'lun'} {first} {second}"))
         self.wait_for_paths(host)
         host.install(self.disks)
+        if mounting:
+            host.run(mounting)
 
     def _drives(self) -> list[str]:
         options = []
