@@ -2,9 +2,9 @@
 
 - **Status:** open
 - **Rank:** 3
-- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`
+- **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older`, `test_nor_does_one_that_had_no_room_for_its_date`, `test_one_that_is_connected_again_after_the_grant_loses_its_date` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`; `sockets_before_the_first_daemon` in `tools/san/closed_sockets.py`
 - **Found by:** the work on D14
-- **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants or closed before the boot's first daemon, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
+- **Known issue:** A local user can delay the leases of ended holders, with sockets to storage ports that it closes after their grants, until TCP gives up, or with a process that is stuck reading another's memory. `tenure status` names the port or the process: end that user's processes. A lease that names a logical volume or a multipath map with `--image` waits for neither, unless one of its own writes may have failed.
 
 ## How it showed
 
@@ -33,7 +33,19 @@ A socket that was closed before the grant is passed over. Linux does not date a 
 3. The wait for root's sockets under a named device did not use them. Nor did a guest's.
 
 Now a BPF program on the tracepoint `inet_sock_set_state` puts the time on each TCP socket as it is closed, and the listing shows it. It is pinned, so it runs while no daemon does. A guest counts from when it came to the daemon.
-A socket has no date if it was closed before the first daemon since the boot, or if Linux skipped the program. Nothing then records when it was closed, and it is awaited.
+
+That left three ways for a socket to have no date. Each is now closed, with a *spare date* in a second map of the tracer's, by the socket's cookie. The kernel keeps that map, so it outlasts any daemon.
+
+| The socket | What dates it |
+| --- | --- |
+| Was closed or shut down before the tracer started | The boot's first daemon lists every network before it grants anything. If it fails or dies first, the next daemon does. |
+| Had no room for a date, which counts against `optmem_max` | The tracer, with a spare date |
+| Was closed while a preempted task was inside the program on that CPU, so that Linux skipped it | One of two more copies of the program |
+
+Every later listing also dates what it finds undated. So if all three copies are skipped, the kernel has no memory, or 65,536 sockets have spare dates at once, a socket is awaited only by leases that were granted before a listing could date it.
+
+No date is earlier than the socket's last write. A socket that was only shut down can be connected again, and keeps its cookie. So the tracer deletes its dates at each change of state.
+A daemon first makes an empty entry, then lists the socket as closed again, then reads the clock, and fills the entry in only if it is still there. The tracer's own spare dates have other keys, and come first.
 
 The [record of forks](../record-of-forks.md) does not help. A closed socket has no process, and a program could tag it as it is made only by reading the current task, which Linux allows only under the GPL. That was not built.
 
@@ -52,8 +64,8 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
 A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes missed it in three cases. Those are fixed.
-A fourth keeps it open for a socket that was closed before the first daemon since the boot. One listing as the tracer starts would date it, though only for that daemon. That is not built.
+A fourth keeps it open for a socket that was closed before the first daemon since the boot. That is now fixed.
 
 ## Cost
 
-Nothing at a grant. Each close of a TCP socket on the host runs some 15 instructions, and allocates the date.
+Nothing at a grant. Each change of a TCP socket's state on the host runs three copies of some 30 instructions, and a close allocates the date. The spare dates' table takes 1 MiB. The boot's first daemon lists the sockets as it starts.

@@ -5,9 +5,9 @@ import argparse
 import sys
 
 from qemu.suite import run_suite
-from san import (accidents, crashes, cut_off_holder, guests_images, hidden_outages, hidden_writers,
-                 main_job, migrations, open_images, orphans, outliving_writes, paths,
-                 protected_devices, queues, resent_writes, wrong_luns)
+from san import (accidents, closed_sockets, crashes, cut_off_holder, guests_images, hidden_outages,
+                 hidden_writers, main_job, migrations, open_images, orphans, outliving_writes,
+                 paths, protected_devices, queues, resent_writes, wrong_luns)
 from san.rig import San, image_for
 
 STORIES = [
@@ -22,6 +22,7 @@ STORIES = [
     *outliving_writes.STORIES,
     *hidden_writers.STORIES,
     *open_images.STORIES,
+    *closed_sockets.STORIES,
     *orphans.STORIES,
     *cut_off_holder.STORIES,
     *guests_images.STORIES,

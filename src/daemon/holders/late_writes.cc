@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "daemon/holders/borrowers.h"
-#include "daemon/holders/close_dates.h"
 #include "daemon/holders/device_arrays.h"
 #include "daemon/holders/file_servers.h"
 #include "daemon/holders/shared_wait.h"
@@ -62,7 +61,7 @@ Result<> await_sockets(Duration granted, const Delay& delay) {
 
 LateWrites::LateWrites(LockDisks lock_disks) : lock_disks_(std::move(lock_disks)) {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no child would have a status.
-  close_dates::map();
+  unsent_bytes::start_dating();
   note_ports_of_servers(lock_disks_.addresses());
 }
 

@@ -34,7 +34,7 @@ struct Socket {
   std::string address;
   uint16_t port = 0;
   bool is_closed = false;
-  Duration closed = Duration::max();  // When, by CLOCK_MONOTONIC, if that is known.
+  std::optional<Duration> closed;  // When, or a later time, by CLOCK_MONOTONIC.
   uid_t user = 0;
   uint32_t inode = 0;
   uint64_t delivered = 0;
@@ -62,7 +62,7 @@ std::string address_of(const inet_diag_msg& socket) {
 
 bool counts(const Socket& socket, const Scope& scope) {
   const uint16_t port = socket.port;
-  if (socket.is_closed && socket.closed < scope.granted) return false;
+  if (socket.is_closed && socket.closed && *socket.closed < scope.granted) return false;
   if (scope.only_the_kernels) return socket.is_closed && socket.user == 0 && serves_blocks(port);
   // One that a process still has, and has only shut down, is no ended holder's. TCP would never
   // give up on it. The kernel's own are root's.
@@ -114,7 +114,9 @@ void take_socket(Sockets& sockets, const nlmsghdr& message) {
                 .inode = shown.idiag_inode};
   mnl_attr_parse(&message, sizeof shown, take_attribute, &socket);
   socket.written = socket.delivered + shown.idiag_wqueue;
-  sockets[uint64_t{shown.id.idiag_cookie[1]} << 32 | shown.id.idiag_cookie[0]] = std::move(socket);
+  const uint64_t cookie = uint64_t{shown.id.idiag_cookie[1]} << 32 | shown.id.idiag_cookie[0];
+  if (is_closed && !socket.closed) socket.closed = close_dates::spare_date_of(cookie);
+  sockets[cookie] = std::move(socket);
 }
 
 // Returns false with errno set.
@@ -133,6 +135,32 @@ bool list_family(uint8_t family, uint32_t states, Sockets& sockets) {
                            std::bind_front(take_socket, std::ref(sockets)));
 }
 
+Result<Sockets> list_networks(uint32_t states) try {
+  Sockets sockets;
+  const auto add_network = [&]() -> Result<> {
+    if (list_family(AF_INET, states, sockets) && list_family(AF_INET6, states, sockets)) return {};
+    return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
+                   std::strerror(errno));
+  };
+  return networks::visit_each(add_network).map([&] { return std::move(sockets); });
+} catch (const std::system_error& error) {
+  return failure("{}", error.what());
+}
+
+close_dates::Cookies undated_among(const Sockets& sockets) {
+  close_dates::Cookies undated;
+  for (const auto& [cookie, socket] : sockets) {
+    if (socket.is_closed && !socket.closed) undated.insert(cookie);
+  }
+  return undated;
+}
+
+// So that they hold up no lease that is granted from now on.
+Result<> date_the_rest(const Sockets& sockets) {
+  return close_dates::date(undated_among(sockets),
+                           [] { return list_networks(kClosed).map(undated_among); });
+}
+
 // Hundreds of holders can end at once, so those that ask together share a listing.
 class Lister {
  public:
@@ -147,17 +175,12 @@ class Lister {
 
  private:
   Result<> list_afresh() try {
-    Sockets sockets;
-    const auto add_network = [&]() -> Result<> {
-      if (list_family(AF_INET, states_, sockets) && list_family(AF_INET6, states_, sockets))
-        return {};
-      return failure("cannot list this host's TCP sockets, for which it needs tcp_diag: {}",
-                     std::strerror(errno));
-    };
-    return networks::visit_each(add_network).map([&] {
+    return list_networks(states_).and_then([this](Sockets sockets) {
       if (!sockets.empty()) note_ports_of_servers({});
-      const std::scoped_lock lock(mutex_);
-      last_ = std::move(sockets);
+      return date_the_rest(sockets).map([&] {
+        const std::scoped_lock lock(mutex_);
+        last_ = std::move(sockets);
+      });
     });
   } catch (const std::system_error& error) {
     return failure("{}", error.what());
@@ -197,6 +220,10 @@ Result<bool> await(const Scope& scope, Time deadline, const Delay& delay) {
 }
 
 }  // namespace
+
+void start_dating() {
+  close_dates::catch_up([] { return list_networks(kClosed).and_then(date_the_rest); });
+}
 
 Result<> check_visible() {
   return list({}).map([](const auto&) {});

@@ -14,6 +14,10 @@
 
 namespace tenure::unsent_bytes {
 
+// Call it before the first grant. The boot's first call blocks, to date the sockets that are closed
+// already.
+void start_dating();
+
 // Fails if the kernel cannot list its sockets. It loads the module for that, while it still can.
 Result<> check_visible();
 
