@@ -35,13 +35,14 @@ Task<bool> are_in(Disks& disks, DiskSet places, std::vector<Disk*> fresh) {
   const auto take = [&](const std::string& address) {
     return std::erase_if(fresh, [&](Disk* disk) { return disk->address() == address; }) != 0;
   };
+  if (fresh.size() != places.count()) co_return false;
   for (const size_t place : places_in(places)) {
     // This host's address for it has "{name}" filled in, and the book's is as it was given.
     if (!take(disks[place].disk().address()) &&
         !take((co_await read_addresses(disks)).disks[place].address))
       co_return false;
   }
-  co_return fresh.empty();
+  co_return true;
 }
 
 }  // namespace
