@@ -22,7 +22,6 @@ def test_status_has_a_row_for_each_image_behind_a_link(hosts, pool, second):
     assert status.stdout.count(str(pool)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="R171")
 def test_even_if_one_process_has_both(hosts, pool, python):
     holder = python(hosts[0], """
         first = client.acquire(image=sys.argv[1], wait=30)
@@ -33,6 +32,5 @@ def test_even_if_one_process_has_both(hosts, pool, python):
         """, pool / "current")
     first, second = holder.stdout.readline().split()
     status = hosts[0].tenure("status", "--all").stdout
-    assert first in status or second in status
-    if first not in status or second not in status:
-        pytest.fail(status)
+    assert first in status and second in status
+    assert str(pool / "current") in status and str(pool / "new") in status

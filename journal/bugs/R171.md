@@ -1,10 +1,9 @@
 # R171. Status leaves out an image if its process holds another by the same path
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 3
 - **Test:** `test_even_if_one_process_has_both` in `tests/test_relinked_status.py`
 - **Found by:** the work on [T1041](T1041.md)
-- **Known issue:** If one process holds two images through one link that was changed in between, the table of `tenure status` shows only the later. Use `--json`, or take each image by its own path.
 
 ## How it showed
 
@@ -16,8 +15,9 @@ Nothing on the disks tells an alias's lease from another image's.
 
 ## Fix
 
-None was built. A mark in an alias's label would show in 0.4.0's messages.
+No two images on a host have one label. If the path as typed already labels another image there, the new one is labelled with where that path leads.
+A mark in each alias's label was weighed, but leases that 0.4.1 took would lack it for as long as their guests run.
 
 ## Cost
 
-None.
+Each acquire of an image looks through the host's values in memory. That was not timed.

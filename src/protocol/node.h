@@ -106,6 +106,8 @@ class Node {
   // A lease that came by a handover takes up room for some seconds after its release. This is how
   // much all those take, in leases with short names.
   size_t spent_room() const;
+  // Among this host's own.
+  std::vector<std::string> leases_with_value(std::string_view value) const;
 
   // The holder has ended, and the caller keeps its lease for now. Until the release, status says
   // that it waits for `what`, as in "process 12's direct writes to end". Call again to change that.

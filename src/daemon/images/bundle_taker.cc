@@ -1,6 +1,7 @@
 #include "daemon/images/bundle_taker.h"
 
 #include <fmt/format.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <set>
@@ -155,6 +156,31 @@ Task<std::vector<ImageFinder::Found>> BundleTaker::find_images(Shared call) {
   co_return *images;
 }
 
+// Only their label shows status which leases are one image's. So if a link has been changed, and
+// this host still has the image that it led to, the new one goes by where the link leads now.
+void BundleTaker::tell_relinked_image_apart(Call& call, size_t index) const {
+  const Location& location = call.order.leases[index].location;
+  const std::string label = ImageLabel{location.path}.as_value();
+  std::vector<AcquireRequest*> labelled;
+  for (const size_t place : call.plan.bundles[index]) {
+    AcquireRequest& request = call.plan.parts[place].request;
+    if (request.value == label) labelled.push_back(&request);
+  }
+  if (labelled.empty()) return;
+  const std::vector<std::string> held = node_.leases_with_value(label);
+  const auto is_held = [&](const AcquireRequest* request) {
+    return std::ranges::count(held, request->lease) != 0;
+  };
+  if (held.empty() || std::ranges::any_of(labelled, is_held)) return;
+
+  const uint64_t device = location.device.number;
+  const std::string target = location.kind == Location::Kind::kDevice
+                                 ? fmt::format("/dev/block/{}:{}", major(device), minor(device))
+                                 : location.file;
+  if (target.empty()) return;
+  for (AcquireRequest* request : labelled) request->value = ImageLabel{target}.as_value();
+}
+
 Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
   Refused refusal;
   for (std::vector<ImageFinder::Found> images = co_await find_images(call); !call->cancelled;) {
@@ -162,8 +188,10 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     Outcome plan = plan_bundles(call->order.leases, images);
     if (!plan) co_return done(std::move(plan));
     call->plan = std::move(*plan);
-    for (size_t place = 0; place < call->plan.bundles.size(); ++place)
+    for (size_t place = 0; place < call->plan.bundles.size(); ++place) {
       call->plan.parts[place].request.comes_last = call->comes_last(place);
+      tell_relinked_image_apart(*call, place);
+    }
     for (Part& part : call->plan.parts) part.request.gives_up_at = call->gives_up_at;
     call->ties.clear();
     refusal = co_await agree_on_names(call, images);

@@ -36,6 +36,7 @@ class BundleTaker {
   using Refused = std::optional<Together::Refusal>;
 
   Task<std::vector<ImageFinder::Found>> find_images(Shared call);
+  void tell_relinked_image_apart(Call& call, size_t index) const;
   Task<> serve(Shared call, std::function<void(Outcome)> done);
   Task<Refused> agree_on_names(Shared call, std::vector<ImageFinder::Found> images);
   Task<Refused> check_storage(Shared call, ImageFinder::Check check);

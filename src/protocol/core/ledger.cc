@@ -197,6 +197,14 @@ bool Ledger::has_offers() const {
   });
 }
 
+std::vector<std::string> Ledger::leases_with_value(std::string_view value) const {
+  std::vector<std::string> leases;
+  for (const auto& [lease, item] : values_) {
+    if (item.value == value) leases.push_back(lease);
+  }
+  return leases;
+}
+
 std::vector<Entry> Ledger::entries() const {
   std::vector<Entry> entries;
   entries.reserve(items_.size());

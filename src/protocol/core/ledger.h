@@ -42,6 +42,7 @@ class Ledger {
 
   const Entry* find(std::string_view lease) const;
   std::vector<Entry> entries() const;
+  std::vector<std::string> leases_with_value(std::string_view value) const;
 
   // Values are not counted.
   size_t size() const { return items_.size(); }

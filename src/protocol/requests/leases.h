@@ -57,6 +57,10 @@ class Leases {
     return offered(name) == generation;
   }
   size_t spent_room() const { return member_ != nullptr ? member_->ledger().spent_room() : 0; }
+  std::vector<std::string> leases_with_value(std::string_view value) const {
+    if (member_ == nullptr) return {};
+    return member_->ledger().leases_with_value(value);
+  }
   void keep_until(const std::string& name, Generation generation, std::string what);
 
   Result<Generation> offer(const std::string& name, std::function<void()> done, uint32_t user,
