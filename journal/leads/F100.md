@@ -21,7 +21,7 @@ A wait in the kernel that no signal ends. A new daemon replaces its socket befor
 moment the daemons that had started sooner call `sync` for their dead holders. On a real host the socket is in `/run`, and the daemon has 30 s and not 4.
 A kernel lock that a process of idle priority holds would fit too.
 
-It was not reproduced in 750 crashes, beside idle-priority hogs, 2.4 GB of dirty pages, or a load average of 300. The slowest successor renewed after 2.7 s.
+It was not reproduced in 1,400 crashes, beside idle-priority hogs, 2.4 GB of dirty pages, or a load average of 300. The slowest successor renewed after 2.7 s.
 
 ## What was done
 

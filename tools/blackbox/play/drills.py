@@ -76,14 +76,20 @@ async def see_who_survives(cluster: Cluster, kind: str, boots: list[Boot], began
                         boots=[boot.number for boot in boots])
 
 
+async def _hold_until_it_fails(cluster: Cluster, victim: Boot, leases: list[Lease]) -> None:
+    """A fault that came before the grant would leave no takeover to time."""
+    long = 2 * cluster.timers.fence
+    job = Job(leases, "all", wait=long, hold=2 * long, patience=long)
+    await asyncio.gather(job.answered(cluster, victim), asyncio.sleep(1))
+
+
 async def pause_an_array_under_a_dying_holder(cluster: Cluster, how: str = "paused",
                                               **traffic: str) -> None:
     """The image on the paused array must wait for it, and the one on another must not."""
     heir, victim = cluster.joined()[-2:]
     queued, elsewhere = Lease(f"{how}-image", 1), Lease(f"not-{how}-image", 0)
     long = 2 * cluster.timers.fence
-    Job([queued, elsewhere], "all", wait=5, hold=2 * long, patience=long).start(cluster, victim)
-    await asyncio.sleep(1)
+    await _hold_until_it_fails(cluster, victim, [queued, elsewhere])
     async with cluster.disks[1].fault("stall", **traffic):
         await asyncio.sleep(0.3)
         await victim.next_renewal()
@@ -137,8 +143,7 @@ async def _fail_holder(cluster: Cluster, how: str, victim: Boot, heirs: list[Boo
     """Fails it just after a renewal, which is the worst phase."""
     leases = [Lease(f"{how}-image", 0), Lease(f"{how}-leader", None)]
     long = 2 * cluster.timers.fence
-    Job(leases, "all", wait=5, hold=2 * long, patience=long).start(cluster, victim)
-    await asyncio.sleep(1)
+    await _hold_until_it_fails(cluster, victim, leases)
     await victim.next_renewal()
     cluster.record.note("failover", how=how, boot=victim.number, unanswered=FAILURES[how],
                         leases=[lease.name for lease in leases])
