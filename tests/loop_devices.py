@@ -4,10 +4,20 @@ import contextlib
 import subprocess
 
 
+def without_old_flag(device):
+    """A daemon that was killed in a release leaves its device read-only, even past a detach."""
+    subprocess.run(["blockdev", "--setrw", device], check=True)
+    return device
+
+
+def attach_loop(file, *options):
+    return without_old_flag(subprocess.check_output(
+        ["losetup", "--find", "--show", *options, file], text=True).strip())
+
+
 @contextlib.contextmanager
 def loop_device(file, *options):
-    device = subprocess.check_output(["losetup", "--find", "--show", *options, file],
-                                     text=True).strip()
+    device = attach_loop(file, *options)
     try:
         yield device
     finally:

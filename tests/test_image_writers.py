@@ -9,6 +9,7 @@ from pathlib import Path
 
 import hidden_writers
 import pytest
+from loop_devices import attach_loop
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_aliases import FILE
 from test_bundles import attempt
@@ -103,8 +104,7 @@ def test_so_does_a_container_that_has_it_under_another_name(cluster, hosts, pool
 
 @contextmanager
 def loop_on(file, *options):
-    device = subprocess.check_output(["losetup", "--find", "--show", *options, file],
-                                     text=True).strip()
+    device = attach_loop(file, *options)
     try:
         yield device
     finally:

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from loop_devices import attach_loop
 from small_cluster import SIZE, eventually
 
 needs_loop_devices = pytest.mark.skipif(
@@ -29,9 +30,7 @@ def attach():
     devices = []
 
     def attach(file, sector):
-        devices.append(subprocess.check_output(
-            ["losetup", "--find", "--show", "--direct-io", f"--sector-size={sector}", file],
-            text=True).strip())
+        devices.append(attach_loop(file, "--direct-io", f"--sector-size={sector}"))
         return devices[-1]
 
     yield attach

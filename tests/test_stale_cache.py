@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from loop_devices import without_old_flag
 from small_cluster import PATIENCE
 from test_users import needs_root
 
@@ -17,7 +18,7 @@ def stale(cluster):
     made = subprocess.run(["losetup", "--find", "--show", store], capture_output=True, text=True)
     if made.returncode != 0:
         pytest.skip("needs the right to use loop devices")
-    path = made.stdout.strip()
+    path = without_old_flag(made.stdout.strip())
     # The last close of a device would drop its cache.
     with open(path, "rb", buffering=0) as keeper:
         subprocess.run(["losetup", "--detach", path], check=True)

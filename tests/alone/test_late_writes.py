@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 from sanlock_driver import Guest, resource
+from loop_devices import without_old_flag
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, eventually, running, sees_kernel_threads
 from test_libvirt_library import library, library_path  # noqa: F401
 from test_restart import crash_and_resume
@@ -47,7 +48,7 @@ class Image:
                                folder / "mount/image"], capture_output=True, text=True)
         if made.returncode != 0:
             pytest.skip("needs the right to use FUSE and loop devices")
-        self.path = made.stdout.strip()
+        self.path = without_old_flag(made.stdout.strip())
         # The last close of a device would write its cache back. This one also detaches it.
         self.keeper = os.open(self.path, os.O_RDONLY)
         subprocess.run(["losetup", "--detach", self.path], check=True)

@@ -12,6 +12,7 @@ import subprocess
 import sys
 
 import pytest
+from loop_devices import attach_loop
 from small_cluster import PATIENCE, Host, RawClient, eventually
 from test_late_writes import turn  # noqa: F401
 from test_users import needs_root
@@ -24,8 +25,7 @@ class Lun:
         self.file = cluster.folder / name
         self.file.touch()
         os.truncate(self.file, 16 << 20)
-        self.paths = [subprocess.check_output(["losetup", "--find", "--show", self.file],
-                                              text=True).strip() for _ in range(2)]
+        self.paths = [attach_loop(self.file) for _ in range(2)]
         # As multipathd or a long-lived program would. The last close empties a device's cache.
         self.keepers = [os.open(path, os.O_RDONLY) for path in self.paths]
         subprocess.run(["losetup", "--detach", *self.paths], check=True)

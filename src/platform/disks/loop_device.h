@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/loop.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 
 #include <string>
 #include <system_error>
@@ -25,7 +26,11 @@ class LoopDevice {
     while (control.get() >= 0) {
       path_ = "/dev/loop" + std::to_string(ioctl(control.get(), LOOP_CTL_GET_FREE));
       device_.reset(open(path_.c_str(), O_RDWR | O_CLOEXEC));
-      if (device_.get() >= 0 && ioctl(device_.get(), LOOP_CONFIGURE, &config) == 0) return;
+      if (device_.get() >= 0 && ioctl(device_.get(), LOOP_CONFIGURE, &config) == 0) {
+        const int read_only = 0;  // The last user's flag outlasts its detach.
+        ioctl(device_.get(), BLKROSET, &read_only);
+        return;
+      }
       if (errno != EBUSY && errno != ENXIO) break;
     }
     throw std::system_error(errno, std::generic_category(), "cannot attach a loop device");
