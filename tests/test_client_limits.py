@@ -4,9 +4,11 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from small_cluster import PATIENCE, Host, RawClient, eventually
 
 
+@pytest.mark.quiet
 def test_one_call_takes_4000_leases(hosts):
     leases = [f"vm-{n}" for n in range(4000)]
     holder = hosts[0].hold(*leases)

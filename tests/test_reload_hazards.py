@@ -63,6 +63,7 @@ def test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named(cluster)
     assert host.socket.stat().st_gid == os.getegid()
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("line, options", [('"db-{a,b}" = [1]', []), ("", ["--host-id", "+1"])])
 def test_a_crashed_daemon_is_succeeded_though_this_version_refuses_its_settings(
         cluster, monkeypatch, line, options):

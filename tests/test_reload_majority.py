@@ -43,6 +43,7 @@ def host(configured):  # noqa: F811
     return configured
 
 
+@pytest.mark.quiet
 def test_a_disk_that_fails_writes_does_not_count(cluster, host):
     full = cluster.folder / "full"
     pool = cluster.export(cluster.folder / "pool", "--filter=error", "--filter=fua", "file",
@@ -58,12 +59,14 @@ def test_a_disk_that_fails_writes_does_not_count(cluster, host):
     assert_restart_is_refused(host, "1 of 3 would take writes")
 
 
+@pytest.mark.quiet
 def test_a_disk_that_has_shrunk_does_not_count(cluster, host):
     os.truncate(cluster.folder / "disk2", 6 << 20)
     host.configure(disks=[cluster.disks[0], cluster.disks[1] + "-typo", cluster.disks[2]])
     assert_restart_is_refused(host, "smaller than its format")
 
 
+@pytest.mark.quiet
 def test_a_disk_that_has_been_replaced_does_not_count(short_fence, cluster, host):
     reload(host, [cluster.disks[0], cluster.add_disk("new"), cluster.disks[2]])
     await_state(host, 1, "empty")

@@ -28,6 +28,7 @@ def copy_disk(cluster):
     return shutil.copyfile(cluster.folder / "disk2", cluster.folder / "copy")
 
 
+@pytest.mark.quiet
 def test_a_copy_that_has_the_last_renewal_is_refused(cluster, host):
     """The last renewal comes before the copy, as the disk takes none while its server is down."""
     cluster.stop_disk(2)
@@ -35,11 +36,13 @@ def test_a_copy_that_has_the_last_renewal_is_refused(cluster, host):
     assert_restart_is_refused(host, "cannot be compared with its old address")
 
 
+@pytest.mark.quiet
 def test_so_is_one_that_has_just_been_made_of_a_disk_that_works(cluster, host):
     host.configure(disks=[*cluster.disks[:2], cluster.serve(copy_disk(cluster))])
     assert_restart_is_refused(host, "so it is a copy")
 
 
+@pytest.mark.quiet
 def test_so_is_an_address_that_does_not_answer_yet(cluster, host):
     host.configure(disks=[*cluster.disks[:2], f"nbd+unix:///?socket={cluster.folder}/copy.sock"])
     assert_restart_is_refused(host, "may be a copy")

@@ -84,6 +84,7 @@ def install(host, source):
     shutil.copy(source, host.program)
 
 
+@pytest.mark.quiet
 def test_a_killed_daemon_resumes_and_its_client_releases(hosts):
     host, other = hosts
     holder = host.hold("vm")
@@ -98,6 +99,7 @@ def test_a_killed_daemon_resumes_and_its_client_releases(hosts):
     assert host.daemon.wait(PATIENCE) == 0 and host.device_state.read_text() == "inactive\n"
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("fault, cause", [
     ("other program", "could not take over"),
     ("no program", "cannot run"),
@@ -128,6 +130,7 @@ def test_a_restart_that_would_not_resume_is_refused(cluster, installed, fault, c
     assert other.gets("vm")
 
 
+@pytest.mark.quiet
 def test_a_restart_goes_ahead_with_one_disk_down_and_can_change_its_address(cluster, installed):
     host, other = installed
     holder = host.hold("vm")
@@ -176,6 +179,7 @@ def test_a_holder_that_died_meanwhile_is_drained_for_and_released(hosts):
     assert time.monotonic() - started > 2
 
 
+@pytest.mark.quiet
 def test_a_release_that_was_made_meanwhile_is_carried_out(hosts):
     host, other = hosts
     holder = host.hold("vm")
@@ -188,6 +192,7 @@ def test_a_release_that_was_made_meanwhile_is_carried_out(hosts):
     assert other.gets("vm")
 
 
+@pytest.mark.quiet
 def test_a_command_that_wrote_and_ended_meanwhile_waits_for_the_next_daemon(hosts):
     """A command that has had children counts as having written."""
     host, other = hosts
@@ -375,6 +380,7 @@ client.send('offer', 2, ['moves', 'stays']); client.receive(); print(generation)
     assert other.gets("stays", wait=PATIENCE)
 
 
+@pytest.mark.quiet
 def test_a_second_daemon_cannot_take_over_from_one_that_is_only_frozen(hosts):
     host, other = hosts
     holder = host.hold("vm")
@@ -421,6 +427,7 @@ def test_the_notebook_cannot_be_truncated_and_damage_fences(hosts):
     assert host.device_state.read_text() == "active\n"
 
 
+@pytest.mark.quiet
 def test_a_successor_with_another_number_of_disks_changes_nothing(cluster, hosts):
     host, other = hosts
     holder = host.hold("vm")

@@ -50,11 +50,13 @@ def assert_restart_is_refused(host, cause):
     assert holder.communicate(timeout=PATIENCE) == ("", "")
 
 
+@pytest.mark.quiet
 def test_a_restart_with_a_bad_name_is_refused(configured):
     configured.configure(name="n" * 65)
     assert_restart_is_refused(configured, "the host name is 65 bytes long")
 
 
+@pytest.mark.quiet
 def test_a_bad_name_does_not_keep_a_crashed_daemon_from_resuming(configured):
     holder = configured.hold("vm")
     configured.configure(name="n" * 65)
@@ -71,6 +73,7 @@ def runtime_directory(cluster, monkeypatch):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(cluster.folder))
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("edit", ['disks = ["/half', "", 'disks = ["/a", "/b", "/c"]'])
 def test_a_crashed_daemon_resumes_whatever_has_become_of_its_settings(
         runtime_directory, configured, edit):
@@ -116,6 +119,7 @@ def test_a_reload_takes_a_renamed_disk_and_refuses_a_copy(cluster, configured):
     assert done.returncode == 0, done.stderr
 
 
+@pytest.mark.quiet
 def test_an_edit_that_is_made_as_a_daemon_starts_is_not_taken_for_its_settings(
         runtime_directory, cluster):
     """A pipe stands in for the file until the daemon has opened it."""
@@ -164,6 +168,7 @@ def test_the_machines_own_settings_are_kept_too(runtime_directory, cluster):
     assert host.gets("vm")
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("option, cause", [("--readonly", "read-only"), ("--filter=fua", "FUA")])
 def test_a_restart_onto_disks_that_take_no_writes_is_refused(cluster, configured, option, cause):
     disks = [cluster.export(cluster.folder / f"path{number}", option, "file",
@@ -214,6 +219,15 @@ print()""")
         assert bytes_read_by(host.daemon.pid) - before < 100 * listed
 
 
+def children_of(thread):
+    """Empty for a thread that has ended, or for one that only awaits a deputy."""
+    try:
+        is_a_deputys = (thread / "comm").read_text() == "write-back\n"
+        return [] if is_a_deputys else (thread / "children").read_text().split()
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
 def test_a_program_that_is_slow_to_start_keeps_no_connection_of_the_daemon_open(
         cluster, installed):  # noqa: F811
     """A copy of a disk's connection would go on sending a write that the daemon had aborted."""
@@ -233,8 +247,9 @@ signal.pause()""", stdout=subprocess.PIPE)
     host.daemon.send_signal(signal.SIGUSR2)
     blocker.stdout.readline()
 
-    [child] = " ".join(path.read_text()
-                       for path in Path(f"/proc/{host.daemon.pid}/task").glob("*/children")).split()
+    # It has a deputy too if it has cleared a flag that another test's daemon left.
+    [child] = (pid for thread in Path(f"/proc/{host.daemon.pid}/task").iterdir()
+               for pid in children_of(thread))
     assert {link.name for link in descriptors(child)} == {"0", "1", "2"}
     blocker.kill()
     eventually(lambda: resumptions(host) == 1)

@@ -56,6 +56,7 @@ def hang(names):
     os.mkfifo(names)
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("spoil", [forget, mislead, hang])
 def test_a_crashed_daemon_needs_no_name_server(named, spoil):
     holder = named.hold("vm")
@@ -66,6 +67,7 @@ def test_a_crashed_daemon_needs_no_name_server(named, spoil):
     assert holder.communicate(timeout=PATIENCE) == ("", "")
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("spoil", [forget, hang])
 def test_a_new_address_that_does_not_resolve_leaves_the_old_route(cluster, named, spoil):
     holder = named.hold("vm")
