@@ -1,6 +1,6 @@
 # D33. A local user can still delay the leases of ended holders
 
-- **Status:** open
+- **Status:** no fix possible
 - **Rank:** 3
 - **Test:** `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older`, `test_nor_does_one_that_had_no_room_for_its_date`, `test_one_that_is_connected_again_after_the_grant_loses_its_date` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`; `sockets_before_the_first_daemon` in `tools/san/closed_sockets.py`
 - **Found by:** the work on D14
@@ -65,6 +65,7 @@ A task that is stuck reading an ended process's memory shows that it has an addr
 A language model that wrote neither the code nor the argument checked it. Both pairs hold. It kept the bug open for a socket that was closed before the grant, which is now fixed.
 A third reader agreed on the pairs, and kept it open. A socket that was closed before the grant is not forced, and the notes missed it in three cases. Those are fixed.
 A fourth keeps it open for a socket that was closed before the first daemon since the boot. That is now fixed.
+A fifth, who wrote neither, read that fix and the order of its steps, and found no date that could precede a write. It ran nothing. A socket that was closed under release 0.4.1 is dated only at the upgrade, as nothing recorded more. What is left is the two pairs above.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_soak_recovers_by_each_calm` in `tests/slow/test_full_soaks.py`
 - **Found by:** the history does not say
-- **Known issue:** After many overlapping faults, a restarted host's requests for its leases can wait for over a minute. Ask again for a lease whose wait has ended.
+- **Known issue:** After many overlapping faults, a host that was reset needlessly holds no leases until it is started again. Have hosts boot by themselves after a reset.
 
 ## How it showed
 
@@ -19,6 +19,8 @@ Not traced in full. That commit made hosts give way to false takeovers, which ke
 `0541cdf` mends the giving way. Seven rounds with `fast` timers then held every lease, and kept their waits. The soak at `420ca7fa` lacked leases in every calm after the first, with the hosts that N6 had reset.
 
 With that mended, six rounds with 32 hosts passed both checks. So did the count of leases and of unanswered attempts in [the simulated rounds](../span-before-pulses.md) that had no needless reset. One round with 40 hosts before the fix, on a machine with a load of 900, left one attempt in a calm neither granted nor busy; that was not traced.
+
+At `66bfd809`, seed 1 passed both checks. Seed 7 lacked only the leases of the hosts that [Z1](Z1.md) had reset, which the soak does not start again. So that is all that is known to be left.
 
 ## Cost
 

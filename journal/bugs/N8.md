@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py`
 - **Found by:** the history does not say
-- **Known issue:** Under constant faults and load, a busy daemon's memory can grow by several MiB in an hour, and it is not known whether that stops. Watch its size: `tenure restart` starts it afresh, and keeps the leases.
+- **Known issue:** Under constant faults, a daemon among 800 hosts grows by 1 to 3 MiB in its first hour, and ever more slowly. What was traced of that is bounded by the number of host IDs. `tenure restart` starts it afresh, and keeps the leases.
 
 ## How it showed
 
@@ -29,6 +29,21 @@ Heaptrack, with the addresses of the live blocks, showed what pinned the most. T
 
 They were not timed apart. Together they are not enough: in those six rounds the daemons still grew by 741 KiB, against a limit of 256, and the busy one by 1,742.
 Turning off glibc's cache of freed blocks made little difference.
+
+## What the heaps held at 800 hosts
+
+Five daemons' heaps were saved in each calm of a full soak at `66bfd809`, and walked. From the second calm to the last, the mean of all grew from 6.5 to 7.8 MiB. In the last three it grew by 13 KiB.
+
+| Part | Growth, KiB | Its bound |
+| --- | --- | --- |
+| The notebook's log and its file, which double | Up to 950 | Twelve times the notes, or so |
+| Peers' pulses, once an audit has read them all | 130 to 400 | 680 bytes for each ID |
+| The head of each dead host's will | 270 | 830 bytes for each ID |
+| Peers' records, as spare IDs come into use | 90 | 500 bytes for each ID |
+| Free space on pinned pages | 200 to 1,000 | Not known |
+
+The notebook's log is now rewritten at twice its notes' size, and not at four times, which halves the first. The check's limit is 256 KiB, which the wills' heads exceed by themselves.
+Filling those tables at the join would pass it, but only by taking the same memory sooner, so that was not done.
 
 ## Cost
 

@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1012 fixed, 80 open, 33 no fix possible.
+1016 fixed, 78 open, 34 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -179,7 +179,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
 | [F200](F200.md) | 2 | open | One silent rollback hides a grant from a host that is joining | `JoinerRollbacks.HideNoGrantFromAHostThatIsJoining` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
-| [F201](F201.md) | 2 | open | One silent rollback gives a host ID to two hosts | `JoinerRollbacks.GiveNoIdToTwoHosts` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
@@ -449,13 +448,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D25](D25.md) | 3 | fixed | Three smaller holes in the guards | `test_a_third_user_cannot_take_a_share_that_two_offer`, `test_another_host_lets_only_the_two_that_offer_a_share_take_it`, `test_a_third_user_that_offers_a_share_is_told_and_can_take_it_back`, `test_only_its_user_takes_the_offer_of_a_share`, `test_a_user_cannot_present_a_share_that_is_not_on_offer`, `test_a_restart_gives_a_user_no_more_places` in `tests/test_floods.py`; `test_a_reload_takes_the_socket_from_a_group_that_is_no_longer_named` in `tests/test_reload_hazards.py` |
 | [D27](D27.md) | 3 | fixed | Two classes are named `tenure::Channel` | `test_no_two_headers_define_the_same_class` in `tests/test_architecture.py` |
 | [D31](D31.md) | 3 | no fix possible | A stalled device of no known array keeps a failed holder's lease | `test_a_stalled_device_holds_up_no_killed_holder_that_wrote_nothing` in `tests/alone/test_unrelated_stalls.py`; `test_unless_it_is_known_to_be_local` in `tests/alone/test_unrelated_stalls.py` |
-| [D33](D33.md) | 3 | open | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py` |
+| [D33](D33.md) | 3 | no fix possible | A local user can still delay the leases of ended holders | `test_a_strangers_closed_socket_holds_up_no_lease`, `test_a_socket_that_was_closed_before_the_grant_holds_up_no_lease`, `test_nor_after_a_reload`, `test_nor_if_it_has_taken_anothers_place`, `test_but_it_holds_up_one_that_is_older`, `test_nor_does_one_that_had_no_room_for_its_date`, `test_one_that_is_connected_again_after_the_grant_loses_its_date` in `tests/alone/test_busy_stranger.py`; `test_nor_does_roots_if_it_was_closed_before_the_grant` in `tests/alone/test_named_images.py`; `open_volume` in `tools/san/open_images.py`; `sockets_before_the_first_daemon` in `tools/san/closed_sockets.py` |
 | [D35](D35.md) | 3 | fixed | A process that drops root cannot take back its own offer | `test_a_process_that_drops_root_takes_back_the_offer_that_it_made_before` in `tests/test_dropped_root.py` |
 | [D44](D44.md) | 3 | fixed | A share stays held for a client that has given up everything | `test_the_end_of_a_share_leaves_the_one_that_is_on_its_way` in `tests/test_crossed_shares.py`; `AsyncClientTest.SaysWhichShareItEnds` in `src/client/async_client_test.cc` |
 | [D45](D45.md) | 3 | fixed | A proxy's hold that fails across a restart keeps what it took | `test_a_hold_that_fails_across_a_restart_takes_nothing` in `tests/test_libvirt_library.py` |
 | [D46](D46.md) | 3 | fixed | A process cannot present its only lease once it has released it | `test_a_process_may_present_its_only_lease_once_it_has_released_it` in `tests/test_libvirt_library.py` |
 | [D50](D50.md) | 3 | fixed | A restored guest's leases show as `ending` while it runs | `test_a_wait_for_an_earlier_guest_is_not_shown_as_its_successors` in `tests/alone/test_unsent_bytes.py` |
 | [E3](E3.md) | 3 | fixed | A request outlasts its wait while its claim is stuck in the kernel | `Writes.OfAClaimThatAreStuckInTheKernelHoldUpNoRefusal` in `tools/sim/stories/writes_test.cc` |
+| [F201](F201.md) | 3 | open | One silent rollback gives a host ID to two hosts | `JoinerRollbacks.GiveNoIdToTwoHosts` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
+| [F902](F902.md) | 3 | fixed | `tenure disk replace` with a clone of the old disk succeeds, and changes nothing | `Replacing.ACloneOfTheOldDiskIsRefused` in `tools/sim/stories/replacing_test.cc` |
+| [F903](F903.md) | 3 | fixed | `tenure disk add` of two disks succeeds after it has added two others | `Resizing.SucceedsOnlyForTheDisksThatWereAskedFor` in `tools/sim/stories/resizing_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | fixed | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py`; `test_a_copied_mark_counts_for_nothing_after_a_restart_either` in `tests/test_fork_record.py` |
@@ -578,7 +580,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
 | [R141](R141.md) | 3 | no fix possible | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
 | [R162](R162.md) | 3 | no fix possible | A guest that has shut down is restarted if its script left its own mount | `test_but_not_one_that_the_script_of_an_ended_guest_has_left` in `tests/test_unreported_ends.py` |
-| [R171](R171.md) | 3 | open | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
+| [R171](R171.md) | 3 | fixed | Status leaves out an image if its process holds another by the same path | `test_even_if_one_process_has_both` in `tests/test_relinked_status.py` |
 | [R240](R240.md) | 3 | fixed | A host on probation calls a held lease free | `StatusOnProbation.OfARunningHostCallsNoHeldLeaseFree`, `StatusOnProbation.OfANewcomerCallsNoHeldLeaseFree` in `tools/sim/stories/status_on_probation_test.cc` |
 | [R304](R304.md) | 3 | fixed | A host that obeys an order during a stuck renewal does not stop its holders | `OrderOutcomes.AHostThatObeysDuringAStuckRenewalExpiresOnTime` in `tools/sim/stories/order_outcomes_test.cc` |
 | [R400](R400.md) | 3 | no fix possible | A guest that is stopped while its host is cut off is restarted as lost | `UntoldStop.LeavesNoGuestListed` in `tools/sim/open_bugs/untold_changes_test.cc` |
@@ -826,7 +828,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
 | [K22](K22.md) | 4 | open | When many hosts die and all the others race for their leases, the failover is late | `test_they_move_within_3_s_of_a_single_failover` in `tests/slow/test_busy_fleets.py` |
 | [K103](K103.md) | 4 | fixed | `disk repair` waits out a probation while its peers are reset | `ForcedWaits.HoldUpNoRepairByANewcomer` in `tools/sim/stories/forced_waits_test.cc`; `OldCopies.LetNoNewcomerBeginASecondRepair` in `tools/sim/stories/first_hosts_test.cc` |
-| [K107](K107.md) | 4 | open | In the soak a repair is late to catch up, and busy daemons grow | `test_a_soak_recovers_by_each_calm`, `test_a_soak_keeps_its_memory_flat` in `tests/slow/test_full_soaks.py` |
+| [K107](K107.md) | 4 | open | A repair waits for its own host, if that is cut off or frozen | `test_a_soak_repairs_its_disks_in_time` in `tests/slow/test_full_soaks.py` |
 | [K108](K108.md) | 4 | open | Guests restart late after the whole fleet loses power | `test_a_fleet_that_loses_power_runs_its_guests_in_time_three_times` in `tests/slow/test_mass_restarts.py` |
 | [K116](K116.md) | 4 | open | With a disk lost, two bad slots in a dead host's ring give it no verdict | `TwoBadSlots.LetLeasesMoveWhileADiskIsLost` in `tools/sim/open_bugs/late_verdicts_test.cc`; `VotedOut.TwoBadSlotsDelayNoFailover` in `tools/sim/stories/voted_out_test.cc` |
 | [K121](K121.md) | 4 | open | A full cluster cannot grow while an array is down, and the seeds were eased for that | `MissingArray.KeepsNoHostFromTheFirstIdBehindAGate` in `tools/sim/open_bugs/missing_arrays_test.cc`; `VotedOut.AHostCanBeTheFirstBehindAGate` in `tools/sim/stories/voted_out_test.cc` |
@@ -975,6 +977,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [S650](S650.md) | 4 | fixed | Beside a host of 0.4.1, an array that hangs as a host dies stops the other hosts' grants for a fence time | `Ripening.TakesNoSurveyOfTheLastReleaseForLeave` in `tools/sim/stories/ripening_test.cc` |
 | [S651](S651.md) | 4 | fixed | With an array down, one slow answer as a host dies stops grants until its verdict | `Ripening.TakesNoLongerIfOneAnswerIsSlowAsAHostDies` in `tools/sim/stories/ripening_test.cc` |
 | [S782](S782.md) | 4 | fixed | A host whose libvirt can start no guest looks healthy, and takes lost guests | `test_an_upgrade_shows_at_once_though_no_libvirtd_runs` in `tests/test_libvirt_releases.py`; `test_a_host_that_can_start_no_guest_says_so_and_takes_none` in `tests/libvirt/qualify_stories.py` |
+| [S800](S800.md) | 4 | fixed | A drain leaves its guest down if the destination keeps the image for long after a crash | `test_a_drain_boots_its_guest_however_long_the_other_host_keeps_the_image` in `tests/libvirt/planned_stories.py` |
 | [S840](S840.md) | 4 | open | A large fleet takes 10 s to adapt to a slow array | `test_a_large_fleet_adapts_to_a_slow_array` in `tests/slow/test_busy_fleets.py` |
 | [S841](S841.md) | 4 | fixed | A crash spends a pulse's slot though its last copy had ended | `test_a_crash_spends_no_slot_whose_copies_have_ended` in `tests/test_past_seeds.py` |
 | [S842](S842.md) | 4 | fixed | A call for all or none answers late if a disk falls silent as it is confirmed | `test_a_call_for_all_or_none_is_confirmed_or_refused_in_time` in `tests/test_past_seeds.py` |
@@ -1030,7 +1033,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T685](T685.md) | 4 | fixed | In a small cluster, the third try at a guest comes after 40 s | `Fleet.InASmallClusterTheFirstThreeTriesFollowAtOnce` in `src/ha/fleet_test.cc` |
 | [T700](T700.md) | 4 | open | With an array down, a fence takes a whole fence time just after the daemons reload | `YoungConnections.LetAFencedHostsLeaseMoveWithinTenSeconds` in `tools/sim/open_bugs/young_connections_test.cc`; `VotedOut.AFenceTakesTenSecondsJustAfterEveryDaemonRestarts` in `tools/sim/stories/voted_out_test.cc` |
 | [T701](T701.md) | 4 | fixed | Hosts that reboot beside a voting peer are granted nothing for up to a fence time | `ForcedWaits.EndSoonBesideTheOnlyHostThatDidNotReboot` in `tools/sim/stories/forced_waits_test.cc` |
-| [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes 41 to 42 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`; `VotedOut.AColdStartTakesASecondLongerThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc` |
+| [T702](T702.md) | 4 | open | With an array down, the first grant after a power loss takes up to 100 s | `LoneNewcomer.IsGrantedOnTimeAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/lone_newcomers_test.cc`; `VotedOut.AColdStartTakesASecondLongerThanWithEveryArray` in `tools/sim/stories/voted_out_test.cc` |
 | [T722](T722.md) | 4 | fixed | Readers starve an image's writer if they spell the image in two ways | `test_a_writer_gets_into_the_line_that_every_reader_sees` in `tests/test_aliases.py` |
 | [T726](T726.md) | 4 | open | A giver cannot take its image back if a presenter was cut short and its host then died | `test_the_giver_can_take_it_back_if_the_presenters_host_then_dies` in `tests/test_relays.py` |
 | [T727](T727.md) | 4 | fixed | An image stays busy for a moment after its offer is closed, if a presenter was cut short | `test_the_image_is_free_once_the_giver_has_closed_its_offer` in `tests/test_relays.py` |
@@ -1111,7 +1114,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K102](K102.md) | 5 | fixed | Tests kill a peer while a host is still on probation | `test_a_daemon_that_could_not_take_over_does_not_call_a_release_done` in `tests/test_restart.py` |
 | [K110](K110.md) | 5 | fixed | `scripts/test-install` fails before it installs anything | `test_systemd_accepts_the_units` in `tests/test_install.py` |
 | [K122](K122.md) | 5 | open | The crossed faults excuse runs that miss the manual's times | `test_a_death_near_a_restart_of_every_array_delays_no_other_lease` in `tests/test_crossed_faults.py`; `LoneNewcomer.IsGrantedALongDeadHoldersLeaseAtOnce` in `tools/sim/open_bugs/lone_newcomers_test.cc` |
-| [K124](K124.md) | 5 | open | Fifteen stories fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
+| [K124](K124.md) | 5 | open | Some stories fail with the cache on | `test_stories_of_slow_arrays_pass_with_the_cache_too` in `tests/test_strictness.py` |
 | [K125](K125.md) | 5 | open | Some mutations survive their tests, and the whole set has not run with the present timers | `test_the_loss_of_a_defence_is_noticed` in `tests/slow/test_surviving_mutations.py` |
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |

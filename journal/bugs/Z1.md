@@ -31,6 +31,9 @@ The timers leave 3 s for a renewal, and a new daemon needs two round trips. The 
 So the last 4 s of the manual's 30 would cost the brief's minute. A span cannot grow while an array is away, as a host that later reads that array and a restored one would wait too little.
 A bound that is agreed beforehand would do, but every wait for unseen hosts would then be 4 s longer, in every cluster. That is left to try.
 
+[Two soaks at `66bfd809`](../results/soak.md#at-66bfd809-on-two-seeds) had 37 more. In 22, a host came back in time, but to an array that took over a second. An overdue pulse keeps its date, and the next may go only once that is saved, so a return takes two renewals.
+Sending a new pulse in its place would save one. But judges rely on each pulse's predecessor having counted, so that needs a model first.
+
 ## Cost
 
 None.

@@ -104,3 +104,31 @@ The lab was at fault. It asked for disk 0 to be voted out, which was rightly ref
 So a working disk was kept out for good, and a stall of 52 s on another was then the loss of a majority. The lab now gives such commands in turn, and drops one that a later one has overtaken.
 
 An operator can make the same mistake. A disk that is kept out saves nobody, though every host can reach it.
+
+## At `66bfd809`, on two seeds
+
+800 hosts and 12 rounds each, side by side on a virtual machine of 32 cores, with 16 for each. About half of those were idle. Two such labs need more process IDs than the machine has, so seed 7's hosts kept no threads in reserve.
+A first try of seed 7 with those threads could not start. Neither seed was chosen for its outcome. **Both failed.**
+
+| Check | Seed 1 | Seed 7 |
+| --- | --- | --- |
+| Promises | Held, over 652,886 grants and 2,627,556 image writes | Held, over 710,637 grants and 2,644,139 image writes |
+| Needless resets | **9 of 149** | **32 of 212** |
+| Repairs | 32.6, **65.7** and **74.3 s** | Up to 30.6 s |
+| Least leases held through a calm | All 60,000 | **58,500** |
+| Requests in a calm that were neither granted nor busy | None | **Up to 125** |
+| p50 in the calms | 5.9 to 6.7 ms | 5.7 to 6.5 ms |
+| p99 | 9.0 to 17.3 ms | 8.2 to 20.9 ms |
+| The daemons' mean memory, KiB | **6,852 to 7,965** | **6,690 to 7,880** |
+| The busy ones' | **7,945 to 9,325** | **7,906 to 9,350** |
+| Descriptors | Flat | Flat in each process that lasted |
+
+Seed 7's missing leases are 75 for each of the 20 hosts that were reset though they had to last the hour. Nothing starts those again, so their requests went unanswered too.
+
+| Resets | When | Cause |
+| --- | --- | --- |
+| 5 and 10 | While arrays were slow or just afterwards, up to 3 s before the outage or hang that a host must ride out was over | Pulses were thin: [Z1](../bugs/Z1.md). One log of each run was read, and the others fit by their times. |
+| 22, on seed 7 | 4 to 6 s after an outage of 29 s had ended, with one disk replaced and another at 2,000 IOPS | [Z1](../bugs/Z1.md) too. In the log that was read, the overdue pulse was saved 2.8 s after the cut ended. It kept its old date, and the next needed more than the 2 s that were left. |
+| 4, on seed 1 | On a cut from one disk, while another was empty | The second late repair: [K107](../bugs/K107.md) |
+
+[N8](../bugs/N8.md) has what the heaps held.

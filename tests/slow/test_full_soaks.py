@@ -33,6 +33,11 @@ def test_a_soak_resets_no_host_needlessly(passed):
     assert passed["resets"]
 
 
+@open_bug("K107: a repair waits for its own host's outage", strict=False)
+def test_a_soak_repairs_its_disks_in_time(passed):
+    assert passed["repairs"]
+
+
 @open_bug("N7: leases are not taken back, or not answered, by the next calm", strict=False)
 def test_a_soak_recovers_by_each_calm(passed):
     assert passed["recovery"] and passed["waits"]
