@@ -1095,3 +1095,11 @@ No promise is checked more loosely. See [F100](leads/F100.md).
 | Test | Kind | Why |
 | --- | --- | --- |
 | `hidden_writers_on_nfs` and `direct_write_to_nfs_4_0` mount NFS 4.0 before the format, where they did so after it | The set-up was wrong | Each remounts to avoid the long drain checks of 4.2 ([W23](bugs/W23.md)). But a check follows the bound in the header, which the format had taken from the mount of 4.2, so the remount changed nothing. Their checks and limits are the same. |
+
+## A start ends a gap
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `PageAudit.PostsADeadHostBehindALostGate` | Scene | The cluster runs for 10 s first. A host died as the cluster began, so no peer could answer for that time, and since [F900](bugs/F900.md) its heir awaits its verdict. No limit changed. |
+| `Fork.IsNotHiddenFromAHostThatWaitsToJoin` | Scene | Its holder has 110 s for its grant, where it had 80 s, and the rival's cut is 30 s longer. That holder boots after a power loss and lacks a disk, so it now awaits the dead hosts' verdicts. The check on the rival is the same. |
+| Crossed runs 114 and 474 | **Eased** | They keep their limits, and are expected to fail: [S402](bugs/S402.md). Both pass if those gaps do not reach back. |

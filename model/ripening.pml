@@ -5,6 +5,8 @@
  * step, and is reset once it has sent no pulse for FENCE ticks. It has no verdict before that: see
  * returns.pml. A host that catches the loss stops there, as Recovery then takes over.
  *
+ * After the rollback, host 1 may start afresh, with no pulse that it could miss.
+ *
  * With GONE, host 0 learns at some time that the disk which it lacks is gone, and puts that in the
  * marks. No host reaches that disk then, so every earlier claim is on the others. But it may come
  * back, and host 1 then uses it until it reads the marks.
@@ -26,6 +28,8 @@
  * without claim_is_written_again breaks one_holder
  * without pulse_is_read_back breaks one_holder
  * without gaps_need_check_ins breaks one_holder
+ * without a_start_ends_a_gap breaks one_holder
+ * without a_silent_host_may_predate_a_gap breaks one_holder
  * without check_in_names_its_record breaks one_holder
  * without a_bare_majority_ripens breaks one_holder PLACES=5 USES0=7 USES1=25
  * without leave_is_a_gap breaks one_holder LEAVE=2
@@ -48,7 +52,7 @@
 mtype = { claims_ripen, rounds_are_apart, claim_is_written_again, pulse_is_read_back,
           gaps_need_check_ins, check_in_names_its_record, a_bare_majority_ripens,
           gone_mark_is_old, leave_is_a_gap, leave_ripens, a_loss_reads_the_marks, the_marks_are_watched,
-          leave_needs_sure_verdicts };
+          leave_needs_sure_verdicts, a_start_ends_a_gap, a_silent_host_may_predate_a_gap };
 mtype = { one_holder };
 mtype = { ripe_grant, takeover, grant_after_check_in, grant_at_once };
 mtype = { idle, claimed, ripening, claimed_again, holding, out, reset };
@@ -160,6 +164,10 @@ proctype world() {
        copy(liar, old); has_copy = false; has_lied = true;
        for (i : 0 .. 1) { old.claim[i] = 0; old.pulses[i] = 3; old.pulse_age[i] = 0; old.was_silent[i] = 0 }
        old.gone = 0; old.dated = 0 }
+  :: d_step { has_lied && state[1] == idle ->
+       liar.pulses[1] = 3; has_gap[1] = false;
+       when(with(a_start_ends_a_gap), note_gap(1));
+       liar.was_silent[0] = liar.pulse_age[0] >= RIPE && !with(a_silent_host_may_predate_a_gap) }
   :: d_step { GONE && !knows_gone && runs(0) && !honest_claim[1] -> knows_gone = true; liar.gone = true }
   od
 }

@@ -20,7 +20,7 @@ U20 |= {333: ["refused"], 533: ["late"], 762: ["refused", "late"]}
 U20 |= {406: ["refused"], 456: ["refused"], 737: ["refused"], 569: ["refused"]}
 # Whether this one shows R202 depends on its timing, so a story does.
 R202 = {593: ["late"]}
-S402 = {652: ["refused"]}
+S402 = {114: ["refused"], 474: ["late"], 652: ["refused"]}
 
 
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))

@@ -10,7 +10,9 @@
 
 ## How it showed
 
-In run 474, a grant was 0.3 s later than the sweep allows, which it no longer is. In run 652, a host's pulses have had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
+In run 474, a grant is 0.4 s later than the sweep allows. In run 114, a host dies just before an array restarts, and another array dies before it has drained. Both came with [F900](F900.md)'s and [F901](F901.md)'s fixes.
+
+In run 652, a host's pulses have had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
 
 ## Cause
 
@@ -18,7 +20,7 @@ A host that fell silent in a gap may have been granted any lease, and had its cl
 
 ## Fix
 
-The wait is forced for a host that had a gap. It is not if a peer had none: that peer could vouch that no disk went back. That is not built.
+The wait is forced for a host that had a gap. It is not if a peer had none: that peer could vouch that no disk went back. That is built only for the gap before a host's first pulse on a disk. A host that has audited every disk since then could also do without that gap, unless there is a cache.
 
 ## Cost
 

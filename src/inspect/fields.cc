@@ -170,7 +170,7 @@ Json pulse(const Pulse& pulse) {
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
                votes, owes_drains, open_ids, release, leases, slow, image_names, limit, own_step,
-               acknowledges, has_a_stale_disk, renews_on] = pulse;
+               acknowledges, has_a_stale_disk, renews_on, watched] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
@@ -214,6 +214,7 @@ Json pulse(const Pulse& pulse) {
           {"acknowledges", acknowledges},
           {"has_a_stale_disk", has_a_stale_disk},
           {"renews_on", places_in(renews_on)},
+          {"watched", watched},
           {"seen_on", places_in(seen_on)},
           {"parts_watched", watches.count()},
           {"skips", places_in(skips)},

@@ -16,6 +16,14 @@ constexpr int kMostRoundsInAnOverload = 8;
 // Pulses take turns in the first two slots. The rest of a ring is read only for the last few hosts.
 constexpr size_t kMostWholeRings = 16;
 constexpr Duration kMostSkew = 2s;
+constexpr size_t kMostWitnesses = 4;
+
+LossWatch::Gaps together(std::span<const LossWatch::Gaps> each) {
+  LossWatch::Gaps all{.began = kNever};
+  for (const LossWatch::Gaps& gaps : each)
+    all = {std::min(all.began, gaps.began), std::max(all.ended, gaps.ended)};
+  return all;
+}
 
 }  // namespace
 
@@ -24,12 +32,11 @@ Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
   reads_.spawn(keep_ahead_of_leave());
 }
 
-// Claims wait for leave to ripen, and that is time enough for a census. Otherwise each host's first
+// Claims wait for leave to ripen, and that is time enough for a check. Otherwise each host's first
 // claim would find that it needs one, and take a second round just as the backlog comes in.
 Task<> Ripening::keep_ahead_of_leave() {
   for (;; co_await scheduler_.sleep(time_to_ripen())) {
-    co_await disks_.changed().until(
-        [this] { return disks_.soon_passed_over().any() && needs_a_census(disks_, roster_); });
+    co_await disks_.changed().until([this] { return disks_.soon_passed_over().any(); });
     Bid::Ripeness ripeness{.searched = scheduler_.now()};
     ripeness.used = disks_.in_use() & ~disks_.soon_passed_over();
     start_any_check(ripeness);
@@ -38,7 +45,7 @@ Task<> Ripening::keep_ahead_of_leave() {
 
 // Returns whether one is needed.
 bool Ripening::start_any_check(const Bid::Ripeness& ripeness) {
-  const Time ended = unchecked_gaps(ripeness).ended;
+  const Time ended = together(unchecked_gaps(ripeness)).ended;
   if (ended <= checked_until_) return false;
   if (scheduler_.now() >= ended && !std::exchange(is_checking_, true))
     tasks_.spawn(check(ripeness));
@@ -68,10 +75,9 @@ DiskSet Ripening::excused() const {
   if (!leave || !is_leave_ripe(disks_, leave->shown)) return {};
   // A survey ignores a host that has had its verdict, which a rollback can make early. So this host
   // must be as sure of those verdicts as a ripe claim would make it.
-  const Time now = scheduler_.now();
-  const bool has_a_gap = std::ranges::any_of(places_in(leave->needed), [&](size_t place) {
-    return member_.pulses().watch(place).gaps(now, disks_).ended > checked_until_;
-  });
+  Bid::Ripeness ripeness{.searched = scheduler_.now()};
+  ripeness.used = leave->needed;
+  const bool has_a_gap = !unchecked_gaps(ripeness).empty();
   if ((has_a_gap || !is_watched(leave->needed, leave->shown)) &&
       scheduler_.defends("leave-needs-sure-verdicts"))
     return {};
@@ -185,25 +191,79 @@ bool Ripening::is_old_and_sure(Bid& bid) {
   return has_looked && is_watched(ripeness.used, ripeness.looked) && is_old && !is_draining(bid);
 }
 
-// A peer with leave to pass over a disk is granted at once, so even a short rollback can hide its
-// claim. The time until the last such claim is ripe counts as a gap. It begins as long before the
-// loss, as a peer that fell silent then may have had leave until the loss.
-LossWatch::Gaps Ripening::unchecked_gaps(const Bid::Ripeness& ripeness) const {
-  LossWatch::Gaps all{.began = kNever};
+// For a time whose start is unknown. A host that fell silent before it has been reset, though a
+// rollback hid its last renewals, and its disks have had time to drain.
+LossWatch::Gaps Ripening::gap_until(Time end) const {
+  if (end == kLongAgo) return {};
+  const bool looks_back = scheduler_.defends("a-silent-host-may-predate-a-gap");
+  return {end - (looks_back ? 2 * disks_.time_to_settle() : 0s), end};
+}
+
+// A peer that was watching the disk as this host's pulses began there answers for some time before.
+Time Ripening::unwatched_until(size_t place) const {
+  const Time own = member_.pulses().watch(place).unwatched_until();
+  return witnessed_[place].until == own ? witnessed_[place].since : own;
+}
+
+void Ripening::note_witness(HostId id, DiskSet used) {
+  for (const size_t place : places_in(used)) {
+    const Time own = member_.pulses().watch(place).unwatched_until();
+    const Duration time = 1s * roster_.pulse(id).watched[place];
+    const Time since = scheduler_.now() - time + drift_allowance(time);
+    if (since < unwatched_until(place) &&
+        has_renewed_since(id, own + LossWatch::word_lag(disks_.timers())) &&
+        scheduler_.defends("a-witness-closes-a-start"))
+      witnessed_[place] = {since, own};
+  }
+}
+
+// Whether it is too soon to have had such a word, for some disk.
+bool Ripening::expects_a_witness(DiskSet used) const {
+  const Timers& timers = disks_.timers();
+  const Duration wait = LossWatch::word_lag(timers) + kMostSkew + timers.renew + kReadPulsesEvery;
+  return std::ranges::any_of(places_in(used), [&](size_t place) {
+    const Time own = member_.pulses().watch(place).unwatched_until();
+    return own > checked_until_ && witnessed_[place].until != own && scheduler_.now() < own + wait;
+  });
+}
+
+// It asks those that have watched for longest.
+Task<> Ripening::hear_witnesses(DiskSet used) {
+  const Time now = scheduler_.now();
+  std::vector<HostId> ids = roster_.live_ids();
+  std::erase(ids, member_.id());
+  std::ranges::sort(ids, std::greater(), [&](HostId id) {
+    uint8_t least = UINT8_MAX;
+    for (const size_t place : places_in(used))
+      least = std::min(least, roster_.pulse(id).watched[place]);
+    return std::tuple(last_pulse_of(id) + 2 * time_to_ripen() > now, least, id);
+  });
+  ids.resize(std::min(ids.size(), kMostWitnesses));
+  if (ids.empty()) co_return;
+  std::ranges::sort(ids);
+  Ranges pulses;
+  co_await roster_.read(add_rings(pulses, disks_.layout(), ids, 2), From::kMajority);
+  for (const HostId id : ids) note_witness(id, used);
+}
+
+// The time before this host's first pulse on a disk is a gap too. And a peer with leave to pass
+// over a disk is granted at once, so even a short rollback can hide its claim for as long as it
+// stays silent. So the time until the last such claim is ripe is one as well.
+std::vector<LossWatch::Gaps> Ripening::unchecked_gaps(const Bid::Ripeness& ripeness) const {
+  std::vector<LossWatch::Gaps> all;
   const auto add = [&](const LossWatch::Gaps& gaps) {
-    if (gaps.ended <= checked_until_) return;
-    all = {std::min(all.began, gaps.began), std::max(all.ended, gaps.ended),
-           std::max(all.longest, gaps.longest)};
+    if (gaps.ended > checked_until_) all.push_back(gaps);
   };
   if (checked_until_ < ripeness.looked && scheduler_.defends("gaps-need-check-ins")) {
-    for (const size_t place : places_in(ripeness.used))
+    for (const size_t place : places_in(ripeness.used)) {
       add(member_.pulses().watch(place).gaps(scheduler_.now(), disks_));
+      if (scheduler_.defends("a-start-ends-a-gap")) add(gap_until(unwatched_until(place)));
+    }
   }
   for (const size_t place : places_in(disks_.in_use() & ~ripeness.used)) {
-    const Time since = lost_at(place, ripeness);
-    const Time end = end_of_leave(disks_, roster_, ripeness.used, since);
+    const Time end = end_of_leave(disks_, roster_, ripeness.used, lost_at(place, ripeness));
     if (end != kLongAgo && scheduler_.defends("ripening-outlasts-leave"))
-      add({since - (end - since), end + time_to_ripen()});
+      add(gap_until(end + time_to_ripen()));
   }
   return all;
 }
@@ -212,7 +272,8 @@ LossWatch::Gaps Ripening::unchecked_gaps(const Bid::Ripeness& ripeness) const {
 // the check-ins must then be all new.
 Task<> Ripening::check(Bid::Ripeness ripeness) {
   const Time began = scheduler_.now();
-  LossWatch::Gaps gaps = unchecked_gaps(ripeness);
+  ripeness.looked = kNever;  // It serves later claims too.
+  const LossWatch::Gaps gaps = together(unchecked_gaps(ripeness));
   const Time known = gaps.ended;
   const bool may_be_more =
       began < known + time_to_ripen() || (member_.pulses().slow() & ripeness.used).any();
@@ -223,10 +284,8 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   };
   const bool is_done = goes_by_census() && co_await await_census(disks_, roster_, ripeness.used,
                                                                  clock.at(covered + kMostSkew));
-  if (!is_done || !goes_by_census()) co_await await_check_ins({gaps.began, covered});
-  gaps = unchecked_gaps(ripeness);
-  gaps.ended = std::clamp(gaps.ended, known, covered);
-  co_await note_silent_hosts(gaps, ripeness.used);
+  if (!is_done || !goes_by_census()) co_await await_check_ins(ripeness, {gaps.began, covered});
+  co_await note_silent_hosts(ripeness, covered);
   checked_until_ = covered;
   is_checking_ = false;
   checked_.notify();
@@ -235,7 +294,9 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
 // Starts the checks that the bid needs for hosts that never checked in, and returns those disks.
 // No leave spares them, nor the disk's return.
 DiskSet Ripening::drain_for_the_silent(const Bid& bid) {
-  if (bid.joins != 0 || !scheduler_.defends("a-hidden-holder-is-drained")) return {};
+  if (bid.joins != 0 || !scheduler_.defends("a-hidden-holder-is-drained") ||
+      !scheduler_.defends("claims-ripen"))
+    return {};
   DiskSet owed;
   for (auto& [id, disks] : silent_.undrained) owed |= disks &= ~roster_.drained(id);
   return disks_.drain_since(silent_.reset_by, bid.drains() & owed);
@@ -267,17 +328,29 @@ Time Ripening::last_pulse_of(HostId id) const {
   return is_known ? now - roster_.silence(id, now) : now;
 }
 
+// Whether a rollback in one of the gaps before `end` can have erased a claim of that host's, which
+// is silent now. Its ring and record must have been read.
+bool Ripening::may_be_hidden(HostId id, Time last_pulse, const Bid::Ripeness& ripeness,
+                             Time end) const {
+  const bool shows_its_record = roster_.record(id).highest >= roster_.pulse(id).saved &&
+                                !hints_at_a_loss(disks_, roster_.pulse(id));
+  return std::ranges::any_of(unchecked_gaps(ripeness), [&](const LossWatch::Gaps& gaps) {
+    return last_pulse + time_to_ripen() >= gaps.began &&
+           !(shows_its_record && has_renewed_since(id, std::min(gaps.ended, end)));
+  });
+}
+
 // Each host shows a pulse that is newer than the gaps, or gets its verdict. A host can renew while
 // it cannot write its record, so the record that its pulse names must show too.
 //
 // A host that was silent before the gaps began had a gap of its own, and was granted nothing before
 // this host had checked in.
-Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
+Task<> Ripening::await_check_ins(Bid::Ripeness ripeness, LossWatch::Gaps gaps) {
   scheduler_.reached("ripening: waited for check-ins");
   const Layout& layout = disks_.layout();
   std::map<HostId, Rises> rises;
   std::map<HostId, Generation> named;
-  std::set<HostId> long_silent;
+  std::set<HostId> spared;
   const auto has_checked_in = [&](HostId id) {
     return named.contains(id) && roster_.record(id).highest >= named.at(id) &&
            !hints_at_a_loss(disks_, roster_.pulse(id));
@@ -288,7 +361,7 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
   for (Time next = scheduler_.now();; next = scheduler_.now() + kReadPulsesEvery) {
     std::vector<HostId> awaited = roster_.live_ids();
     std::erase_if(awaited, [&](HostId id) {
-      return id == member_.id() || has_checked_in(id) || long_silent.contains(id);
+      return id == member_.id() || has_checked_in(id) || spared.contains(id);
     });
     if (awaited.empty()) co_return;
     co_await scheduler_.sleep_until(next);
@@ -302,33 +375,55 @@ Task<> Ripening::await_check_ins(LossWatch::Gaps gaps) {
       rises[id].note(pulse.stamp);
       if (rises[id].show_new(pulse.stamp) || has_renewed_since(id, gaps.ended))
         named.try_emplace(id, pulse.saved);
-      if (!are_many && last_pulse_of(id) + time_to_ripen() < gaps.began) long_silent.insert(id);
+      if (!are_many && last_pulse_of(id) + time_to_ripen() < gaps.began) spared.insert(id);
+      note_witness(id, ripeness.used);
+    }
+    if (are_many) continue;
+    if (expects_a_witness(ripeness.used)) co_await hear_witnesses(ripeness.used);
+    // Until its own pulses have been read back that far, this host may learn of more gaps.
+    if (!is_watched(ripeness.used, gaps.ended)) continue;
+    for (const HostId id : awaited) {
+      if (!may_be_hidden(id, last_pulse_of(id), ripeness, gaps.ended)) spared.insert(id);
     }
   }
 }
 
 // A dead host that fell silent around those gaps may have been granted any lease, and had its claim
 // erased. So the disks that it was using must drain for it.
-Task<> Ripening::note_silent_hosts(LossWatch::Gaps gaps, DiskSet used) {
+Task<> Ripening::note_silent_hosts(Bid::Ripeness ripeness, Time end) {
+  const Time began = std::max(checked_until_, together(unchecked_gaps(ripeness)).began);
   std::vector<HostId> dead = roster_.ids();
   std::erase_if(dead, [&](HostId id) {
-    return roster_.board().retired_at(id) <= std::max(checked_until_, gaps.began) ||
+    return roster_.board().retired_at(id) <= began ||
            (!roster_.in_use(id) && roster_.record(id).left);
   });
   if (dead.empty()) co_return;
   Ranges ranges;
   add_records(add_rings(ranges, disks_.layout(), dead), disks_.layout(), dead);
   co_await roster_.read(std::move(ranges), From::kMajority);
+  const auto fell_silent = [&](HostId id) {
+    // It never joined, and no peer drains for it.
+    if (!roster_.in_use(id) && roster_.is_only_a_lost_claim(id)) return false;
+    const Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
+    if (!roster_.in_use(id))
+      return may_be_hidden(id, std::min(last_pulse, last_pulse_of(id)), ripeness, end);
+    return last_pulse + time_to_ripen() >= together(unchecked_gaps(ripeness)).began;
+  };
+  const auto disks_of = [&](HostId id) {
+    return ripeness.used | roster_.pulse(id).reach.value_or(Pulse::Reach()).answering;
+  };
+  const auto holds_up = [&](HostId id) {
+    return (disks_of(id) & ~roster_.drained(id)).any() && fell_silent(id);
+  };
+  while (expects_a_witness(ripeness.used) && std::ranges::any_of(dead, holds_up)) {
+    co_await scheduler_.sleep(kReadPulsesEvery / 2);
+    co_await hear_witnesses(ripeness.used);
+  }
   for (const HostId id : dead) {
-    Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
-    if (!roster_.in_use(id)) last_pulse = std::min(last_pulse, last_pulse_of(id));
-    const bool had_checked_in = !roster_.in_use(id) && has_renewed_since(id, gaps.ended) &&
-                                roster_.record(id).highest >= roster_.pulse(id).saved &&
-                                !hints_at_a_loss(disks_, roster_.pulse(id));
-    if (had_checked_in || last_pulse + time_to_ripen() < gaps.began) continue;
+    if (!fell_silent(id)) continue;
     scheduler_.reached("ripening: a host fell silent in a gap");
     silent_.reset_by = std::max(silent_.reset_by, roster_.board().retired_at(id));
-    silent_.undrained[id] = used | roster_.pulse(id).reach.value_or(Pulse::Reach()).answering;
+    silent_.undrained[id] = disks_of(id);
   }
 }
 

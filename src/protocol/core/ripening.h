@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "protocol/core/bid.h"
 #include "protocol/core/membership.h"
@@ -54,6 +55,12 @@ class Ripening {
     std::map<HostId, DiskSet> undrained;  // Of the disks that each was using.
   };
 
+  // A peer noticed no long rollback in that time, and had no gap.
+  struct Witnessed {
+    Time since = kNever;
+    Time until = kNever;
+  };
+
   Duration time_to_ripen() const;
   bool shares_two_with_all(DiskSet used);
   DiskSet drain_for_the_silent(const Bid& bid);
@@ -64,14 +71,20 @@ class Ripening {
   bool is_old_and_sure(Bid& bid);
   bool is_watched(DiskSet disks, Time until) const;
   Time lost_at(size_t place, const Bid::Ripeness& ripeness) const;
-  LossWatch::Gaps unchecked_gaps(const Bid::Ripeness& ripeness) const;
+  LossWatch::Gaps gap_until(Time end) const;
+  Time unwatched_until(size_t place) const;
+  void note_witness(HostId id, DiskSet used);
+  bool expects_a_witness(DiskSet used) const;
+  Task<> hear_witnesses(DiskSet used);
+  std::vector<LossWatch::Gaps> unchecked_gaps(const Bid::Ripeness& ripeness) const;
   Task<> keep_ahead_of_leave();
   bool start_any_check(const Bid::Ripeness& ripeness);
   Task<> check(Bid::Ripeness ripeness);
   bool has_renewed_since(HostId id, Time time) const;
   Time last_pulse_of(HostId id) const;
-  Task<> await_check_ins(LossWatch::Gaps gaps);
-  Task<> note_silent_hosts(LossWatch::Gaps gaps, DiskSet used);
+  bool may_be_hidden(HostId id, Time last_pulse, const Bid::Ripeness& ripeness, Time end) const;
+  Task<> await_check_ins(Bid::Ripeness ripeness, LossWatch::Gaps gaps);
+  Task<> note_silent_hosts(Bid::Ripeness ripeness, Time end);
 
   Disks& disks_;
   Roster& roster_;
@@ -81,6 +94,7 @@ class Ripening {
   // A claim that a rollback erased before this has been written again, or its host has been reset.
   Time checked_until_ = kLongAgo;
   Silent silent_;  // Those that never checked in.
+  std::array<Witnessed, kMaxDisks> witnessed_;
   bool is_checking_ = false;
   struct {
     Time began = kLongAgo;

@@ -19,7 +19,6 @@ class LossWatch {
   struct Gaps {
     Time began = kLongAgo;
     Time ended = kLongAgo;
-    Duration longest{};  // The most that a rollback in one of them can have erased.
   };
 
   // What verdicts need to know of earlier connections and daemons.
@@ -28,8 +27,8 @@ class LossWatch {
     Time last_written = kLongAgo;  // When the newest pulse that was acknowledged was sent.
   };
 
-  // For the first pulse on a connection. Recovery answers for what the disk lost before then.
-  // Its last pulse on the one before is read back too, so a brief break hides no long rollback.
+  // For the first pulse on a connection. Its last pulse on the one before is read back too, so a
+  // brief break hides no long rollback.
   void start(Time now, const Disks& disks) {
     past_ = past(disks);
     if (past_.last_written + time_to_ripen(disks.timers()) < now) past_.unsure = now;
@@ -49,12 +48,24 @@ class LossWatch {
     last_sent_ = std::max(last_sent_, sent);
   }
 
-  // But for the gaps, no long rollback came before this.
+  // The latest that one can have come unnoticed before this connection's first pulse. Recovery is
+  // no proof against that: a voucher's host may have had a gap, and an audit ends before the join.
+  Time unwatched_until() const { return past_.unsure; }
+  // But for that and the gaps, no long rollback came before this.
   Time until() const { return until_; }
   // A read-back that is overdue counts as a gap that has yet to end.
   Gaps gaps(Time now, const Disks& disks) const {
     return until_ + time_to_ripen(disks.timers()) < now ? with_gap(now, disks) : gaps_;
   }
+
+  // A peer that has just started goes by this, through Pulse::watched. It is how long this host has
+  // had no gap on a connection that was `opened` then, and that a loss would have ended. It says
+  // nothing of the last `word_lag`.
+  Duration watched_for(Time opened, Time now, const Timers& timers) const {
+    const Time since = std::max({past_.unsure, gaps_.ended, opened});
+    return until_ + word_lag(timers) >= now && since < now ? now - since : 0s;
+  }
+  static Duration word_lag(const Timers& timers) { return timers.renew + 500ms; }
 
   // The latest that a long rollback can have come unnoticed, if it went back to before `time`.
   Time unsure_until(Time time, Time now, const Disks& disks) const {
@@ -65,9 +76,9 @@ class LossWatch {
  private:
   // Each host has renewed or been reset since a gap that is a fence time old.
   Gaps with_gap(Time end, const Disks& disks) const {
-    const Gaps gap{last_sent_, end, end - last_sent_};
+    const Gaps gap{last_sent_, end};
     if (gaps_.ended + disks.time_to_settle() < gap.began) return gap;
-    return {gaps_.began, end, std::max(gaps_.longest, gap.longest)};
+    return {gaps_.began, end};
   }
 
   Past past_;

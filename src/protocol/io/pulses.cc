@@ -106,8 +106,10 @@ bool Pulses::is_regaining_slots() const {
 
 void Pulses::send(Pulse pulse, Duration earned_fence) {
   if (newest_) {
-    for (size_t place = 0; place < disks_.size(); ++place)
+    for (size_t place = 0; place < disks_.size(); ++place) {
       pulse.lags[place] = lag_of_first_slot(place, pulse.stamp.version);
+      pulse.watched[place] = seconds_watched(place);
+    }
     if (pulse.stamp.version == newest_->stamp.version + 1) pulse.had_the_last = holders();
     pulse.reach = {disks_.reached() | holders(), disks_.answering() | holders()};
     pulse.lacks |= disks_.all() & (~disks_.taking_writes() | disks_.disowned());
@@ -134,6 +136,14 @@ uint8_t Pulses::lag_of_first_slot(size_t place, uint64_t number) const {
     return 0;
   }
   return number - first.number <= UINT8_MAX ? number - first.number : 0;
+}
+
+uint8_t Pulses::seconds_watched(size_t place) const {
+  const Link& link = disks_[place];
+  if (link.session() == 0 || link.stale()) return 0;
+  const Duration time =
+      rings_[place].watch.watched_for(link.session_opened(), scheduler_.now(), disks_.timers());
+  return std::min<int64_t>(time / 1s, UINT8_MAX);
 }
 
 // A host that needs the new disk sends no next pulse until the repair has had this.

@@ -130,6 +130,7 @@ class Pulses {
   };
 
   SectorNo sector(size_t slot) const { return disks_.layout().pulse(id_, slot); }
+  uint8_t seconds_watched(size_t place) const;
   uint8_t lag_of_first_slot(size_t place, uint64_t number) const;
   Slots with_newest(size_t place) const;
   Slots covering(size_t place) const;

@@ -60,6 +60,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   encode_step(pulse.step, out);
   out.put<uint8_t>((pulse.acknowledges ? 1 : 0) | (pulse.has_a_stale_disk ? 2 : 0))
       .put_disks(pulse.renews_on);
+  for (const uint8_t seconds : pulse.watched) out.put(seconds);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -104,7 +105,8 @@ Pulse decode_pulse(SectorView sector) {
           .step = decode_step(fields),
           .acknowledges = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .has_a_stale_disk = (fields.get<uint8_t>() & 2) != 0,
-          .renews_on = fields.get_disks()};
+          .renews_on = fields.get_disks(),
+          .watched = decode_bytes<decltype(Pulse::watched)>(fields)};
 }
 
 }  // namespace tenure

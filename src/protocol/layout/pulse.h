@@ -85,6 +85,8 @@ struct Pulse {
   bool acknowledges = false;
   bool has_a_stale_disk = false;  // It is among the `skips`.
   DiskSet renews_on;              // See RenewalLimit.
+  // For each disk, how many seconds back its host can rule out a long rollback: see LossWatch.
+  std::array<uint8_t, kMaxDisks> watched{};
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

@@ -18,6 +18,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   pulse.skips = 0b100;
   pulse.slow = 0b010;
   pulse.deepest_queue = 1024;
+  pulse.watched = {1, 0, 80, 0, 255};
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
 
@@ -38,6 +39,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.level, pulse.level);
   EXPECT_EQ(read.skips, pulse.skips);
   EXPECT_EQ(read.slow, pulse.slow);
+  EXPECT_EQ(read.watched, pulse.watched);
 }
 
 }  // namespace

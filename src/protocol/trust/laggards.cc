@@ -117,16 +117,19 @@ bool is_leave_ripe(const Disks& disks, Time shown) {
 Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time lost) {
   const Timers& timers = disks.timers();
   const Duration tells_for = kShownFor + 2 * time_to_ripen(timers) + kLeaveLasts;
-  const DiskSet dated = disks.where([&](size_t d) {
-    const auto& dates = roster.board().marks().skipped;
-    const Generation date = dates[d];
+  const auto& dates = roster.board().marks().skipped;
+  Generation last = 0;
+  for (const size_t place : places_in(uses)) {
     // That is how release 0.4.1 says that there is no leave.
-    if (disks.is_majority(disks.where([&](size_t other) { return dates[other] == date; })))
-      return false;
-    const Time now = disks.scheduler().now();
-    return date != 0 && date + (tells_for + (now - lost)).count() >= roster.clock().at(now);
-  });
-  return (dated & uses).any() ? lost + timers.renew + lateness(timers) + kLeaveLasts : kLongAgo;
+    if (!disks.is_majority(disks.where([&](size_t d) { return dates[d] == dates[place]; })))
+      last = std::max(last, dates[place]);
+  }
+  if (last == 0) return kLongAgo;
+  const Time now = disks.scheduler().now();
+  const Generation today = roster.clock().at(now);
+  const Time ended = now - Duration(today - std::min(last, today)) + tells_for;
+  if (ended >= lost) return lost + timers.renew + lateness(timers) + kLeaveLasts;
+  return disks.scheduler().defends("leave-is-never-forgotten") ? ended : kLongAgo;
 }
 
 // A new daemon that has yet to connect lets the last one's word stand.

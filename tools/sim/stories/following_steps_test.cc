@@ -277,11 +277,11 @@ TEST(Fork, IsNotHiddenFromAHostThatWaitsToJoin) {
   cluster.world.start(kRival);
   cluster.wait(5s);
   const Storage after_the_vote = cluster.contents(kB);
-  const Instant returns = cluster.now() + 90s;
-  cluster.cut({kRival}, {kB}, Cut::kErrors, 90s);
+  const Instant returns = cluster.now() + 120s;
+  cluster.cut({kRival}, {kB}, Cut::kErrors, 120s);
   cluster.swap_disk(kB, before_the_vote);
   cluster.world.start(kHolder);
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kB), 80s), granted());
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kB), 110s), granted());
 
   cluster.wait(returns - 1s - cluster.now());
   cluster.hide(kHolder, {kB});

@@ -140,6 +140,7 @@ TEST(PageAudit, HasALiveHostFindItsLostPages) {
 TEST(PageAudit, PostsADeadHostBehindALostGate) {
   constexpr HostId kGated = 20;
   Audited cluster({.grouping = kTinyGroups, .ids = kGated});
+  cluster.wait(10s);
   const Storage old = cluster.contents(kA);
   cluster.reboot(kHolder, {.host_id = kGated});
   ASSERT_TRUE(cluster.all_vouch(1min));

@@ -238,6 +238,84 @@ TEST(RipeClaims, OutliveItWhileTheRivalsOtherArrayIsCrowded) {
   cluster.expect_no_grant_before_the_reset();
 }
 
+// F900. The witness vouches for A, though it has had a gap. The holder is silent by the time that
+// the rival's daemon starts.
+TEST(RipeClaims, OutliveARollbackJustBeforeTheRivalStarts) {
+  for (const Grouping grouping : {Grouping(), kTinyGroups}) {
+    for (const bool boots : {false, true}) {
+      Stage cluster({.hostility = kHostile, .grouping = grouping, .ids = 8});
+      cluster.wait(2min);
+      if (boots) cluster.kill_host(kRival);
+      cluster.wait(1min);
+      cluster.hide(kHolder, {kC});
+      cluster.hide(kRival, {kB});
+      cluster.hide(kWitness, {kB});
+      cluster.wait(1min);
+      if (!boots) cluster.kill_daemon(kRival, 9s);
+      cluster.freeze(kWitness, Part::kDaemon, 3500ms);
+      const Storage old = cluster.contents(kA);
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+      cluster.hide(kHolder, {kA});
+      cluster.roll_back_unseen(kA, old);
+      cluster.wait(6s);
+      if (boots) cluster.world.start(kRival);
+      ASSERT_TRUE(cluster.joins(kRival));
+      const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
+      ASSERT_THAT(cluster.await(call), granted());
+      EXPECT_LT(cluster.reset_at(kHolder).value_or(cluster.now()), call.returned);
+    }
+  }
+}
+
+// F200. The rival trusts A, and is held up in its claim of an ID while the holder's claim ripens.
+TEST(RipeClaims, OutliveARollbackWhileTheRivalIsJoining) {
+  Stage cluster({.hosts = 2, .hostility = kHostile, .ids = 8});
+  cluster.wait(2min);
+  cluster.kill_host(kRival);
+  cluster.wait(2min);
+  cluster.hide(kRival, {kB});
+  cluster.wait(1min);
+  cluster.world.start(kRival);
+  cluster.wait_for_claim(kRival);
+  cluster.freeze(kRival, Part::kDaemon, 5s);
+
+  cluster.hide(kHolder, {kC});
+  const Storage old = cluster.contents(kA);
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
+  cluster.wait(10ms);
+  cluster.hide(kHolder, {kA});
+  cluster.roll_back_unseen(kA, old);
+
+  ASSERT_TRUE(cluster.joins(kRival));
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 5min), granted());
+}
+
+// F901. The holder is granted under leave, and hangs. The rival has no gap, and loses B only when
+// that leave is long over. Its new daemon has never read the claim there.
+TEST(RipeClaims, OutlastOldLeaveWhileItsHolderIsSilent) {
+  for (const Duration later : {10s, 17s, 25s}) {
+    for (const Grouping grouping : {Grouping(), kTinyGroups}) {
+      Stage cluster({.hostility = kHostile, .grouping = grouping});
+      cluster.wait(2min);
+      cluster.hide(kHolder, {kC});
+      cluster.wait(1min);
+      const Storage old = cluster.contents(kA);
+      const Instant asked = cluster.now();
+      ASSERT_THAT(cluster.acquire(kHolder, image_on(kA)), granted());
+      ASSERT_LT(cluster.now() - asked, 50ms);
+      cluster.hide(kHolder, {kA, kB});
+      cluster.roll_back_unseen(kA, old);
+      cluster.wait(later);
+      cluster.cut({kRival}, {kB}, Cut::kErrors, kForGood);
+      cluster.kill_daemon(kRival, 10ms);
+      cluster.wait(100ms);
+      const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
+      ASSERT_THAT(cluster.await(call), granted());
+      EXPECT_LT(cluster.reset_at(kHolder).value_or(cluster.now()), call.returned);
+    }
+  }
+}
+
 double seconds_to_grant(Stage& cluster, const Story::Call& call) {
   const Instant asked = cluster.now();
   EXPECT_THAT(cluster.await(call), granted());
