@@ -1070,12 +1070,14 @@ Two testers also read the limits that the fixes of S180 and S181 raised. Most ar
 | --- | --- | --- |
 | `JitteryArrays.ServeStartsAndStatus…` and `NarrowCaches.LetNoOverload…` | Stricter | Each is expected to fail, and passed once S180's fix had redrawn it. They now try 8 and 4 seeds, and still show [W22](bugs/W22.md) and [X11](bugs/X11.md). |
 
-## The libvirt rig's inode numbers
+## The libvirt rig, and the package's trials
 
 | Test | Kind | Why |
 | --- | --- | --- |
 | Every story of `tests/libvirt` | Rig corrected | Each host's file for an image has its own inode number. With one number, a daemon waited for another host's QEMU, which no real one can see ([S800](bugs/S800.md)). No limit, timing or check changed. |
 | `test_a_drain_boots_its_guest_however_long…` | New | It forces the case that `test_an_interrupted_drain…` reaches only now and then. |
+| Every story there that has a LUN | Rig corrected | It clears the read-only flag of each loop device that it attaches. Two stories got a number whose last user had left one. |
+| `upgrade_of_libvirt` | Stricter | It destroyed its guest while the new libvirtd was still connecting to it, which libvirt then reported as an error. It now checks first that the guest has outlived the restart, and answers. |
 
 ## A quiet stage in CI
 

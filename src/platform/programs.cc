@@ -49,7 +49,11 @@ Result<std::string> output_of(std::vector<std::string> words, Duration patience)
   TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
   if (!in_time) return failure("no answer in {} s", patience / 1s);
   if (status == 0) return contents_of(output);
-  const std::string said = contents_of(errors);
+  std::string said = contents_of(errors);
+  // virsh says on one line what has failed, and on the next why.
+  constexpr std::string_view kCause = "\nerror: ";
+  if (const size_t end = said.find(kCause); end != std::string::npos && end == said.find('\n'))
+    said.replace(end, kCause.size(), ": ");
   return failure("{}", in_quotes(said.substr(0, said.find('\n'))));
 }
 

@@ -27,6 +27,8 @@ class Lun:
         """The device stays open, as udev or multipath may keep it, and goes when it is closed."""
         attach = ["losetup", "--find", "--show", self._file]
         node = subprocess.check_output(attach, text=True).strip()
+        # The number keeps a flag that its last user left, as a daemon does that is killed.
+        subprocess.run(["blockdev", "--setrw", node], check=True)
         device = os.open(node, os.O_RDWR | os.O_SYNC)
         self._open.append(device)
         subprocess.run(["losetup", "--detach", node], check=True)
