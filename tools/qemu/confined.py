@@ -87,7 +87,10 @@ def upgrade_of_libvirt(cluster: Cluster) -> str:
 
     # With no result, and trials that cannot run, the host says that it is stuck.
     host.run("rm -r /var/lib/tenure/libvirt; mv /usr/bin/qemu-nbd /root")
-    host.run("systemctl restart libvirtd; virsh destroy vm", 600)
+    # Asking QEMU waits until libvirtd has found the guest again, which a destroy does not.
+    host.run("systemctl restart libvirtd; virsh domblkstat vm vda", 600)
+    expect_text("running", host.run("virsh domstate vm", 600))
+    host.run("virsh destroy vm", 600)
     expect_text("9.1.0 is not qualified", host.attempt("virsh start vm", 600).output)
     expect_text("tenure_libvirt_blocked 1", host.run(
         "systemd-run -qP -p DynamicUser=yes -p SupplementaryGroups=tenure tenure metrics"))
