@@ -1105,3 +1105,12 @@ No promise is checked more loosely. See [F100](leads/F100.md).
 | `PageAudit.PostsADeadHostBehindALostGate` | Scene | The cluster runs for 10 s first. A host died as the cluster began, so no peer could answer for that time, and since [F900](bugs/F900.md) its heir awaits its verdict. No limit changed. |
 | `Fork.IsNotHiddenFromAHostThatWaitsToJoin` | Scene | Its holder has 110 s for its grant, where it had 80 s, and the rival's cut is 30 s longer. That holder boots after a power loss and lacks a disk, so it now awaits the dead hosts' verdicts. The check on the rival is the same. |
 | Crossed runs 114 and 474 | **Eased** | They keep their limits, and are expected to fail: [S402](bugs/S402.md). Both pass if those gaps do not reach back. |
+
+## Stories that passed without their defence
+
+No limit or check changed, and each still runs its first seed.
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `Cordons.ReachADiskThatIsRestoredWhileTheirHostIsDown` and `Estates.TellOfARescuerThatDiedBeforeItCouldCount` | More seeds: 24 and 6 | Seed 1 no longer reached the case, so their mutations survived. Each passed on 40 seeds. |
+| `protocol_node_fuzz` | Stricter | It also fails if a node logs a broken invariant. |

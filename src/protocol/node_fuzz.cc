@@ -1,5 +1,6 @@
 // Rewrites fields of the sectors under running nodes, with good checksums. Such disks lie, so the
-// promises are void. But no node may crash, spin, or send a request past the end of a disk.
+// promises are void. But no node may crash, spin, break an invariant, or send a request past the
+// end of a disk.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -57,9 +58,11 @@ class Session {
     for (const Instant end = world_.now() + length; world_.now() < end;) {
       world_.run_until(end);
       for (const std::string& failure : std::exchange(world_.context().failures, {})) {
-        if (!failure.ends_with("spins") && failure.find("of a disk with") == std::string::npos) {
+        const auto says = [&](const char* words) {
+          return failure.find(words) != std::string::npos;
+        };
+        if (!failure.ends_with("spins") && !says("of a disk with") && !says("logs: bug: "))
           continue;
-        }
         std::puts(failure.c_str());
         std::abort();
       }

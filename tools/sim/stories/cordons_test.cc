@@ -7,7 +7,7 @@ namespace {
 
 class Cordoned : public Stage {
  public:
-  Cordoned() {
+  explicit Cordoned(uint64_t seed = 1) : Stage({.seed = seed}) {
     reboot(kRival, {.follows_cordons = true});
     EXPECT_THAT(await(ask(kRival, {.lease = "base", .wait = 2min, .shared = true})), granted());
   }
@@ -57,18 +57,22 @@ TEST(Cordons, OfAHostThatIsDownOutlastTheReplacementOfEachDisk) {
 
 // T862.
 TEST(Cordons, ReachADiskThatIsRestoredWhileTheirHostIsDown) {
-  Cordoned cluster;
-  cluster.reboot(kWitness, {.follows_cordons = true});
-  ASSERT_TRUE(cluster.joins(kWitness));
-  const Storage backup = cluster.contents(kB);
-  cluster.cordon();
-  cluster.kill_host(kRival);
-  cluster.swap_disk(kB, backup);
-  cluster.wait(10s);
-  const auto on = [&](DiskNumber disk) {
-    return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
-  };
-  EXPECT_TRUE(on(kB) == on(kA));
+  // On some draws, the rare mending of every bucket happens to come in time.
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Cordoned cluster(seed);
+    cluster.reboot(kWitness, {.follows_cordons = true});
+    ASSERT_TRUE(cluster.joins(kWitness));
+    const Storage backup = cluster.contents(kB);
+    cluster.cordon();
+    cluster.kill_host(kRival);
+    cluster.swap_disk(kB, backup);
+    cluster.wait(10s);
+    const auto on = [&](DiskNumber disk) {
+      return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
+    };
+    EXPECT_TRUE(on(kB) == on(kA));
+  }
 }
 
 // T789.

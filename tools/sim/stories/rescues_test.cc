@@ -18,7 +18,7 @@ std::string noise(size_t bytes, uint64_t seed) {
 
 class Orphaned : public LostStage {
  public:
-  Orphaned() : LostStage({.hosts = 4}) {
+  explicit Orphaned(uint64_t seed = 1) : LostStage({.seed = seed, .hosts = 4}) {
     run_guest(kHolder, "vm", "xml");
     bury(kHolder);
     lost = list(kRival).at(0);
@@ -298,20 +298,24 @@ TEST(Estates, EveryWatcherHearsOfADeathBeforeItsLeasesCanMove) {
 
 // R427.
 TEST(Estates, TellOfARescuerThatDiedBeforeItCouldCount) {
-  Orphaned cluster;
-  const EstateWatcher watcher(cluster, kWitness);
-  const Story::Call& rescue = cluster.start_rescue(kRival, cluster.lost);
-  ASSERT_TRUE(cluster.world.run_until([&] { return rescue.granted(); }, 1min, 1ms));
-  cluster.kill_host(kRival);
-  cluster.wait(1s);
-  ASSERT_THAT(cluster.names(kWitness), IsEmpty());
-  uint64_t token = 0;
-  while (cluster.names(kWitness).empty()) {
-    token = watcher.estates().empty() ? 0 : watcher.estates().at(0).token;
-    cluster.wait(100ms);
+  // On some draws, other news changes the token too.
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Orphaned cluster(seed);
+    const EstateWatcher watcher(cluster, kWitness);
+    const Story::Call& rescue = cluster.start_rescue(kRival, cluster.lost);
+    ASSERT_TRUE(cluster.world.run_until([&] { return rescue.granted(); }, 1min, 1ms));
+    cluster.kill_host(kRival);
+    cluster.wait(1s);
+    ASSERT_THAT(cluster.names(kWitness), IsEmpty());
+    uint64_t token = 0;
+    while (cluster.names(kWitness).empty()) {
+      token = watcher.estates().empty() ? 0 : watcher.estates().at(0).token;
+      cluster.wait(100ms);
+    }
+    cluster.wait(2s);
+    EXPECT_NE(watcher.estates().at(0).token, token);
   }
-  cluster.wait(2s);
-  EXPECT_NE(watcher.estates().at(0).token, token);
 }
 
 TEST(Estates, OneComesBackIfItsRescueFailsOrItsRescuerDies) {
