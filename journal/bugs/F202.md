@@ -1,10 +1,9 @@
 # F202. One silent rollback hides a whole host from another that is starting
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile` in `tools/sim/open_bugs/cold_rollbacks_test.cc`
+- **Test:** `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile` in `tools/sim/stories/cold_rollbacks_test.cc`
 - **Found by:** the work on [F200](F200.md)
-- **Known issue:** A lease can be granted twice if two hosts start while no other runs, share only one disk, and that goes back to before the first one joined, with no connection broken. The first must also fall silent just then, and the second must not have seen it. Mend lost paths promptly, so that any two hosts share two disks.
 
 ## How it showed
 
@@ -15,6 +14,15 @@ H is then cut off, and A goes back to before its claim of an ID. R joins, and is
 
 R counts the time before its first pulse as a gap, and waits for each host that the disks show. They show nothing of H. Nor did H wait for R, which had no ID.
 
-## Left to try
+## Fix
 
-H says in the marks that it has joined, 3 s before any grant. So a joiner that lacks a disk could read them every second, and wait a fence time if it was held up for longer.
+H says in the marks that it has joined, 3 s before any grant. So a joiner that lacks a disk, and knows of no running peer, reads them every second.
+If it was held up for over 3 s, or saw such a mark and no pulse, its claims on a bare majority wait a fence time from then, and for a drain. A peer that has watched the disks since the joiner connected spares it that.
+
+To wait so after every such start would be simpler. But the first grant after a clean stop, with an array down, would then always take about 99 s.
+
+The rule does not cover a joiner that had every disk when it joined, or while H did, and loses one within the fence time. The model of ripening has no joiners.
+
+## Cost
+
+One sector a second from each disk, during a cold start with an array down. If the host freezes meanwhile, or a read takes 2 s, its first grant comes up to 38 s later.

@@ -9,6 +9,7 @@
 #include "protocol/io/identify.h"
 #include "protocol/roster/rings.h"
 #include "protocol/roster/verdicts.h"
+#include "protocol/time_to_ripen.h"
 #include "protocol/trust/probation.h"
 
 namespace tenure {
@@ -58,6 +59,7 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::join() {
     outcome.emplace(co_await task);
     ended.notify();
   }(keep_trying(), outcome, ended));
+  trying.spawn(keep_looking_for_a_pioneer());
 
   while (
       !co_await ended.until([&] { return outcome.has_value(); }, scheduler_.now() + kLabelPoll)) {
@@ -134,6 +136,34 @@ Task<> Joiner::await_first_survey() {
   if (were_unshared && scheduler_.defends("joiners-doubt-restored-pulses"))
     co_await learn_whether_any_host_runs();
 }
+
+// A rollback that breaks no connection can erase a whole host, if no other runs to catch it:
+//
+//     H, on disks A and B            A                     R, on disks A and C
+//     joins, and is granted                                waits to join, and does not look
+//     is cut off                     goes back 4 s
+//                                                          joins, and has nobody to wait for
+//
+// But such a *pioneer* says in the marks that it has joined, and its first claim must then ripen.
+// So R sees it, if its looks are closer together than the time to ripen.
+Task<> Joiner::keep_looking_for_a_pioneer() {
+  const Marks& marks = roster_.board().marks();
+  looked_ = scheduler_.now();
+  for (uint64_t pioneer = marks.pioneer;;) {
+    co_await scheduler_.sleep(disks_.timers().renew);
+    const Time began = scheduler_.now();
+    if (lacks_a_disk() && !any_runs()) co_await roster_.read({disks_.layout().marks()}, From::kAll);
+    note_a_look(began);
+    if (std::exchange(pioneer, marks.pioneer) != pioneer) saw_a_pioneer_ = scheduler_.now();
+  }
+}
+
+void Joiner::note_a_look(Time began) {
+  const Time now = scheduler_.now();
+  if (std::exchange(looked_, began) < now - time_to_ripen(disks_.timers())) missed_a_look_ = now;
+}
+
+bool Joiner::lacks_a_disk() const { return !leaves_two_in_common(disks_, ~disks_.answering()); }
 
 bool Joiner::any_runs() const {
   return std::ranges::any_of(roster_.live_ids(), [this](HostId id) {
@@ -426,6 +456,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
   const Step step = disks_.step();
+  const Time unseen_pioneer = any_runs() ? kLongAgo : saw_a_pioneer_;
   co_await await_open_cluster();
   // The board may be all that is left of an earlier claim or record, and no audit has read it.
   if (disks_.puts_off_audit() && scheduler_.defends("an-unaudited-heir-heeds-the-board")) {
@@ -473,6 +504,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     co_await roster_.read(disks_.layout().doors(id), {From::kMajority, Lane::kUrgent});
     if (roster_.newest_epoch(id) > epoch) co_return nullptr;
   }
+  note_a_look(looked_);
+  if (lacks_a_disk()) member->note_missed_hosts(std::max(missed_a_look_, unseen_pioneer));
   co_return member;
 }
 

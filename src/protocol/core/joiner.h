@@ -30,6 +30,9 @@ class Joiner {
 
  private:
   Task<Result<std::unique_ptr<Membership>>> keep_trying();
+  Task<> keep_looking_for_a_pioneer();
+  void note_a_look(Time began);
+  bool lacks_a_disk() const;
   bool any_runs() const;
   Task<> learn_whether_any_host_runs();
   Task<> follow_wall_clock();
@@ -77,6 +80,9 @@ class Joiner {
   std::map<HostId, Epoch> doubted_;  // The last epoch whose claim has waited for a bad record.
   Time surveyed_ = kLongAgo;
   Time held_back_at_ = kLongAgo;
+  Time looked_ = kLongAgo;  // When the last look for a pioneer began.
+  Time saw_a_pioneer_ = kLongAgo;
+  Time missed_a_look_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
   Time board_read_ = kLongAgo;
   Time pass_on_at_ = kNever;

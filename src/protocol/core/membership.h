@@ -84,6 +84,9 @@ class Membership {
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish();
+  // While this host was joining, another may have joined unseen until then: see Ripening.
+  void note_missed_hosts(Time until) { missed_hosts_until_ = until; }
+  Time missed_hosts_until() const { return missed_hosts_until_; }
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
@@ -199,6 +202,7 @@ class Membership {
   bool paused_ = false;
   Notebook* notebook_ = nullptr;
   Time resumed_ = kNever;
+  Time missed_hosts_until_ = kLongAgo;
   Generation saved_before_ = 0;  // What saved() was in the last daemon.
   struct {
     NameSet wanted;

@@ -246,6 +246,29 @@ Task<> Ripening::hear_witnesses(DiskSet used) {
   for (const HostId id : ids) note_witness(id, used);
 }
 
+// A host that joined unseen while this one waited to join may have left no trace, and so cannot
+// check in. Only a peer that was watching all that time would have caught its loss.
+Task<> Ripening::outwait_missed_hosts(DiskSet used) {
+  const Time missed = member_.missed_hosts_until();
+  if (missed <= checked_until_ || !scheduler_.defends("a-missed-host-is-outwaited")) co_return;
+  const auto is_unwatched = [&] {
+    return std::ranges::any_of(places_in(used), [&](size_t place) {
+      const Time opened = disks_[place].session_opened();
+      return opened < missed && unwatched_until(place) > opened;
+    });
+  };
+  const Time reset_by = missed + disks_.longest_span().fence_with_drift();
+  while (is_unwatched() && scheduler_.now() < reset_by) {
+    co_await scheduler_.sleep_until(std::min(scheduler_.now() + kReadPulsesEvery / 2, reset_by));
+    if (expects_a_witness(used)) co_await hear_witnesses(used);
+  }
+  if (!is_unwatched()) co_return;
+  scheduler_.reached("ripening: outwaited a host that it may have missed");
+  const HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
+  roster_.hidden().set_lost_claims({std::max(lost.ended_by, reset_by), lost.undrained | used});
+  roster_.hidden().drain_for_the_unseen();
+}
+
 // The time before this host's first pulse on a disk is a gap too. And a peer with leave to pass
 // over a disk is granted at once, so even a short rollback can hide its claim for as long as it
 // stays silent. So the time until the last such claim is ripe is one as well.
@@ -285,6 +308,7 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   const bool is_done = goes_by_census() && co_await await_census(disks_, roster_, ripeness.used,
                                                                  clock.at(covered + kMostSkew));
   if (!is_done || !goes_by_census()) co_await await_check_ins(ripeness, {gaps.began, covered});
+  co_await outwait_missed_hosts(ripeness.used);
   co_await note_silent_hosts(ripeness, covered);
   checked_until_ = covered;
   is_checking_ = false;

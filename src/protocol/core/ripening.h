@@ -76,6 +76,7 @@ class Ripening {
   void note_witness(HostId id, DiskSet used);
   bool expects_a_witness(DiskSet used) const;
   Task<> hear_witnesses(DiskSet used);
+  Task<> outwait_missed_hosts(DiskSet used);
   std::vector<LossWatch::Gaps> unchecked_gaps(const Bid::Ripeness& ripeness) const;
   Task<> keep_ahead_of_leave();
   bool start_any_check(const Bid::Ripeness& ripeness);
