@@ -83,6 +83,7 @@ class Recovery {
   }
   Sessions sessions() const;
   Time blind_trust_from(size_t place) const;
+  bool has_lasted_a_fence_time(size_t place) const;
   bool needs_blind_trust() const;
   bool has_drained_to_trust(DiskSet places);
   Time next_blind_trust() const;
