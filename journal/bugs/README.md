@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1016 fixed, 78 open, 34 no fix possible.
+1020 fixed, 77 open, 34 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -178,7 +178,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D41](D41.md) | 2 | fixed | A remount that no table shows keeps no lease | `test_so_does_one_that_no_process_shows`, `test_nor_does_an_older_pool_of_which_the_table_names_one_device` in `tests/alone/test_mount_evidence.py` |
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
-| [F200](F200.md) | 2 | open | One silent rollback hides a grant from a host that is joining | `JoinerRollbacks.HideNoGrantFromAHostThatIsJoining` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
+| [F200](F200.md) | 2 | fixed | One silent rollback hides a grant from a host that is joining | `RipeClaims.OutliveARollbackWhileTheRivalIsJoining` in `tools/sim/stories/ripening_test.cc` |
+| [F202](F202.md) | 2 | fixed | One silent rollback hides a whole host from another that is starting | `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile` in `tools/sim/stories/cold_rollbacks_test.cc` |
+| [F900](F900.md) | 2 | fixed | One silent rollback hides a grant from a host that starts just after it | `RipeClaims.OutliveARollbackJustBeforeTheRivalStarts` in `tools/sim/stories/ripening_test.cc` |
+| [F901](F901.md) | 2 | fixed | A rollback of 20 ms hides a grant that was made under leave | `RipeClaims.OutlastOldLeaveWhileItsHolderIsSilent` in `tools/sim/stories/ripening_test.cc` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
 | [G6b](G6b.md) | 2 | no fix possible | Two hosts share only a disk that loses writes, or one has nothing but snapshots | `LyingDisks.AHolderOutlivesASplitOfTheOnlySharedDisk`, `LyingDisks.AHostWithNothingButSnapshotsGrantsNothing` in `tools/sim/open_bugs/lying_disks_test.cc` |
 | [G6c](G6c.md) | 2 | fixed | Nothing checks that the images have left an array that is replaced | `Repair.IsRefusedWhileAHolderMayWriteToTheOldArray`, `Repair.IsRefusedWhileAnImageIsOnAnOldArrayThatNoHostLists` in `tools/sim/stories/repairs_test.cc`; `ALinkThatNowLeadsToAnotherDeviceIsAReconnection` in `src/platform/disks/direct_disk_test.cc` |
