@@ -10,7 +10,7 @@ import pytest
 from comeback_stories import await_definition, hosts_running, lost
 from hypervisors import RECORDS, guest, own_lease
 from lab import wait_until
-from steps import start, turns, with_automatic_leases
+from steps import migration, start, turns, with_automatic_leases
 
 pytestmark = with_automatic_leases
 LIBEXEC = Path("/tenure/build/libexec/tenure")
@@ -152,3 +152,24 @@ def test_a_host_that_can_start_no_guest_says_so_and_takes_none(defined_site):
     beta.crash_libvirtd()
     site.boot.await_writes(beta)
     assert turns(site.boot) == ["alpha", "gamma", "beta"]
+
+
+@pytest.mark.parametrize("way", ["migrate", "managedsave", "destroy"])
+def test_a_guest_runs_on_under_a_build_that_is_not_qualified_and_can_leave(defined_site, way):
+    site, (alpha, beta, _) = defined_site, defined_site.hosts
+    start(site, alpha)
+    qemu = alpha.qemu_pid("vm")
+    record = alpha.file(qualify(alpha)["record"])
+    record.write_text(record.read_text().replace("qualified", "untried"))
+    alpha.crash_libvirtd()
+    assert "qualif" in alpha.refusal("create", xml=guest("other"))
+    alpha.virsh("domblkstat", "vm", "vda")
+    site.boot.await_writes(alpha)
+    assert alpha.qemu_pid("vm") == qemu
+    assert "held by host" in beta.refusal("create", xml=site.vm)
+
+    alpha.virsh(*(migration(beta) if way == "migrate" else [way, "vm"]))
+    if way != "migrate":
+        beta.virsh("create", xml=site.vm)
+    site.boot.await_writes(beta)
+    assert turns(site.boot) == ["alpha", "beta"]
