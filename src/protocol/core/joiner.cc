@@ -171,7 +171,8 @@ bool Joiner::any_runs() const {
   });
 }
 
-// The last pulses on restored disks look fresh. So wait for another, or until all are too old.
+// Restored disks show the last pulses of hosts that died long ago, and a newcomer takes those for
+// fresh. So it waits until some pulse rises, or until they are all a fence time old.
 Task<> Joiner::learn_whether_any_host_runs() {
   for (std::optional<Generation> first; any_runs(); co_await scheduler_.sleep(kRingPoll)) {
     Ranges rings;
@@ -183,8 +184,9 @@ Task<> Joiner::learn_whether_any_host_runs() {
   }
 }
 
-// If no host runs, the disks that answer may have forgotten the last generations. A running host
-// remembers them, and its peers would seem silent if the clock that dates their pulses leapt.
+// If no host runs, the disks may have forgotten the last generations, so this host's generation
+// clock leaps to the wall clock. It must not leap beside a running host. That one remembers the
+// generations, and its pulses would seem old by the new clock.
 Task<> Joiner::follow_wall_clock() {
   // A host that has waited for its ID has watched no other.
   if (!any_runs() && !roster_.live_ids().empty() &&
@@ -419,8 +421,9 @@ Task<Result<>> Joiner::arm(Time start) {
   co_return armed;
 }
 
-// This epoch has the door of the one before last, whose claimants could reopen it. They have been
-// reset by the last verdict, unless an order brought that forward. The ID's record then says so.
+// An ID's epochs use its two doors by turns. So a late write from a claimant of the epoch before
+// last could reopen this one's door. Such claimants have been reset by the time of the last
+// verdict, unless an order to reset brought that verdict forward. The ID's record then says so.
 Task<bool> Joiner::have_claimants_ended(HostId id, Epoch epoch) {
   if (epoch <= 2) co_return true;
   const Range record{disks_.layout().record(id)};
@@ -441,8 +444,8 @@ Task<Result<std::unique_ptr<Membership>>> Joiner::try_for(HostId id) {
   if (const Result<> armed = co_await arm(start); !armed)
     co_return failure("the watchdog cannot be armed: {}", armed.error());
 
-  // A claim waits out a stall, as one that is given up cannot disarm while a
-  // write is stuck. Otherwise the rest of the expiry is time enough to disarm.
+  // A claim that is given up cannot disarm while a write of its is stuck, and its host is then
+  // reset. So it waits out a stall for as long as it can, and leaves just enough time to disarm.
   const Time give_up = start + time_to_live() * 3 / 4;
   auto member = co_await with_deadline(scheduler_, give_up, take(id, epoch, start));
   if (member && *member) co_return std::move(*member);
@@ -472,8 +475,11 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   co_await hear_of_replacements();
   if (roster_.board().marks().replacements() != replacements || roster_.missed_a_replacement())
     co_return nullptr;
-  // A leader posts its step and then reads the doors. Here the order is the reverse, so either its
-  // round waits for this host, or this host sees that it may have won on a disk that is going out.
+  // This host may have won on a disk that is being voted out. Each side writes before it reads, so
+  // either the leader's round waits for this host, or this host sees the step:
+  //
+  //     The leader posts its step,          and then reads the doors.
+  //     This host has closed its door,      and now reads the step.
   co_await hear_of_steps();
   const bool has_its_rules = disks_.step().standby == step.standby &&
                              disks_.step().out == step.out && disks_.step().is_seated_as(step);
@@ -498,8 +504,9 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
                   offer.sector);
   for (const Entry& bequest : entries_for(bequests)) member->write(bequest);
   if (!co_await member->establish()) co_return nullptr;
-  // A host that reads a lost history may be claiming a later epoch. It closes its door and then
-  // reads the record, so one of the two sees the other.
+  // A disk that this blind host has not read may show the ID as further on, so that another host is
+  // claiming a later epoch. That host closes its door and then reads the record. This one has
+  // written the record and now reads the doors, so one of the two sees the other.
   if (blind && scheduler_.defends("a-blind-host-looks-back-at-the-doors")) {
     co_await roster_.read(disks_.layout().doors(id), {From::kMajority, Lane::kUrgent});
     if (roster_.newest_epoch(id) > epoch) co_return nullptr;
@@ -543,8 +550,9 @@ Task<> Joiner::hear_of_steps() {
   co_await roster_.read(add_rings(ring, disks_.layout(), std::array{last}), From::kMajority);
 }
 
-// Call it once armed. Maintenance closes the cluster and then waits a fence time, so it sees this
-// host write, or the host has been reset by then.
+// Call it once armed. Maintenance closes the headers, and then watches for a fence time. If they
+// are open after this host has armed, then within that time it either writes where maintenance sees
+// it, or is reset.
 Task<> Joiner::await_open_cluster() {
   const Time armed = scheduler_.now();
   disks_.ping_all();

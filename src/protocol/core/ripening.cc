@@ -57,8 +57,9 @@ Duration Ripening::time_to_ripen() const {
   return time + drift_allowance(time);
 }
 
-// A rival that still uses a disk which is gone learns better from the marks, once they are as old
-// as a ripe claim.
+// A disk that is declared gone counts as used, since no rival has it either. But a rival learns
+// that from the marks, and a short rollback could erase the news. So it counts only after the time
+// to ripen.
 bool Ripening::shares_two_with_all(DiskSet used) {
   const Time now = scheduler_.now();
   DiskSet unused = disks_.all() & ~used;
@@ -111,9 +112,11 @@ bool Ripening::begin_round(Bid& bid) {
   return is_old;
 }
 
-// A reader that joins this host's share relies on that share's claim. Rounds that used different
-// disks have together used more than a bare majority. A repair guards no image, and hosts that need
-// the new disk are reset if it is late.
+// Three kinds of claim need not ripen:
+//
+// - A reader's that joins this host's share, since it relies on that share's claim.
+// - One whose rounds have together used enough disks to share two with any majority.
+// - A repair's. It guards no image, and hosts that need the new disk are reset if it is late.
 bool Ripening::is_needed(const Bid& bid) {
   return bid.joins == 0 && bid.lease != kRepairLease &&
          (!shares_two_with_all(bid.ripeness.used) || is_draining(bid)) &&
@@ -158,8 +161,9 @@ Task<> Ripening::await_due(Bid& bid) {
   }
 }
 
-// If a survey gave peers leave before it found that this host had lost a disk, the marks show that
-// by the time that it is ripe.
+// Peers may have leave to pass over a disk that this host needs, from a survey that had not yet
+// learnt of its loss of another. Such leave is of use only once the marks have shown it for the
+// time to ripen. So this reads them that long after the loss.
 bool Ripening::has_read_the_marks(Bid::Ripeness& ripeness) {
   if (ripeness.looked != kNever) return true;
   Time shown = kLongAgo;

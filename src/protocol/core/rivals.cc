@@ -18,14 +18,17 @@ constexpr size_t kCohortsSought = 256;  // On each side of a bid's own.
 // A fuller filter would match some cohort by chance.
 constexpr double kMostFalseCohorts = 0.25 / kCohortsSought;
 
-// A writer may have followed a dead reader and skipped its disk, so a reader drains for it too.
+// Readers are no rivals of a reader, but a dead one may still matter. A writer that came after it
+// drained only for its own image disks, and left no trace. So a later reader drains for the dead
+// one too.
 std::span<const EntryState> suspect_states(const Bid& bid, bool may_be_dead) {
   const bool all = !bid.shared || (may_be_dead && bid.drains().any());
   return std::span(kSuspectStates).first(kSuspectStates.size() - (all ? 0 : kReadersStates));
 }
 
-// An older area may be a predecessor's, and a newer one may have dropped a `taken` on the strength
-// of something that only its record tells.
+// Whether the area is exactly the one that its record names. An older one may be an earlier
+// holder's of that ID. A newer one may no longer say that its host took an offer, for a reason that
+// only the newer record gives.
 bool matches_its_record(const Area& area) {
   return area.complete && area.up_to_date && area.newest == area.as_of;
 }

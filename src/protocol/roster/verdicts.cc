@@ -14,7 +14,9 @@ namespace {
 
 constexpr Duration kLatePulse = 500ms;
 
-// The reading itself may have told of a longer span.
+// The disks of the reading that must show a running host's recent pulse: this host's connection to
+// each, or a peer's, had lasted a fence time. That is asked again now, as the reading may have told
+// of a longer fence time.
 DiskSet settled(const Disks& disks, const Reading& reading) {
   const DiskSet own = reading.settled() & disks.settled(reading.started());
   if (!disks.scheduler().defends("a-peers-connection-settles-verdicts")) return own;
@@ -32,8 +34,10 @@ DiskSet only_disks_of(const Disks& disks, const Roster& roster, HostId id) {
   return disks.could_be_a_majority(disowned) ? disks.all() & ~disowned : DiskSet();
 }
 
-// A bad slot may hide pulses, but none that counted is dated over Timers::cover after one in
-// another slot. So such a ring shows a silence that much later, on a connection that much older.
+// The disks on which one slot of the ring is bad, and the others prove a silence all the same. The
+// bad slot may hide the newest pulse. But a pulse counts only if another slot has one that is at
+// most Timers::cover older. So such a disk needs that much more silence, and a connection that much
+// older.
 DiskSet silent_but_for_a_slot(const Disks& disks, const Roster& roster, const Reading& reading,
                               HostId id) {
   const Timers& timers = disks.cluster().timers;
@@ -49,7 +53,8 @@ DiskSet heard_of(const Disks& disks, const Roster& roster, const Reading& readin
          silent_but_for_a_slot(disks, roster, reading, id);
 }
 
-// The verdict tells what the record holds, in case that is lost later, so it must be read too.
+// A verdict names the dead host's highest generation, since the disks may lose its record later. So
+// only disks on which that record was read count towards it.
 DiskSet records_read(const Disks& disks, const Roster& roster, const Reading& reading, HostId id) {
   DiskSet has_told = reading.intact(disks.layout().record(id));
   // A claimant that has sent no pulse has granted nothing.
@@ -75,13 +80,16 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.accept_newest();
     if ((heard & only).none()) return;
   }
-  // A pulse that ends a silence may have counted, on a disk that has lost it since.
+  // The newest pulse may be on too few disks to have counted, and is then ignored below. But one
+  // that ends a silence has earned its host a long time, and a short rollback can make it look like
+  // that. So it always counts.
   if (roster.pulse(id).interval > disks.timers().renew + kLatePulse &&
       disks.scheduler().defends("a-return-is-never-ignored"))
     renewals.accept_newest();
   if (renewals.doubts_newest()) {
-    // A pulse that a majority still lacks came too late for its host. A disk that has it must be
-    // in the reading too: if one of the others lost it unseen, that disk shows a later one.
+    // A pulse that a majority lacks at the expiry did not count in time, so its host has expired.
+    // But one of that majority may have lost it in silence. The host would then have renewed since,
+    // so the reading must also include a disk that has the pulse, and shows no later one.
     const DiskSet behind = lacking_newest_pulse(disks, roster, reading, id) & heard;
     // The host may have counted that pulse on a snapshot of any disk that has no WWID.
     const DiskSet lacking = disks.scheduler().defends("a-snapshot-may-have-the-last-pulse")
@@ -99,8 +107,9 @@ void look_for_expiry(const Disks& disks, Roster& roster, const Reading& reading,
     renewals.note_expiry(reading.answered());
 }
 
-// A host that has left, or has sent no pulse, holds nothing. One that obeys an order cannot put off
-// its deadline.
+// Whether one rollback could hide the host's last pulses from a judge that has `heard` only those
+// disks. It does not matter for a host that has left or has sent no pulse, which holds nothing, nor
+// for one that obeys an order to reset, which cannot put off its deadline.
 bool may_have_renewed_unseen(const Disks& disks, const Roster& roster, HostId id, DiskSet heard) {
   if (leaves_two_in_common(disks, ~heard & ~disks.gone()) ||
       !disks.scheduler().defends("claims-ripen"))
@@ -111,8 +120,9 @@ bool may_have_renewed_unseen(const Disks& disks, const Roster& roster, HostId id
   return pulse.stamp.epoch == roster.renewals(id).epoch() && !has_left && !pulse.obeys_an_order();
 }
 
-// A rollback that came after the proof of the expiry has erased no pulse that counts. An earlier
-// one shows in this host's next read-backs.
+// A rollback before the proof of the expiry may have erased pulses that counted. It would have
+// erased this host's own too, so the verdict waits until those have been read back as far as that
+// proof. A later rollback does no harm, as the host had expired by then.
 bool has_outwaited_rollbacks(const Disks& disks, const Roster& roster, HostId id, Time time) {
   const Renewals& renewals = roster.renewals(id);
   const DiskSet heard = renewals.heard_at_expiry();
@@ -146,13 +156,16 @@ bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
 }
 
 bool may_judge(const Disks& disks, const Roster& roster, const Reading& reading) {
-  // The mark may be on no disk at all. Wrong disks are a minority, so hearing every place will do.
+  // This host has missed the replacement of a disk, and may be reading the old one, where running
+  // hosts look silent. It cannot tell which that is. But such disks are a minority, so it may judge
+  // if every disk has answered.
   if (roster.missed_a_replacement() && (reading.answered() | disks.blank()) != disks.all())
     return false;
   return !roster.divergence().has_split_from_peers();
 }
 
-// Waiting costs nothing until the first verdict is due, and may be the only way to a proof.
+// How long a judge's read waits for a slow disk, or nothing for the usual patience. That disk may
+// be needed for the proof, and to wait for it costs nothing until the first verdict is due.
 std::optional<Duration> patience_with_a_slow_disk(const Disks& disks, const Roster& roster,
                                                   const std::vector<HostId>& ids) {
   const Time now = disks.scheduler().now();
@@ -176,7 +189,8 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   add_notices(ranges, disks.layout(), ids);
   add_records(ranges, disks.layout(), ids);
   add_rings(ranges, disks.layout(), ids);
-  // A majority can agree on a silence, if one of them has lost just what another never had.
+  // This reads every disk that answers. A majority can show a running host as silent, if one of its
+  // disks has lost the pulses and the other never got them.
   ReadOptions options(From::kEvery, Lane::kUrgent);
   options.patience = patience_with_a_slow_disk(disks, roster, ids);
   // With no majority of quick disks, a slow one must answer, and in its turn it would take too
@@ -191,8 +205,9 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
     options.passed_over = heard | ~disks.keeping_up();
   }
   const Reading reading = co_await roster.read(ranges, options);
-  // On a crowded disk that took long enough for several hosts to give the verdict, and all would
-  // drain.
+  // That read was slow, so another host may have given the verdict meanwhile. Each judge that gives
+  // one also checks the drain, which a crowded disk cannot afford from many. So this looks again
+  // first.
   const auto is_due = [&](HostId id) { return roster.verdict_due(id) <= reading.started(); };
   if (disks.yielding().any() && std::ranges::any_of(ids, is_due)) {
     Ranges notices;
@@ -228,9 +243,13 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
 
 }  // namespace
 
-// The host keeps its deadline within the slack of what a short rollback leaves, but only for judges
-// that hear two of the disks that it names. A long one can hide any pulse until the expiry is
-// proved.
+// A judge on a bare majority may share only one disk with the host, and that disk may have gone
+// back:
+//
+// - A short rollback hides only the last few pulses. The host keeps its deadline within the *slack*
+//   of what that leaves, for a judge that hears two of the disks that it names: see RenewalLimit.
+// - A long one can hide any pulse, but also erases some of the judge's own. If those had a gap, the
+//   judge waits a whole fence time from the end of that gap, or from its proof of the expiry.
 Time reset_by(const Disks& disks, const Roster& roster, HostId id, DiskSet heard) {
   const Renewals& renewals = roster.renewals(id);
   const Time due = renewals.last_counted() + roster.span(id).fence_with_drift();

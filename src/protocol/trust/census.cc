@@ -69,7 +69,8 @@ Task<> take_census(Disks& disks, Roster& roster, DiskSet used) {
         shows(table, used, layout, roster, id, pulse) && !(pulse && hints_at_a_loss(disks, *pulse));
     if (!has_checked_in && scheduler.defends("a-census-needs-each-record")) co_return;
   }
-  // A post hides all that its host has not read.
+  // A post overwrites the whole sector with what this host knows, so it first reads what others
+  // have put there.
   co_await roster.read({layout.marks()}, options);
   post(roster, kFound, (date & ~kDiskBits) | used.to_ulong());
 }
