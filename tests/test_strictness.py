@@ -5,18 +5,19 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 from simulated import open_bug
 
 ROOT = Path(__file__).parent.parent
+TABLE_ONLY = (ROOT / "tools/sim/stories/table_only.txt").read_text()
+K124 = TABLE_ONLY.partition("journal/bugs/K124.md.")[2].partition("#")[0].split()
 
 
 @open_bug("K124: the cache makes these late")
-def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir):
-    left_out = (ROOT / "tools/sim/stories/table_only.txt").read_text()
-    stories = ":".join(left_out.partition("journal/bugs/K124.md.")[2].split())
-    done = subprocess.run(
-        [bin_dir.parent / "tests/story_test", "--gtest_fail_fast", f"--gtest_filter={stories}"],
-        env={**os.environ, "TENURE_SIM_CACHE": "1"})
+@pytest.mark.parametrize("story", K124)
+def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir, story):
+    done = subprocess.run([bin_dir.parent / "tests/story_test", f"--gtest_filter={story}"],
+                          env={**os.environ, "TENURE_SIM_CACHE": "1"})
     assert done.returncode == 0
 
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc`
+- **Test:** `RareWitnesses.CostOnlyAnExpiryIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc`
 - **Found by:** the seeds
 
 ## How it showed

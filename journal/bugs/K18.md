@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc`
+- **Test:** `SecondPaths.CostOnlyAnExpiryThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc`
 - **Found by:** the history does not say
 
 ## How it showed

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc`
+- **Test:** `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.ServesAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc`
 - **Found by:** a stress test of 0.4.1, by somebody who wrote none of the code
 
 ## How it showed

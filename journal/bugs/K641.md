@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 5
-- **Test:** `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc`
+- **Test:** `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.ServesAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc`
 - **Found by:** a review of the design, by somebody who wrote none of the code
 
 ## How it showed

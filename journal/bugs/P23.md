@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 4
-- **Test:** `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc`
+- **Test:** `RareWitnesses.CostAFailoverOnlyAnExpiry` in `tools/sim/stories/lone_witnesses_test.cc`
 - **Found by:** a check of the promises
 
 ## How it showed

@@ -256,7 +256,6 @@ TEST(Defences, ABadRecordOfAnUnusedIdStopsNoAcquireWhileADiskIsDown) {
 
 TEST(Defences, AStatusGoesRoundADiskThatStallsUnderItsRead) {
   Stage cluster;
-  const NoRipening no_ripening(cluster.world);
   cluster.wait(1min);
   cluster.when(kHolder, Moment::kReadSent, [&](DiskNumber disk) { cluster.stall({disk}, 1min); });
   const Instant asked = cluster.now();

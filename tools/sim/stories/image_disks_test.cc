@@ -57,7 +57,6 @@ TEST_F(ImageDisks, ATakerThatNamesNoneWaitsOnlyForThoseOfTheLastHolder) {
 }
 
 TEST_F(ImageDisks, AreInTheClaimOfAHolderThatDiesBeforeItCanMarkItHeld) {
-  const NoRipening no_ripening(stage.world);
   stage.stall({kC}, 3min);
   wakes = stage.now() + 3min;
   const Story::Call& near = stage.ask(kHolder, named(on_a));

@@ -66,7 +66,7 @@ TEST(NeededFarDisk, CostsNoHostAFreeLease) {
 }
 
 // The silent disk still has the latency of its last answer, and the far one does not keep up.
-TEST(NeededFarDisk, CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent) {
+TEST(NeededFarDisk, ServesAHostWhoseThirdDiskHasJustFallenSilent) {
   LargeFormat cluster(2);
   cluster.slow({kA}, {.latency = 2s}, kForGood);
   cluster.cut({kRival}, {kB}, Cut::kLoseRequests, kForGood);

@@ -60,7 +60,7 @@ const Duration kRareFailover =
     kRareRenewals.expiry + kRareRenewals.fence + time_to_ripen(kRareRenewals) + 3s;
 
 // P23. Every judge lacks a disk that some peer uses.
-TEST(RareWitnesses, DelayNoFailover) {
+TEST(RareWitnesses, CostAFailoverOnlyAnExpiry) {
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     Stage cluster({.seed = seed, .hosts = 7, .timers = kRareRenewals});
     const std::string lease = image_on(kA);
@@ -75,7 +75,7 @@ TEST(RareWitnesses, DelayNoFailover) {
 }
 
 // E4. The peers' pulses still name that array as lately used, and the holder's last one as in use.
-TEST(RareWitnesses, DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath) {
+TEST(RareWitnesses, CostOnlyAnExpiryIfAnArrayWasLostJustBeforeTheDeath) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Stage cluster({.seed = seed, .timers = kRareRenewals});
     const std::string lease = image_on(kA);

@@ -8,7 +8,7 @@ namespace {
 // The judges share only C with the holder, which may have renewed unseen until its expiry.
 const Duration kOnOneSharedDisk = kDefaultTimers.expiry + kFailover + 1s;
 
-TEST(SecondPaths, DelayNoFailoverThoughAWitnessDies) {
+TEST(SecondPaths, CostOnlyAnExpiryThoughAWitnessDies) {
   Stage stage({.hosts = 4});
   const std::string lease = image_on(kC);
   ASSERT_THAT(stage.acquire(kHolder, lease), granted());
@@ -29,7 +29,7 @@ TEST(SecondPaths, DelayNoFailoverThoughAWitnessDies) {
 }
 
 // The array and the witness each die at any time before the verdict.
-TEST(SecondPaths, DelayNoFailoverWheneverAWitnessDies) {
+TEST(SecondPaths, CostOnlyAnExpiryWheneverAWitnessDies) {
   for (Duration later = 0s; later < 36s; later += 5s) {
     for (const Duration array_dies : {0us, later}) {
       Stage stage({.hosts = 4});
