@@ -17,6 +17,8 @@ constexpr int kMostRoundsInAnOverload = 8;
 constexpr size_t kMostWholeRings = 16;
 constexpr Duration kMostSkew = 2s;
 constexpr size_t kMostWitnesses = 4;
+// More would crowd a narrow array, if each took its own check-ins as a disk went.
+constexpr size_t kMostThatCheckAtOnce = 16;
 
 LossWatch::Gaps together(std::span<const LossWatch::Gaps> each) {
   LossWatch::Gaps all{.began = kNever};
@@ -36,7 +38,10 @@ Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
 // claim would find that it needs one, and take a second round just as the backlog comes in.
 Task<> Ripening::keep_ahead_of_leave() {
   for (;; co_await scheduler_.sleep(time_to_ripen())) {
-    co_await disks_.changed().until([this] { return disks_.soon_passed_over().any(); });
+    co_await disks_.changed().until([this] {
+      return disks_.soon_passed_over().any() &&
+             (needs_a_census(disks_, roster_) || roster_.live_ids().size() <= kMostThatCheckAtOnce);
+    });
     Bid::Ripeness ripeness{.searched = scheduler_.now()};
     ripeness.used = disks_.in_use() & ~disks_.soon_passed_over();
     start_any_check(ripeness);
