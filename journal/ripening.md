@@ -82,3 +82,15 @@ The first two columns are p99s, from an earlier run with the array down througho
 
 Each claim that ripens costs a second search and two more writes. A failover on disks of 1 s, by a host that lacks one, takes up to a fence time more: 99 s in the worst of 24 seeds.
 A large batch that leaves a far disk behind takes 3 s and a second round more.
+
+## Before the first pulse, and long after leave
+
+Three more single rollbacks gave two holders: [F200](bugs/F200.md), [F900](bugs/F900.md) and [F901](bugs/F901.md). Each had a holder that fell silent before the rival could have noticed anything.
+
+| Guess | What happened |
+| --- | --- |
+| A start can be a gap like any other. | A host that rebooted with a path down then waited for its own predecessor's verdict. A peer's pulse now answers for that time. |
+| Every fleet can take its check-ins while leave ripens. | 100 hosts then read 73 surveys' worth from a narrow array, where a story allows 33. Only fleets of up to 16 do, and those with a census. |
+| Any ID with a verdict may have been granted something. | A claim that lost in a crowded start has one too, and nobody drains for it. Each host's first grant then took 2 s. |
+
+The model has the start, but not the peer's word, or how far such a gap reaches back.

@@ -1114,3 +1114,20 @@ No limit or check changed, and each still runs its first seed.
 | --- | --- | --- |
 | `Cordons.ReachADiskThatIsRestoredWhileTheirHostIsDown` and `Estates.TellOfARescuerThatDiedBeforeItCouldCount` | More seeds: 24 and 6 | Seed 1 no longer reached the case, so their mutations survived. Each passed on 40 seeds. |
 | `protocol_node_fuzz` | Stricter | It also fails if a node logs a broken invariant. |
+
+## Limits that had been eased beyond their price
+
+Nobody else has read these.
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| Three stories of `LoneWitnessesOfAFleet` | Stricter by 1 to 18 s, but for the next row | Each allows the expiry, the fence time, the time to ripen and 3 s: 76 s, or 97 s with rare renewals. |
+| `LoneWitnessesOfAFleet.TakeADeadHostsLeaseOnceThatPeerWatches` with rare renewals | The test was wrong, and is **eased** by 7 s | It allowed 90 s, took 93.8 s, and passed as an attempt may outlast its wait by 4 s. [F900](bugs/F900.md)'s fix redrew its verdict 0.4 s later. |
+| `NeededFarDisk.ServesAHost…` | Stricter | It allows 70 s, and not 75. |
+| `BlindFleet.DrainsOnHearing…`, `Defences.AStatusGoesRound…`, `ImageDisks.AreInTheClaim…` | Stricter | They run on the shipped rules. `SlowDrain.CostsAWinner…` does not, as a winner that must ripen keeps its claim. Nor does `OneArrayDown.AReloadOfEvery…`, which was not tried. |
+| `test_stories_of_slow_arrays_pass_with_the_cache_too` | Stricter | Each of six stories is an expected failure of its own. Five more turned out to pass as they are drawn now. They have failed on other draws, so they still run only without the cache. |
+| `test_a_row_meets_its_targets` | Stricter | A reset fails a row that is expected to miss its target. |
+| Two stories each of `SecondPaths` and `RareWitnesses`, and one of `NeededFarDisk` | Renamed | Their names now agree with their limits. |
+| `one-away` in `tests/slow/test_busy_fleets.py`, and it and `flapping` on LUNs | **Eased** | They keep their limits, and are expected to fail: [S401](bugs/S401.md). They were not run. |
+
+These remain as they were: the crossed faults' excuse after a start, `BootingCrowd`'s 100 s, the 3 s beyond promise F1, `failover_by_latency`, and the check of deadlines.

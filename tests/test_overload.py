@@ -2,9 +2,10 @@
 
 import json
 import re
+import subprocess
 
 import pytest
-from simulated import bench_row, open_bug
+from simulated import assert_fails_over, bench_row, open_bug, simulate
 
 TIME_TO_RIPEN = 3
 
@@ -22,6 +23,8 @@ ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"),
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
     figures = bench_row(bin_dir, row, queue)
+    if "; 0 resets;" not in figures:
+        raise RuntimeError(f"no open bug excuses a reset: {figures}")
     assert figures.endswith("; 0 resets; met\n"), figures
 
 
@@ -41,6 +44,15 @@ def test_two_rows_that_miss_their_failover_meet_the_rest_on_a_smaller_fleet(bin_
     assert bench_row(bin_dir, "two-slow/100", "random").endswith("; 0 resets; met\n")
     figures = bench_row(bin_dir, "one-away/100", "fair")
     assert re.search("; 0 resets; (met|MISSED failover)$", figures), figures
+
+
+def test_leases_move_while_one_array_stays_away_and_another_keeps_failing(bin_dir, tmp_path):
+    """S401. The row's own trouble ends 82 s after the death, which may end its failover."""
+    lines = subprocess.check_output(
+        [bin_dir / "tenure-lab", "generate", "sick-failover", "--trouble", "one-away",
+         "--rate", "25", "--hosts", "100", "--queue", "fair", "--length", "260"], text=True)
+    cluster, *events = map(json.loads, lines.splitlines())
+    assert_fails_over(simulate(bin_dir, tmp_path, cluster, events), 75, 240)
 
 
 def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir, tmp_path):

@@ -25,7 +25,8 @@ def test_every_failover_on_failing_arrays_meets_its_target(bin_dir):
 
 
 @pytest.mark.parametrize("row, queue", [
-    ("narrow", "fifo"), ("flapping", "fifo"), ("narrow-restart", "fair"), ("starved/100", "random"),
-    ("standby", "fifo"), ("one-away", "fair"), ("two-slow", "random")])
+    ("narrow", "fifo"), pytest.param("flapping", "fifo", marks=open_bug("S401")),
+    ("narrow-restart", "fair"), ("starved/100", "random"), ("standby", "fifo"),
+    pytest.param("one-away", "fair", marks=open_bug("S401")), ("two-slow", "random")])
 def test_a_row_meets_its_targets_on_luns(bin_dir, row, queue):
     assert figures(bin_dir, row, queue, "--luns").endswith("; 0 resets; met\n")

@@ -71,7 +71,7 @@ TEST(NeededFarDisk, ServesAHostWhoseThirdDiskHasJustFallenSilent) {
   cluster.slow({kA}, {.latency = 2s}, kForGood);
   cluster.cut({kRival}, {kB}, Cut::kLoseRequests, kForGood);
   // Its pulses have gaps there, so it reads the table for the check-ins too.
-  EXPECT_THAT(cluster.acquire(kRival, cluster.new_names(1).front(), 75s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, cluster.new_names(1).front(), 70s), granted());
 }
 
 TEST(NeededFarDisk, IsWaitedForOnlyAFewTimesByABatch) {

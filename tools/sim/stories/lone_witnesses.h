@@ -43,6 +43,11 @@ class LoneWitnessesOfAFleet : public HiddenRenewals {
 
   // A judge that shares one disk with the holder waits as if it had renewed until its expiry.
   Duration unseen() { return cluster.world.setup().timers.expiry; }
+  // The claim then ripens.
+  Duration failover() {
+    const Timers& timers = cluster.world.setup().timers;
+    return unseen() + timers.fence + time_to_ripen(timers) + 3s;
+  }
 
   // Lookouts watch the quarter of the IDs that their own ID, modulo 4, picks.
   bool watches(HostNumber host, HostNumber other) {

@@ -304,7 +304,7 @@ INSTANTIATE_TEST_SUITE_P(Latencies, SlowSecondDisk, testing::Values(2s, 2500ms, 
 TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLease) {
   cut_paths([](HostNumber host) { return host != kWitness; });
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 60s + unseen()), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), failover()), granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, GiveNoVerdictWhileAPeerHearsMore) {
@@ -376,7 +376,7 @@ TEST_P(LoneWitnessesOfAFleet, TakeADeadHostsLeaseOnceThatPeerWatches) {
   cut_paths([](HostNumber) { return false; });
   cut_all_the_watchers();
   cluster.kill_host(kHolder);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), 90s), granted());
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kA), failover()), granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, DoNotWaitForGoodForAPeerThatNeverWatches) {
@@ -393,9 +393,9 @@ TEST_P(LoneWitnessesOfAFleet, WaitForNobodyIfTheDiskIsDownForAll) {
   cluster.kill_host(kHolder);
   cluster.wait(static_cast<int>(GetParam() % 4) * 10s);
   cluster.kill_disk(kB);
-  EXPECT_THAT(cluster.acquire(kRival, image_on(kA),
-                              60s + unseen() - static_cast<int>(GetParam() % 4) * 10s),
-              granted());
+  EXPECT_THAT(
+      cluster.acquire(kRival, image_on(kA), failover() - static_cast<int>(GetParam() % 4) * 10s),
+      granted());
 }
 
 TEST_P(LoneWitnessesOfAFleet, AreToldOfAHostThatHasJustJoined) {
