@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile` in `tools/sim/stories/cold_rollbacks_test.cc`
+- **Test:** `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile`, `JoinerRollbacks.HideNoSuchHostOnceTheJoinerHasNewConnections` in `tools/sim/stories/cold_rollbacks_test.cc`
 - **Found by:** the work on [F200](F200.md)
 
 ## How it showed
@@ -18,6 +18,7 @@ R counts the time before its first pulse as a gap, and waits for each host that 
 
 H says in the marks that it has joined, 3 s before any grant. So a joiner that lacks a disk, and knows of no running peer, reads them every second.
 If it was held up for over 3 s, or saw such a mark and no pulse, its claims on a bare majority wait a fence time from then, and for a drain. A peer that has watched the disks since the joiner connected spares it that.
+The wait outlasts a reconnection and a restart of the daemon. At first it did not, and the voucher of a peer that had missed H too then ended it.
 
 To wait so after every such start would be simpler. But the first grant after a clean stop, with an array down, would then always take about 99 s.
 

@@ -148,7 +148,7 @@ Task<> Joiner::await_first_survey() {
 // So R sees it, if its looks are closer together than the time to ripen.
 Task<> Joiner::keep_looking_for_a_pioneer() {
   const Marks& marks = roster_.board().marks();
-  looked_ = scheduler_.now();
+  first_look_ = looked_ = scheduler_.now();
   for (uint64_t pioneer = marks.pioneer;;) {
     co_await scheduler_.sleep(disks_.timers().renew);
     const Time began = scheduler_.now();
@@ -512,7 +512,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     if (roster_.newest_epoch(id) > epoch) co_return nullptr;
   }
   note_a_look(looked_);
-  if (lacks_a_disk()) member->note_missed_hosts(std::max(missed_a_look_, unseen_pioneer));
+  if (lacks_a_disk())
+    member->note_missed_hosts({first_look_, std::max(missed_a_look_, unseen_pioneer)});
   co_return member;
 }
 

@@ -80,6 +80,7 @@ class Joiner {
   std::map<HostId, Epoch> doubted_;  // The last epoch whose claim has waited for a bad record.
   Time surveyed_ = kLongAgo;
   Time held_back_at_ = kLongAgo;
+  Time first_look_ = kLongAgo;
   Time looked_ = kLongAgo;  // When the last look for a pioneer began.
   Time saw_a_pioneer_ = kLongAgo;
   Time missed_a_look_ = kLongAgo;

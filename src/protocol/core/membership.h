@@ -84,9 +84,13 @@ class Membership {
 
   // Returns whether the record and the first pulse reached a majority before the expiry.
   Task<bool> establish();
-  // While this host was joining, another may have joined unseen until then: see Ripening.
-  void note_missed_hosts(Time until) { missed_hosts_until_ = until; }
-  Time missed_hosts_until() const { return missed_hosts_until_; }
+  // While this host waited to join, from `since`, another may have joined unseen: see Ripening.
+  struct MissedHosts {
+    Time since = kLongAgo;
+    Time until = kLongAgo;
+  };
+  void note_missed_hosts(MissedHosts missed) { missed_hosts_ = missed; }
+  const MissedHosts& missed_hosts() const { return missed_hosts_; }
   // Returns at the expiry, or on reading its own verdict.
   Task<> keep_renewing(std::function<void(const Renewal&)> on_renewal);
 
@@ -202,7 +206,7 @@ class Membership {
   bool paused_ = false;
   Notebook* notebook_ = nullptr;
   Time resumed_ = kNever;
-  Time missed_hosts_until_ = kLongAgo;
+  MissedHosts missed_hosts_;
   Generation saved_before_ = 0;  // What saved() was in the last daemon.
   struct {
     NameSet wanted;

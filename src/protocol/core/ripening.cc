@@ -258,12 +258,13 @@ Task<> Ripening::hear_witnesses(DiskSet used) {
 // A host that joined unseen while this one waited to join may have left no trace, and so cannot
 // check in. Only a peer that was watching all that time would have caught its loss.
 Task<> Ripening::outwait_missed_hosts(DiskSet used) {
-  const Time missed = member_.missed_hosts_until();
+  const Time missed = member_.missed_hosts().until;
   if (missed <= checked_until_ || !scheduler_.defends("a-missed-host-is-outwaited")) co_return;
+  // An earlier daemon's doubt is forgotten when any other gap's would be.
+  if (member_.resumed() && missed < gap_until(joined_).began) co_return;
   const auto is_unwatched = [&] {
     return std::ranges::any_of(places_in(used), [&](size_t place) {
-      const Time opened = disks_[place].session_opened();
-      return opened < missed && unwatched_until(place) > opened;
+      return unwatched_until(place) > member_.missed_hosts().since;
     });
   };
   const Time reset_by = missed + disks_.longest_span().fence_with_drift();
