@@ -112,6 +112,9 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
     for (const SectorNo sector : area.behind) {
       if (!dead && group.is_damaged(sector)) return failure("{}", describe_damage(sector, id));
     }
+    if (const Result<> there = check_area_is_there(id, *record, group.pulse(id), area);
+        !there && !dead)
+      return tl::unexpected(there.error());
     directory.add(id, *record, area, dead, undrained(group, id, epoch), leases);
   }
   return directory.report(leases);

@@ -11,6 +11,7 @@ namespace tenure {
 namespace {
 
 constexpr size_t kReadAhead = 16;
+constexpr Duration kTimeForAnArea = 1s;
 constexpr int kMostRereads = 3;
 
 Holder holder_of(const Holder& host, const Entry& entry) {
@@ -53,6 +54,17 @@ bool has_held(const Filter& filter) {
 
 std::string describe_damage(SectorNo sector, HostId id) {
   return fmt::format("no disk has a good copy of sector {}, in the area of ID {}", sector, id);
+}
+
+// A record often lands a moment before its area, and no grant can rest on that write yet. But an
+// area that still lags after its host has renewed again may have been lost, with a grant in it.
+Result<> check_area_is_there(HostId id, const Record& record, const Pulse& pulse,
+                             const Area& area) {
+  const bool is_overdue = area.as_of == record.stamp && pulse.stamp.epoch == record.stamp.epoch &&
+                          pulse.clock > record.highest + kTimeForAnArea.count();
+  if (area.up_to_date || !is_overdue) return {};
+  return failure("no disk that answers has the newest copy of sector {}, in the area of ID {}",
+                 area.behind.front(), id);
 }
 
 std::vector<Entry> current_entries(const Area& area, const Filter& filter) {
@@ -290,6 +302,9 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
     const bool dead = roster.retired(id, area->as_of.epoch);
     if (const std::optional<SectorNo> sector = damaged_sector(*area); sector && !dead)
       co_return failure("{}", describe_damage(*sector, id));
+    if (const Result<> there = check_area_is_there(id, roster.record(id), roster.pulse(id), *area);
+        !there && !dead && disks.scheduler().defends("status-doubts-an-old-area"))
+      co_return tl::unexpected(there.error());
     directory.add(id, roster.record(id), *area, dead, undrained(id), leases);
     if (i + 1 == ids.size() && directory.shows_an_offer())
       std::ranges::copy(std::exchange(takers, {}), std::back_inserter(ids));

@@ -76,6 +76,9 @@ class Directory {
 
 // Says why a status cannot be given.
 std::string describe_damage(SectorNo sector, HostId id);
+// For a host with no verdict. It fails if the area may lack a grant, so that no status can be
+// given.
+Result<> check_area_is_there(HostId id, const Record& record, const Pulse& pulse, const Area& area);
 
 // The hosts that may show one of the named leases, or any lease if there are no names. Unless it
 // `searches` for each name, the roster must have just read the table.

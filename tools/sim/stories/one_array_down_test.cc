@@ -121,6 +121,31 @@ TEST_F(OneArrayDown, ReloadsTakeNoTurnsBehindAHostThatHasJustDied) {
   EXPECT_LT(to_seconds(stage.now() - died), to_seconds(kFailover + kRipe));
 }
 
+// F300. The holder's record is on every disk, but only A has the area that it names. The rival
+// lacks A.
+TEST(OldArea, ShowsNoHeldLeaseAsFree) {
+  Stage cluster;
+  ASSERT_THAT(cluster.acquire(kHolder, "earlier"), granted());
+  cluster.wait(2min);
+  const Storage old_b = cluster.contents(kB);
+  const Range area{cluster.layout().area(cluster.id_of(kHolder).value()), Layout::kAreaSectors};
+  cluster.fail_sectors({kHolder}, {kC}, area, 1h);
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.wait(1s);
+  cluster.fail_sectors({kHolder}, {kB}, area, 1h);
+  cluster.swap_disk(kB, old_b);
+  cluster.wait(5min);
+  ASSERT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
+
+  for (const HostNumber reader : {kRival, kWitness}) cluster.hide(reader, {kA});
+  cluster.wait(10s);
+  for (const ClusterStatus& status : {cluster.view(kRival, {"vm"}), cluster.view(kRival)}) {
+    EXPECT_THAT(status.problem, HasSubstr("no disk that answers has the newest copy"));
+    EXPECT_TRUE(status.leases.empty());
+  }
+  EXPECT_THAT(status_from_the_disks(cluster, "vm").problem, HasSubstr("has the newest copy"));
+}
+
 // The grant is on A and B, and B comes back without it. Only the holder reaches A.
 TEST(StatusFromTheDisks, CallsNoLeaseFreeThatADiskHasForgotten) {
   Stage stage;
