@@ -24,7 +24,7 @@
 
 ## Fix
 
-They run unchanged with the cache forced on, and are expected to fail.
+Six run unchanged with the cache forced on, and each is expected to fail. Five that fail only on some seeds pass on their own, and run only without the cache.
 
 ## Cost
 
