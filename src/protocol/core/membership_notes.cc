@@ -145,6 +145,7 @@ void Membership::resume(Notebook& notebook) {
     disks_[place].assume_unended(disks_.layout().pages());
   }
   if (!scheduler_.defends("a-new-daemon-drains-for-filler")) filling_.reset();
+  filling_ &= disks_.all();
   for (const size_t place : places_in(filling_)) {
     for (const Range space : disks_.layout().spaces_of(id_)) disks_[place].assume_unended(space);
   }

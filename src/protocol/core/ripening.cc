@@ -348,12 +348,13 @@ std::optional<Outcome> Ripening::undrained(const Bid& bid) {
                  .blind = true};
 }
 
-// Each host's clock follows the others', so one that is far ahead shows as a leap.
+// Each host's clock follows the others', so one that is far ahead shows as a leap. Only a date
+// after the last leap can be trusted.
 bool Ripening::has_renewed_since(HostId id, Time time) const {
   const Pulse& pulse = roster_.pulse(id);
+  const Generation since = std::max(roster_.clock().at(time), roster_.clock().leapt_to());
   return pulse.stamp.incarnation() == roster_.incarnation(id) &&
-         pulse.clock > roster_.clock().at(time + kMostSkew) &&
-         roster_.clock().leapt_to() < roster_.clock().at(time);
+         pulse.clock > since + kMostSkew.count();
 }
 
 Time Ripening::last_pulse_of(HostId id) const {

@@ -25,6 +25,7 @@ std::vector<Extent> joined(std::vector<Extent> extents) {
 
 Pen::Pen(Disks& disks, Membership& member) : disks_(disks), member_(member) {
   member.notebook().inherited(Notebook::Kind::kWill)[kUnendedNote].get(unended_);
+  unended_ &= disks.all();  // A disk may have left since.
   for (const size_t place : places_in(unended_)) {
     disks[place].assume_unended(disks.layout().wills());
     tasks_.spawn(note_end(place));
