@@ -57,6 +57,7 @@ class Recovery {
   const Plan& plan_;
   Random& random_;
   DiskSet lost_;
+  Instant healed_{};
   DiskSet gone_;  // Of those, the ones that are declared gone.
 };
 

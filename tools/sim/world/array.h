@@ -111,6 +111,7 @@ class Array {
   }
   // It lasts until the next such call.
   void hold_sectors(HostNumber host, Hold hold);
+  bool holds_sectors(HostNumber host) { return paths_[host].hold.sectors.count > 0; }
   // Other requests overtake it. Zero undoes this.
   void delay_next_write(HostNumber host, Duration delay) { paths_[host].next_write_delay = delay; }
   // From its next connection, the host's address for this place leads to another disk, or to this

@@ -31,8 +31,11 @@ void Clients::expect_answer(Call call, Instant wait_ends, bool may_be_late) {
       if (!ran || time_lost() != lost) return expect_answer(call, daemon.process().now());
       // A host that has just joined may wait out two renewals.
       bool excused = was_new && 3 * daemon.node().vitals().timers.renew >= kLastAttempt;
-      for (DiskNumber disk = 0; disk < arrays_.size(); ++disk)
-        excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor;
+      // A disk that holds some requests back is slow, though it has yet to answer them.
+      for (DiskNumber disk = 0; disk < arrays_.size(); ++disk) {
+        excused = excused || daemon.connection(disk).last_slow_answer() > began - kHoldsBackFor ||
+                  arrays_[disk].holds_sectors(name_.host);
+      }
       if (excused && may_be_late) return expect_answer(call, daemon.process().now(), false);
       context_.fail("host {} has not answered a request for {}, {} s after its wait ended",
                     name_.host, pending->second.ask.lease,
