@@ -1078,6 +1078,7 @@ Two testers also read the limits that the fixes of S180 and S181 raised. Most ar
 | `test_a_drain_boots_its_guest_however_long…` | New | It forces the case that `test_an_interrupted_drain…` reaches only now and then. |
 | Every story there that has a LUN | Rig corrected | It clears the read-only flag of each loop device that it attaches. Two stories got a number whose last user had left one. |
 | `upgrade_of_libvirt` | Stricter | It destroyed its guest while the new libvirtd was still connecting to it, which libvirt then reported as an error. It now checks first that the guest has outlived the restart, and answers. |
+| `test_a_guest_runs_on_under_a_build_that_is_not_qualified…`, and 0.4.1's disks in `tests/test_released_disks.py` | New | |
 
 ## A quiet stage in CI
 

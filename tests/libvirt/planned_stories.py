@@ -281,7 +281,10 @@ def test_a_parked_guest_stays_down_until_it_is_unparked(either_site):
 
 def leave(site, host):
     """It is refused until the guests' images have drained."""
-    wait_until(lambda: host.tenure("leave").returncode == 0, "the host to leave")
+    try:
+        wait_until(lambda: host.tenure("leave").returncode == 0, "the host to leave")
+    except AssertionError as late:
+        raise AssertionError(host.tenure("status").stdout) from late
     site.lab.do("kill_host", hosts=[host.number])
 
 
