@@ -1139,5 +1139,5 @@ Nobody else has read these. No seed, fault or workload changed.
 
 | Test | Kind | Why |
 | --- | --- | --- |
-| The seeds' demands after healing | **Eased** | They allow a claim to ripen in two more cases that the manual names: a disk has an unreadable sector (seed 8321), or a host has passed over a disk that lagged, within a refresh of the healing (763 on LUNs). Status calls neither disk faulty, so the harness did not know. |
+| The seeds' demands after healing | **Eased** | They allow a claim to ripen in two more cases that the manual names: a disk has an unreadable sector (seed 8321), or a host still waits for an answer that a cut lost, so that the disk is 1.5 s behind (763 on LUNs). Status calls neither disk faulty, so the harness did not know. |
 | The check that a call has returned | **Eased** | It has 30 s, and not 15, while a disk holds back some of its host's sectors (5432). A slow answer already gave it that, but this one took 19 s, and had yet to come. A call with no wait gives up after 25 s. |

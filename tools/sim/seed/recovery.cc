@@ -44,12 +44,15 @@ Duration Recovery::round() const {
 
 // What each grant takes for want of a disk. A host also lacks one while it drains a failed write.
 Duration Recovery::ripening() {
-  // A ballot also goes without a disk that fails its read, or has lately lagged.
+  // A ballot also goes without a disk that fails its read, or still owes it an answer.
   const bool is_spoiled = std::ranges::any_of(world_.all_disks(), [this](DiskNumber disk) {
     return !world_.array(disk).storage().can_read({0, UINT32_MAX});
   });
-  const bool may_lag = world_.context().reached.contains("link: passed over a disk that lags") &&
-                       world_.now() < healed_ + plan_.setup.timers.refresh();
+  const bool may_lag = std::ranges::any_of(world_.members(), [this](HostNumber host) {
+    return std::ranges::any_of(world_.all_disks(), [&](DiskNumber disk) {
+      return world_.boot(host)->daemon().connection(disk).awaits_a_lost_answer();
+    });
+  });
   const bool lacks_one = lost_.any() || !distrusted_disk().empty() || is_spoiled || may_lag;
   return lacks_one ? time_to_ripen(plan_.setup.timers) : 0s;
 }
@@ -76,7 +79,7 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   world_.run_until(calm, 1h, 100ms);
   if (world_.halted()) return;
   world_.context().trace("HEALED");
-  const Instant healed = healed_ = world_.now();
+  const Instant healed = world_.now();
   caretaker.heal();
   if (contents.progress_waived()) return world_.run_for(2 * round());
   const bool needs_a_bad_door = std::ranges::any_of(

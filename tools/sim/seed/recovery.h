@@ -57,7 +57,6 @@ class Recovery {
   const Plan& plan_;
   Random& random_;
   DiskSet lost_;
-  Instant healed_{};
   DiskSet gone_;  // Of those, the ones that are declared gone.
 };
 

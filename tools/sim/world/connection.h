@@ -84,10 +84,15 @@ class Connection final : public Disk {
   Instant last_slow_answer() const { return last_slow_answer_; }
   // Whether some write is neither acknowledged nor aborted, which a reset would have done.
   bool may_still_send_writes(uint64_t up_to, std::optional<SectorNo> spared) const;
+  // Whether the host still waits for a request, though many later ones have had their answers.
+  bool awaits_a_lost_answer() const {
+    return !waiting_.empty() && last_id_ - waiting_.begin()->first > waiting_.size() + kOvertaken;
+  }
   uint64_t last_request() const { return last_id_; }
 
  private:
   static constexpr Duration kSlowAnswer = 150ms;
+  static constexpr uint64_t kOvertaken = 100;
 
   using Done = std::variant<ReadDone, WriteDone>;
 
