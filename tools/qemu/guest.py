@@ -118,7 +118,13 @@ class Guest:
         self.process.wait()
 
     def wait_until_up(self) -> None:
-        wait_for(f"{self.name} to boot", self.answers)
+        try:
+            wait_for(f"{self.name} to boot", self.answers)
+        except Failure:  # A kernel that hangs early prints nothing.
+            registers = self.monitor.call("human-monitor-command",
+                                          **{"command-line": "info registers -a"})
+            self.console.with_suffix(".registers").write_text(registers)
+            raise
         self.attempt("systemctl is-system-running --wait")
 
     def start(self, script: str) -> int:
