@@ -45,11 +45,11 @@ All of these ran on a machine with a load of 100 to 190 on 32 cores.
 | A reader, a share's writer, a mount and a loop device on a volume, and a stranger's closed socket | Passed |
 | A crash and a reload while it counts, writes back and drains | Passed |
 | A failed write on iSCSI, a guest's end, a path's writer, a thin volume, and a grant beside a closed volume | Passed |
-| A program's release, scope and offer with its volume open | **It has not passed.** The lease was kept and the program named, but the search took 30 s, and the story ran out of time. The holder is now looked at first. |
+| A program's release, scope and offer with its volume open | Passed, once the holder was looked at first. Before that, the search took 30 s. |
 | A reload from 0.4.1 under a guest that writes | It kept its generation, and no write failed. |
-| Partitions | A first version asked too slowly, after the drain had ended. By hand, both late writes were refused. The present version has not run. |
-| `orphans` | **It has not passed whole.** At a load of 50 to 240, its longest run had 31 of its 50 rounds, with each way at least twice and all at once twice. No write was late. Then its starved guests' disks took up to 7 s, and a round did not begin in time. `orphans_on_a_volume` has not run. |
-| `hidden_writers_on_nfs` | **It has not passed whole.** The first three of its four writers kept the lease. The drain after the third took over 60 s on a starved array, as in [W23](bugs/W23.md). |
+| Partitions | Passed |
+| `orphans`, `orphans_on_a_volume` | [Each passed its 50 rounds](results/guests-0.5.md), with no late write. |
+| `hidden_writers_on_nfs` | Passed, once it formatted under NFS 4.0 |
 | `failed_write_on_nvme` | It has not run. |
 
 On a loop device, with 1,400 processes and that load, a grant took 29 ms where 0.4.1 took 16. A release took 3.4 s where it took 29 ms. That is two searches of `/proc`, one before the flag and one after it.

@@ -826,7 +826,7 @@ Somebody who wrote none of them read the diffs of the existing tests, stories, s
 | The seeds repair a disk with an old header after a maintenance | **Eased** | They do so whatever left that header, and not only after a frozen run. |
 | `MainJob.AHostCutOffFromTwoArrays…` has WWIDs | **Eased**, in part | It steps round [R920](bugs/R920.md), which has its own expected failure. Its phase is now the worst, which is stricter. |
 | The new tests of [S307](bugs/S307.md) allow 120 s | **Eased** | That was 30 s until they failed. It is only a patience, and their checks of safety are the same. |
-| `hidden_writers_on_nfs` mounts NFS 3 | Unproven | Its checks are the same, but it has never passed whole. |
+| `hidden_writers_on_nfs` mounts NFS 3 | Unproven | Its checks are the same, but it had never passed whole. It [since has](results/guests-0.5.md). |
 | Cold starts in eight stories, the crossed faults' oracle, `PATIENCE_TO_JOIN`, the benchmark, and formats with a limit | Price | [T800](bugs/T800.md). The stories keep their slack. The patience grows by 61 s for every test, where most need 21. |
 | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` is an expected failure | Price | [Q1](bugs/Q1.md). Its successors bound the wait on both sides. |
 | Stories with an array down ask for a mapped lease | Price | [K123](bugs/K123.md). The unmapped request has a story and an expected failure. |

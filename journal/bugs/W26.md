@@ -10,6 +10,7 @@
 
 With half a core for each guest, `aio_with_a_reader` moved its lease 7.6 and 20.7 s after the last write, and its limit is 5 s. With cores to spare, it took 3.2 s.
 `direct_write_to_nfs_4_0` took 9.4 s beside other stories and 5.4 s alone, and so fails on a busy machine. Later runs took 6.6, 8.4 and 9.2 s. In the second, 6.9 s passed from the holder's end to the rival's grant, while the lease waited for its drain. The disks' latency in those runs was not recorded.
+[The latest](../results/guests-0.5.md), beside two other stories on 6 cores, took 31.4 s, of which 23 s were the drain. Renewals then waited up to 1.7 s for the disks.
 
 ## Cause
 
