@@ -26,3 +26,14 @@ It was not reproduced in 1,400 crashes, beside idle-priority hogs, 2.4 GB of dir
 ## What was done
 
 The hosts' folders are in memory, CI runs the test on a quiet machine, and a failure prints the runner's lags and the daemons' last warnings.
+
+## Other ways in which the test fails on a starved machine
+
+Each of these showed beside other work that kept the load average above 120 on 32 cores. None breached safety.
+
+| Line | Cause |
+| --- | --- |
+| `hang` | Once, a renewal was 0.8 s late as the host was frozen, so the watchdog's timeout had shrunk to 2 s. Daemons were seen to wait 0.6 s for a CPU. |
+| `writers-turn`, `no-orphans` | A dead holder's lease waits for a look at each running task, on that task's CPU. That took up to 20 s, as in [W26](../bugs/W26.md). |
+| `failover`, `failover-unanswered`, `watchdog`, `upgrade`, `all-or-none` | The runner itself was starved, and noted over 50 lags in each such run. |
+| `failover-minority` was untested | A victim was failed before its grant. That is fixed. |
