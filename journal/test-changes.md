@@ -1086,7 +1086,7 @@ No promise is checked more loosely. See [F100](leads/F100.md).
 
 | Test | Kind | Why |
 | --- | --- | --- |
-| `test_blackbox.py`, the tests that `replay` a workload with fixed times, `scripts/test-memory` and `scripts/test-threads` | Less load beside them | They run after the seeds, linters and models. Their own load is the same, but they no longer meet a machine that is full by chance. |
+| `test_blackbox.py`, and the tests that `replay` a workload with fixed times | Less load beside them | They run after the seeds, linters and models. Their own load is the same, but they no longer meet a machine that is full by chance. |
 | `test_blackbox.py` keeps its hosts' folders in `/dev/shm` | Set-up | They stand for `/run`, which is in memory on a real host. |
 | The tests that expect `tenure run` to print nothing as it ends | Less load beside them | They are in the quiet stage too. It prints a notice after 5 s, and another test's loop device can make a release search every running task. Three failed so on a starved machine. |
 | The black box's victims hold their leases before they fail | Stricter | The drills gave the grant 1 s, and timed no takeover if it came later. They now await it, for up to 20 s and not 5. |
