@@ -92,6 +92,6 @@ Three more single rollbacks gave two holders: [F200](bugs/F200.md), [F900](bugs/
 | A start can be a gap like any other. | A host that rebooted with a path down then waited for its own predecessor's verdict. A peer's pulse now answers for that time. |
 | Every fleet can take its check-ins while leave ripens. | 100 hosts then read 73 surveys' worth from a narrow array, where a story allows 33. Only fleets of up to 16 do, and those with a census. |
 | Any ID with a verdict may have been granted something. | A claim that lost in a crowded start has one too, and nobody drains for it. Each host's first grant then took 2 s. |
-| A start's gap is old enough for dates to settle it. | A host's clock often leaps just after a fleet starts, and no date from before a leap counted. A later death then looked like one in that gap, in three seeds. Dates after the leap now count. A fleet of over 256 still takes its own check-ins then. |
+| A start's gap is old enough for dates to settle it. | A host's clock often leaps just after a fleet starts, and no date from before a leap counted. A later death then looked like one in that gap, in three seeds. Dates after the leap now count. |
 
 The model has the start, but not the peer's word, or how far such a gap reaches back.

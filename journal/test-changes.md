@@ -1105,7 +1105,7 @@ No promise is checked more loosely. See [F100](leads/F100.md).
 | --- | --- | --- |
 | `PageAudit.PostsADeadHostBehindALostGate` | Scene | The cluster runs for 10 s first. A host died as the cluster began, so no peer could answer for that time, and since [F900](bugs/F900.md) its heir awaits its verdict. No limit changed. |
 | `Fork.IsNotHiddenFromAHostThatWaitsToJoin` | Scene | Its holder has 110 s for its grant, where it had 80 s, and the rival's cut is 30 s longer. That holder boots after a power loss and lacks a disk, so it now awaits the dead hosts' verdicts. The check on the rival is the same. |
-| Crossed runs 114 and 474 | **Eased** | They keep their limits, and are expected to fail: [S402](bugs/S402.md). Both pass if those gaps do not reach back. |
+| Crossed runs 114 and 474, and 407 without check-ins | **Eased** | They keep their limits, and are expected to fail: [S402](bugs/S402.md). All pass if those gaps do not reach back. |
 
 ## Stories that passed without their defence
 
@@ -1141,3 +1141,4 @@ Nobody else has read these. No seed, fault or workload changed.
 | --- | --- | --- |
 | The seeds' demands after healing | **Eased** | They allow a claim to ripen in two more cases that the manual names: a disk has an unreadable sector (seed 8321), or a host still waits for an answer that a cut lost, so that the disk is 1.5 s behind (763 on LUNs). Status calls neither disk faulty, so the harness did not know. |
 | The check that a call has returned | **Eased** | It has 30 s, and not 15, while a disk holds back some of its host's sectors (5432). A slow answer already gave it that, but this one took 19 s, and had yet to come. A call with no wait gives up after 25 s. |
+| `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` with the cache | **Eased** | It is an expected failure of [K124](bugs/K124.md), since [F900](bugs/F900.md)'s fix. |

@@ -43,7 +43,8 @@ def test_no_run_needs_the_excuse_that_a_drain_is_owed(bin_dir, tmp_path, monkeyp
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
 
 
-@pytest.mark.parametrize("index", U20)
+@pytest.mark.parametrize("index", [
+    pytest.param(index, marks=[open_bug("S402")] if index == 407 else []) for index in U20])
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
     assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)

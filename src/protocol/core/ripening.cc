@@ -39,12 +39,20 @@ Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
 Task<> Ripening::keep_ahead_of_leave() {
   for (;; co_await scheduler_.sleep(time_to_ripen())) {
     co_await disks_.changed().until([this] {
-      return disks_.soon_passed_over().any() &&
-             (needs_a_census(disks_, roster_) || roster_.live_ids().size() <= kMostThatCheckAtOnce);
+      if (disks_.soon_passed_over().none()) return false;
+      // With a cache, a young host knows of only a few others.
+      const bool may_be_more =
+          disks_.layout().has_cache() && disks_.layout().host_ids > 4 * kMostThatCheckAtOnce;
+      return needs_a_census(disks_, roster_) ||
+             (roster_.live_ids().size() <= kMostThatCheckAtOnce && !may_be_more);
     });
     Bid::Ripeness ripeness{.searched = scheduler_.now()};
     ripeness.used = disks_.in_use() & ~disks_.soon_passed_over();
-    start_any_check(ripeness);
+    // Every host has had a start, so for that alone a whole fleet would race to take the census.
+    const bool has_had_a_gap = std::ranges::any_of(places_in(ripeness.used), [this](size_t d) {
+      return member_.pulses().watch(d).gaps(scheduler_.now(), disks_).ended > checked_until_;
+    });
+    if (has_had_a_gap || !needs_a_census(disks_, roster_)) start_any_check(ripeness);
   }
 }
 
@@ -312,12 +320,12 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
       began < known + time_to_ripen() || (member_.pulses().slow() & ripeness.used).any();
   const Time covered = may_be_more ? began : known;
   const GenerationClock& clock = roster_.clock();
-  const auto goes_by_census = [&, is_large = needs_a_census(disks_, roster_)] {
-    return is_large && clock.leapt_to() < clock.at(covered);
-  };
-  const bool is_done = goes_by_census() && co_await await_census(disks_, roster_, ripeness.used,
-                                                                 clock.at(covered + kMostSkew));
-  if (!is_done || !goes_by_census()) co_await await_check_ins(ripeness, {gaps.began, covered});
+  const Generation leapt_to = clock.leapt_to();
+  const Generation since = std::max(clock.at(covered), leapt_to) + kMostSkew.count();
+  const bool is_done = needs_a_census(disks_, roster_) &&
+                       co_await await_census(disks_, roster_, ripeness.used, since);
+  if (!is_done || clock.leapt_to() != leapt_to)
+    co_await await_check_ins(ripeness, {gaps.began, covered});
   co_await outwait_missed_hosts(ripeness.used);
   co_await note_silent_hosts(ripeness, covered);
   checked_until_ = covered;
