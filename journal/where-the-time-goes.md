@@ -1,5 +1,41 @@
 # Where the time goes
 
+## Release 0.5.0
+
+[The results](results/release-0.5.md) have every run. The sections after this one tell how it came to this, oldest first.
+
+    scripts/bench --profile fleet-racers
+
+| Phase, in s | Limit | Half done | 90% | Last |
+| --- | --: | --: | --: | --: |
+| The verdict, from the last renewal | 36.0 | | | 36.10 |
+| The 150 takeovers, from the death | 38.002 | 38.14 | 38.18 | 38.20 |
+
+| Period | Typical wait, ms | Slowest 1%, ms | Daemons' cores | Threads waiting for a core | An array: IOPS; MiB/s |
+| --- | --: | --: | --: | --: | --- |
+| Taking the 300,000 leases over 20 s, 150 to a call | 2,462 | 5,170 | 12 to 16 | 11 to 36 | 20,000 to 26,500; 297 to 453 |
+| Idle | | | 4.7 | 2 | 5,900; 10 |
+| The racers' first 5 s | 6.2 | 83 | 12.7 | 13 | 24,600; 138 |
+| The next 25 s | 5.2 to 5.5 | 11 | 11 | 8 | 22,000; 110 to 141 |
+| The 5 s of the takeover | 9.9 | 334 | 15.4 | 71 | 30,900; 118 |
+| The last 10 s, as the losers read who won and are refused | 62 to 90 | 607 to 1,394 | 17 to 21 | 183 to 249 | 37,000; 370 |
+
+The failover is within 0.6% of its timers, at both sizes. These are the misses:
+
+| Miss | Cause | Traced? |
+| --- | --- | --- |
+| A failover in 36.2 s | The default timers still give 38 s, and all but 0.2 s is their wait. | Yes |
+| A lone acquire, and a handover | A ballot reads the table in three parts, one after another. [A handover has five round trips](the-hosts-own-costs.md#the-daemons-processor-time). | Yes |
+| 3,000 a second at 800 hosts | Each ballot reads about 570 KiB, so the arrays' bytes run out. The cache would spare them, but [is worse on sick arrays](cache-or-digest.md). | Yes |
+| One slow array, which is worse than in 0.4.1 | Leave to pass it over takes 1 s to get and 3 s to ripen, and then the backlog must clear: [S840](bugs/S840.md). | At 2,000 hosts |
+| A failover beside a slow array | The victim's images are on that array, so its drain check runs at that array's pace. | By reading |
+| The others' waits beside 1,999 racers | All hear the verdict, read the winners and are refused in the same moments, and hundreds of threads wait for a core. [Pacing](racers-and-overload.md) took away the rest. | Yes |
+| The cold start of 2,000 hosts | The cache's roofline is [about 7 s](fleet-cold-start.md), which is already over the target. A call waits for a beat of 1 s, and a sweep waits behind the searches. | In part. It took 13.6 s on [many machines](two-thousand-hosts.md) with an older commit. Whether the code or the shared processors make it 26 s or more is not known. |
+| Half of 2,000 die | It met its target on a quiet machine, and did not finish with 3 or 15 cores fewer. Large batches with the cache [can feed on themselves](cache-or-digest.md#what-limits-both) when processors are short. | No. The lost cores are the likely cause. |
+| An upgrade's p99 | A daemon that has reloaded grants nothing for up to two renewals, which is [about 1% of the requests](replacing-disks.md). So the p99 falls on either side of that wait. It was 77 ms in an earlier run. | In part. This run lost 6 cores too. |
+| Guests after a power loss | The first grant waits 59 s, which is [T800](bugs/T800.md)'s price. | Yes |
+| etcd's rate, with a client on each of 100 hosts | Hosts share no writes, so a pair costs three durable writes on each disk. etcd's leader batches them all. | By counting |
+
 ## The question
 
 Do 2,000 real hosts with 300,000 leases fit on one machine of 32 cores, and where does a failover's time go there, at 1,000 acquires a second?

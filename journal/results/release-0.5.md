@@ -68,3 +68,34 @@ The newer commit's workloads were replayed by each release's own lab, with `scri
 | `tripled` | Failover, and grants a second | | 44.70 s, 2,921 |
 | | During it | | 175,233 granted and 41,028 unavailable: p50 2,744, p99 14,012 |
 | | From 5 s after it | | p50 8.90, p99 18.17 |
+
+## The main job, at `7275d41d`
+
+This commit has the fix of [F200](../bugs/F200.md), which those above lack. That fix adds waits beside a missing disk, and the rows with a sick array were not run again. The fixes of F202 and F300, and a few others, came later still.
+
+| `main`, by turns | 0.4.1 | `7275d41d` |
+| --- | --- | --- |
+| Cores lost to neighbours | 0.9; 0; 0 | 0.9; 0; 0 |
+| Death to the last of 150 leases, s | 38.24; 38.23; 38.26 | 38.20; 38.21; 38.24 |
+| Read from the busiest array from the death on, MiB | 932; 921; 906 | 878; 888; 877 |
+| Most leases won by one racer | 3; 2; 3 | 3; 3; 3 |
+| Cold start of 59,925 leases, s | 2.51; 1.56; 1.60 | 3.05; 1.91; 1.79 |
+| Lone acquire, p50, ms | 8.30; 6.78; 7.31 | 7.95; 7.29; 6.92 |
+| Its p99 | 10.60; 8.55; 9.48 | 10.84; 9.41; 9.04 |
+| Handover, p50, ms | 14.22; 11.74; 13.22 | 13.54; 12.80; 12.34 |
+| Its p99 | 22.96; 18.86; 19.86 | 21.62; 19.78; 19.22 |
+
+The rows of 2,000 hosts ran on the newer commit alone.
+
+| Row | Run | Cores lost | Result |
+| --- | --: | --: | --- |
+| `fleet-racers` | 1 | 4.9 | 38.21 s. The others' p99 in ms, while the racers ask, wait, take over, lose and are refused: 5,860, 1,164, 333, open, open |
+| | 2 | 0 | 38.36 s; 239, 12, 465, 42, 373 |
+| | 3, with `--profile` | 0.4 | 38.20 s; 203, 12, 346, 812, 703 |
+| `fleet-half` | 1 | 3.0 | **Unfinished** as the run ended, 70 s after the deaths: 7,496 leases were not held again, and 3,889 requests were open. |
+| | 2 | 15.1 | **Unfinished:** 3,177 leases were not held again, and 94,571 requests were open. |
+| | 3 | 0 | 48.61 s |
+| `fleet-cold-start` | 1; 2; 3 | 0.3; 7.7; 2.1 | All 300,000 granted, the last after 28.49; 38.80; 26.21 s |
+| `fleet-five-minutes` | 1 | 0.1 | 300,235 granted: p50 5.37, p99 10.35, worst 20.01 ms. Each took 96 KiB and 19.7 requests. |
+
+`power-loss`, and `storm` by itself, were not run. `main` ends with the same storm.
