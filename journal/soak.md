@@ -84,3 +84,5 @@ A replay of the `fast` case had the same queue with and without the limits on a 
 ## The question for the release of 0.5.0
 
 Does the soak pass at 800 hosts, on seed 1 and on a new seed, with 16 cores for each? The usual machine is full of other tests, so it runs on a borrowed one of 32 cores.
+
+[Both failed](results/soak.md#at-66bfd809-on-two-seeds). The fixes of [F900](bugs/F900.md) and [F202](bugs/F202.md) came later, so a second question needs that machine: do the promises still hold at 800 hosts, on seed 1, and on seed 8 while disks change?
