@@ -209,7 +209,9 @@ class QuorumRead {
   }
 
   Time next_wake(Time now) const {
-    Time wake = std::min(settle_at_, wanted_ < most_ ? hedge_at_ : kNever);
+    Time wake = wanted_ < most_ ? hedge_at_ : kNever;
+    // That time can pass in vain, if a disk that had answered has been voted out since.
+    if (settle_at_ > now) wake = std::min(wake, settle_at_);
     // A disk that falls silent brings no news.
     if (asks_all() && has_enough()) wake = std::min(wake, now + kLookAgainWithin);
     for (const Time retry : retry_at_) {
