@@ -66,3 +66,7 @@ def test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw(bin_dir):
         only_late = done.stdout.count(": Failure") == 1 and "- died" in done.stdout
         assert not only_late, done.stdout
         done.check_returncode()  # Any other failure is not expected.
+
+
+def test_a_read_does_not_spin_once_a_disk_that_answered_stops_counting(bin_dir):
+    subprocess.run([bin_dir / "tenure-sim", "seed", "9000161"], check=True, timeout=600)

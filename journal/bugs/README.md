@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1020 fixed, 77 open, 34 no fix possible.
+1023 fixed, 77 open, 34 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -179,7 +179,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D42](D42.md) | 2 | fixed | A bystander's lease on a device takes over a service's mount | `test_nor_does_that_of_one_whose_lease_names_the_device` in `tests/alone/test_mount_evidence.py` |
 | [D43](D43.md) | 2 | fixed | Before Linux 6.8, a service's second mount of FAT can pass for the first | `test_even_while_no_daemon_runs[old kernel]`, `test_a_second_mount_shows_whatever_becomes_of_bookmarks`, `test_bookmarks_do_not_pile_up` in `tests/alone/test_others_mounts.py` |
 | [F200](F200.md) | 2 | fixed | One silent rollback hides a grant from a host that is joining | `RipeClaims.OutliveARollbackWhileTheRivalIsJoining` in `tools/sim/stories/ripening_test.cc` |
-| [F202](F202.md) | 2 | fixed | One silent rollback hides a whole host from another that is starting | `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile` in `tools/sim/stories/cold_rollbacks_test.cc` |
+| [F202](F202.md) | 2 | fixed | One silent rollback hides a whole host from another that is starting | `JoinerRollbacks.HideNoHostThatHasJoinedMeanwhile`, `JoinerRollbacks.HideNoSuchHostOnceTheJoinerHasNewConnections` in `tools/sim/stories/cold_rollbacks_test.cc` |
 | [F900](F900.md) | 2 | fixed | One silent rollback hides a grant from a host that starts just after it | `RipeClaims.OutliveARollbackJustBeforeTheRivalStarts` in `tools/sim/stories/ripening_test.cc` |
 | [F901](F901.md) | 2 | fixed | A rollback of 20 ms hides a grant that was made under leave | `RipeClaims.OutlastOldLeaveWhileItsHolderIsSilent` in `tools/sim/stories/ripening_test.cc` |
 | [G6a](G6a.md) | 2 | no fix possible | An array holds one write back past the drain check | `HeldWrites.ATakeoverWaitsForAWriteThatTheArrayHoldsBack` in `tools/sim/open_bugs/held_writes_test.cc`; `held_write` in `tools/san/accidents.py` |
@@ -459,6 +459,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D50](D50.md) | 3 | fixed | A restored guest's leases show as `ending` while it runs | `test_a_wait_for_an_earlier_guest_is_not_shown_as_its_successors` in `tests/alone/test_unsent_bytes.py` |
 | [E3](E3.md) | 3 | fixed | A request outlasts its wait while its claim is stuck in the kernel | `Writes.OfAClaimThatAreStuckInTheKernelHoldUpNoRefusal` in `tools/sim/stories/writes_test.cc` |
 | [F201](F201.md) | 3 | open | One silent rollback gives a host ID to two hosts | `JoinerRollbacks.GiveNoIdToTwoHosts` in `tools/sim/open_bugs/joiner_rollbacks_test.cc` |
+| [F300](F300.md) | 3 | fixed | Status shows a held lease as free, if its area is lost from the disks that the reader has | `OldArea.ShowsNoHeldLeaseAsFree` in `tools/sim/stories/one_array_down_test.cc` |
+| [F400](F400.md) | 3 | fixed | A daemon crashes as it resumes, if a disk has just left | `Seeds.Resizing` in `tools/sim/CMakeLists.txt` |
+| [F800](F800.md) | 3 | fixed | A daemon hangs in a read while a disk is replaced | `test_a_read_does_not_spin_once_a_disk_that_answered_stops_counting` in `tests/test_past_seeds.py` |
 | [F902](F902.md) | 3 | fixed | `tenure disk replace` with a clone of the old disk succeeds, and changes nothing | `Replacing.ACloneOfTheOldDiskIsRefused` in `tools/sim/stories/replacing_test.cc` |
 | [F903](F903.md) | 3 | fixed | `tenure disk add` of two disks succeeds after it has added two others | `Resizing.SucceedsOnlyForTheDisksThatWereAskedFor` in `tools/sim/stories/resizing_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
@@ -542,7 +545,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K615](K615.md) | 3 | fixed | `--memory 4096` means bytes, and `--memory 4 GiB` takes a lease named `GiB` | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
 | [K616](K616.md) | 3 | fixed | A pasted long dash turns an option into a lease | `test_a_mistyped_option_or_size_is_refused_by_name` in `tests/test_misread_words.py` |
 | [K617](K617.md) | 3 | fixed | The fanotify marks of released images stay | `test_the_daemon_keeps_no_mark_on_an_image` in `tests/test_image_writers.py` |
-| [K618](K618.md) | 3 | fixed | Beside one slow array, healthy hosts were refused free leases | `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc` |
+| [K618](K618.md) | 3 | fixed | Beside one slow array, healthy hosts were refused free leases | `NeededFarDisk.CostsNoHostAFreeLease`, `NeededFarDisk.ServesAHostWhoseThirdDiskHasJustFallenSilent`, `NeededFarDisk.IsWaitedForOnlyAFewTimesByABatch` in `tools/sim/stories/large_formats_test.cc` |
 | [K619](K619.md) | 3 | fixed | Under overload, a wait of 5 s was answered after two minutes | `KeptWaits.OfAWriter`, `KeptWaits.OfACallForAllOrNone` in `tools/sim/stories/kept_waits_test.cc`; `OverloadedCache.GoesOnGrantingWhileMostRequestsGiveUp` in `tools/sim/stories/large_formats_test.cc` |
 | [K620](K620.md) | 3 | fixed | Quiet hosts were told that a busy one was taking a new name | `BusyNeighbour.HoldsUpNoQuietHost`, `BusyNeighbour.IsNotSaidToBeTakingANameThatItsFilterOnlyMatches` in `tools/sim/stories/busy_neighbours_test.cc` |
 | [K621](K621.md) | 3 | fixed | The preloaded library crashes libvirtd 7.0.0, even with the lock manager off | `test_no_private_function_is_disturbed`, `test_no_pool_is_mounted_without_its_lease` in `tests/test_libvirt_releases.py` |
@@ -806,7 +809,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | no fix possible | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
-| [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.DelayNoFailoverIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [E4](E4.md) | 4 | fixed | With rare renewals, a failover is up to 9 s late if an array was lost just before the death | `RareWitnesses.CostOnlyAnExpiryIfAnArrayWasLostJustBeforeTheDeath` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [F1](F1.md) | 4 | fixed | A host that joins just after a restore can be reset when it loses a second disk | `RestoredJoins.RenewOnThatDiskWithAnySeed` in `tools/sim/stories/restored_joins_test.cc` |
 | [G2](G2.md) | 4 | fixed | On arrays that take 0.2 s, one death holds up the whole fleet's starts and migrations | `test_one_death_on_slow_but_idle_arrays_holds_up_no_start_or_migration` in `tests/slow/test_crowded_arrays.py`; `IoQueueTest.NothingGivesWayOnceAPauseHasShownThatTheDiskHasNoQueue` in `src/protocol/io/io_queue_test.cc` |
 | [G6g](G6g.md) | 4 | fixed | A daemon that crashes while DNS is down cannot resume, and its host is reset | `test_a_crashed_daemon_needs_no_name_server` in `tests/test_restart_routes.py` |
@@ -825,7 +828,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H36](H36.md) | 4 | fixed | Blind joiners crowd out a daemon of 0.2.0 that needs the slow array | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [H60](H60.md) | 4 | fixed | A daemon that has crashed several times on slow disks can be reset at its next crash | `SpentRings.LeaveASlotForADaemonThatCrashesAgainMuchLater` in `tools/sim/stories/spent_rings_test.cc` |
 | [K17](K17.md) | 4 | fixed | With one array down, a restart of a second stops every lease with default image disks until the first returns | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts`, `OneArrayDown.AReloadOfEveryDaemonCostsSeconds`, `StatusFromTheDisks.CallsNoLeaseFreeThatADiskHasForgotten` in `tools/sim/stories/one_array_down_test.cc` |
-| [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.DelayNoFailoverThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
+| [K18](K18.md) | 4 | fixed | A dead host that had lost one path fails over late if another array dies | `SecondPaths.CostOnlyAnExpiryThoughAWitnessDies` in `tools/sim/stories/second_paths_test.cc` |
 | [K19](K19.md) | 4 | fixed | On arrays that churn overloads, a failover takes over 90 s | `test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads` in `tests/slow/test_busy_fleets.py` |
 | [K20](K20.md) | 4 | fixed | One paused or far array slows every acquire | `Laggards.APausedArrayCostsNoWaitAfterTwoSeconds`, `FarArray.CostsNoRoundTripOnceADeadHostHasItsVerdict` in `tools/sim/stories/laggards_test.cc` |
 | [K21](K21.md) | 4 | fixed | Acquires are many times slower when every host has hundreds of leases | `test_an_acquire_is_as_quick_among_dense_hosts` in `tests/slow/test_busy_fleets.py` |
@@ -893,7 +896,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P11](P11.md) | 4 | fixed | A failover is up to 4 s late if the verdict's giver cannot reach the image's array | `test_a_failover_is_on_time_when_each_host_lacks_one_array` in `tests/test_late_failovers.py`; `BystanderThatLacksADisk.DelaysNoFailover` in `tools/sim/stories/wiped_drains_test.cc` |
 | [P21](P21.md) | 4 | fixed | With a long `drain`, a stall soon after two errors resets a host early | `RationedSlots.LeaveAHostItsMarginForAStall` in `tools/sim/stories/long_drains_test.cc` |
 | [P22](P22.md) | 4 | fixed | Status from the disks calls a working cluster unavailable on arrays that take over 1.5 s | `test_a_machine_that_has_not_joined_reads_the_slowest_disk_that_hosts_use` in `tests/test_status.py` |
-| [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.DelayNoFailover` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [P23](P23.md) | 4 | fixed | With rare renewals, a failover on split paths is up to 9 s late | `RareWitnesses.CostAFailoverOnlyAnExpiry` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [P24](P24.md) | 4 | fixed | With short timers, a host takes twice as long as in 0.3.0 to notice snapshots | `YoungSnapshots.AreNoticedAfterFourSecondsThoughTheDisksWereSlowLately`, `YoungSnapshots.AreNoticedAfterTwoRenewalsOfTheOnlyPeer` in `tools/sim/stories/young_snapshots_test.cc` |
 | [P26](P26.md) | 4 | fixed | A failover is some seconds late if the dead host lacked one array and another is very slow | `LateFailovers.AreLateByNoMoreThanTheSlowDisksLatency` in `tools/sim/stories/late_failovers_test.cc` |
 | [Q3](Q3.md) | 4 | no fix possible | A restart of a cluster's only disk starts a failover's wait again | `OnlyDisk.DelaysNoFailoverPastAMinuteByARestart` in `tools/sim/open_bugs/only_disks_test.cc` |
@@ -1122,7 +1125,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K126](K126.md) | 5 | open | Some expected failures are not strict, and the SAN suite has not passed whole | `test_every_expected_failure_is_strict` in `tests/test_strictness.py` |
 | [K132](K132.md) | 5 | fixed | The manual and the ledger disagree | `test_the_contract_and_the_promises_call_no_fixed_bug_open` in `tests/test_docs.py` |
 | [K133](K133.md) | 5 | fixed | The README lists only the worst bugs, and many files name no finder | `test_the_readme_lists_lost_data_and_wrong_answers_and_links_the_rest`, `test_a_bugs_file_must_tell_its_whole_story` in `tests/test_ledger.py` |
-| [K641](K641.md) | 5 | fixed | The stories failed with the cache on, and CI did not run them | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.CostsNoneToAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
+| [K641](K641.md) | 5 | fixed | The stories failed with the cache on, and CI did not run them | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc`; `NeededFarDisk.ServesAHostWhoseThirdDiskHasJustFallenSilent` in `tools/sim/stories/large_formats_test.cc` |
 | [K642](K642.md) | 5 | fixed | A story waits for an offer that is taken back within a second | `test_a_guest_that_qemu_resumes_by_itself_is_still_guarded` in `tests/libvirt/migration_stories.py` |
 | [K643](K643.md) | 5 | open | Limits in the tests were eased | `SlowSecondPaths.DelayNoImageOnAnotherArray` in `tools/sim/open_bugs/slow_second_paths_test.cc`; `NarrowCaches.LetTheWinnersOfAStormWaitForNoLosers` in `tools/sim/open_bugs/narrow_caches_test.cc` |
 | [K644](K644.md) | 5 | fixed | Packages that are built on Debian 12 do not install on 13 | `from_deb` in `scripts/test-install` |
