@@ -1118,7 +1118,7 @@ No limit or check changed, and each still runs its first seed.
 
 ## Limits that had been eased beyond their price
 
-Nobody else has read these.
+[A second reading](#a-second-reading-of-the-changes-since-66bfd809) covers these.
 
 | Test | Kind | Why |
 | --- | --- | --- |
@@ -1135,10 +1135,38 @@ These remain as they were: the crossed faults' excuse after a start, `BootingCro
 
 ## Three seeds that a redraw brought out
 
-Nobody else has read these. No seed, fault or workload changed.
+[A second reading](#a-second-reading-of-the-changes-since-66bfd809) covers these. No seed, fault or workload changed.
 
 | Test | Kind | Why |
 | --- | --- | --- |
 | The seeds' demands after healing | **Eased** | They allow a claim to ripen in two more cases that the manual names: a disk has an unreadable sector (seed 8321), or a host still waits for an answer that a cut lost, so that the disk is 1.5 s behind (763 on LUNs). Status calls neither disk faulty, so the harness did not know. |
 | The check that a call has returned | **Eased** | It has 30 s, and not 15, while a disk holds back some of its host's sectors (5432). A slow answer already gave it that, but this one took 19 s, and had yet to come. A call with no wait gives up after 25 s. |
 | `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` with the cache | **Eased** | It is an expected failure of [K124](bugs/K124.md), since [F900](bugs/F900.md)'s fix. |
+
+## A second reading of the changes since 66bfd809
+
+A language model that wrote none of them read the changes up to `00b3e105`, and ran nothing. It did not read the new `tools/san/closed_sockets.py`, and compared the mutations mostly by their fields.
+
+No check of two holders, generations, late writes or resets was itself loosened. But an expected failure accepts any failed assertion, so three of them hide more than their bugs:
+
+| Test | What would now go unseen |
+| --- | --- |
+| `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` with the cache | Two holders. Its first grant is refused, so it no longer tries its case. It still does without the cache. |
+| `one-away` in `tests/slow/test_busy_fleets.py`, and it and `flapping` on LUNs | A reset. Only `tests/test_overload.py` tells a reset from a missed target. |
+| Crossed run 407 without check-ins | Any other kind of failure. Runs 114 and 474 are excused only one kind each. |
+
+The entries marked as eased are so, and none was replaced with a test as strict. The two changes to the seeds' harness loosen only waits, but for every seed, and more widely than their three seeds needed: any unreadable sector counts, as does any host's lost answer.
+
+`Fork.IsNotHiddenFromAHostThatWaitsToJoin` is listed as a scene, but its limit for a grant is **eased** by 30 s. The quiet stage keeps every limit, but **eases** the load around its tests. The black box's victims have longer for their first grant, but the takeover is now always timed. The other entries are as strict as before, or stricter.
+
+These were not listed:
+
+| Change | Kind | Why |
+| --- | --- | --- |
+| 43 mutations run with a further defence off, most of them without ripening | **Eased** | Each now shows only that its defence is needed when the other is off. |
+| `a-stray-keeps-its-leases`, `cache-needs-voucher`, `late-pulse-goes-to-two-slots` and `blind-host-drains` name other stories | As strict | Each mutation must still be caught. |
+| `tests/test_ledger.py` | **Eased** | The README need only name open bugs of ranks 1 to 3, and link to the rest. |
+| `test_a_soak_repairs_its_disks_in_time` | New | It may pass or fail, for [K107](bugs/K107.md), so it enforces nothing yet. |
+| `tests/test_architecture.py` and `test_even_if_one_process_has_both` | Stricter | One has lost an exception, and the other is no longer expected to fail. |
+
+**[Promise A2](../docs/promises.md) is weaker.** A claim that ripens added 3 s. It now adds up to 6 s, or waits for a silent host's verdict, for which the row gives no figure. That is the price of [F900](bugs/F900.md)'s fix.
