@@ -1142,6 +1142,8 @@ These remain as they were: the crossed faults' excuse after a start, `BootingCro
 | The seeds' demands after healing | **Eased** | They allow a claim to ripen in two more cases that the manual names: a disk has an unreadable sector (seed 8321), or a host still waits for an answer that a cut lost, so that the disk is 1.5 s behind (763 on LUNs). Status calls neither disk faulty, so the harness did not know. |
 | The check that a call has returned | **Eased** | It has 30 s, and not 15, while a disk holds back some of its host's sectors (5432). A slow answer already gave it that, but this one took 19 s, and had yet to come. A call with no wait gives up after 25 s. |
 | `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` with the cache | **Eased** | It is an expected failure of [K124](bugs/K124.md), since [F900](bugs/F900.md)'s fix. |
+| The demand that no entry is left, in voting seeds | **Eased** from one round to three | In seed 2000226 the operator's last vote was still under way, and its leader rightly held the lease for that. |
+| `Laggards.StayPassedOverWhileTheOtherArraysAreBusy` with the cache | **Eased** | Likewise an expected failure of K124. |
 
 ## A second reading of the changes since 66bfd809
 

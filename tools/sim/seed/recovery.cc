@@ -124,7 +124,8 @@ void Recovery::run(Caretaker& caretaker, const ContentFaults& contents) {
   if (!world_.halted() && plan_.sharing > 0) starve_nobody();
   if (!world_.halted() && plan_.watching) watch_a_leader_come_and_go();
   if (!world_.halted()) hand_a_lease_over();
-  if (lost_.none()) demand([&] { return stuck_entry(); }, round(), 1s);
+  // A vote that was ordered just before the healing may still hold its lease.
+  if (lost_.none()) demand([&] { return stuck_entry(); }, (plan_.voting ? 3 : 1) * round(), 1s);
 }
 
 std::string Recovery::unvouched_cache() {
