@@ -77,3 +77,10 @@ def bench_row(bin_dir, row, queue, *options):
     if not re.search(r" resets; (met|MISSED [^;]*)\n$", bench.stdout):
         raise RuntimeError(bench.stdout)
     return bench.stdout
+
+
+def assert_met(figures):
+    """A reset fails even a test that is expected to miss its target."""
+    if "; 0 resets;" not in figures:
+        raise RuntimeError(f"no open bug excuses a reset: {figures}")
+    assert figures.endswith("; met\n"), figures

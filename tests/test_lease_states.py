@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually
@@ -135,6 +136,7 @@ def test_one_map_lets_a_lease_move_while_another_array_is_lost(cluster):
     assert finding["level"] == "problem"
     assert "1 of the cluster's 2 held leases, such as \"vm-other\"" in finding["summary"]
 
+    time.sleep(7)  # A death within seconds of beta's start would need every disk to drain: S402.
     cluster.servers[cluster.disks[2]].send_signal(signal.SIGSTOP)
     alpha.daemon.kill()
     assert beta.gets("vm-a-1", wait=PATIENCE)

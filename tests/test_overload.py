@@ -5,7 +5,7 @@ import re
 import subprocess
 
 import pytest
-from simulated import assert_fails_over, bench_row, open_bug, simulate
+from simulated import assert_fails_over, assert_met, bench_row, open_bug, simulate
 
 TIME_TO_RIPEN = 3
 
@@ -22,10 +22,7 @@ ROWS = [("narrow", "fifo"), ("one-narrow", "fifo"),
 
 @pytest.mark.parametrize("row, queue", ROWS)
 def test_a_row_meets_its_targets(bin_dir, row, queue):
-    figures = bench_row(bin_dir, row, queue)
-    if "; 0 resets;" not in figures:
-        raise RuntimeError(f"no open bug excuses a reset: {figures}")
-    assert figures.endswith("; 0 resets; met\n"), figures
+    assert_met(bench_row(bin_dir, row, queue))
 
 
 def test_so_does_one_on_luns(bin_dir):

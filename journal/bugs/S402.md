@@ -4,7 +4,7 @@
 - **Rank:** 4
 - **Test:** `test_a_gap_in_a_hosts_pulses_holds_up_no_other_lease` in `tests/test_crossed_faults.py`
 - **Found by:** the sweep of crossed faults, once claims ripened
-- **Known issue:** If a host dies just as one array goes down and another is far or failing, the survivors can grant nothing for a fence time. They then refuse leases whose images may be on the array that is down, until it is back or declared gone.
+- **Known issue:** If a host dies just as one array goes down and another is far or failing, or within seconds of their own start, the survivors can grant nothing for a fence time. They then refuse leases whose images may be on the array that is down, until it is back or declared gone.
 
 **This is a regression,** and part of the price of [R524](R524.md)'s fix.
 

@@ -2,7 +2,8 @@
 
 import pytest
 from lab import at, generate
-from simulated import assert_fails_over, bench_row, fleet, new_names, open_bug, simulate
+from simulated import (assert_fails_over, assert_met, bench_row, fleet, new_names, open_bug,
+                       simulate)
 
 
 def test_leases_move_in_about_a_minute_on_arrays_that_churn_overloads(bin_dir, tmp_path):
@@ -59,7 +60,7 @@ def test_leases_move_in_a_minute_when_one_array_is_slow_and_another_goes(bin_dir
 
 @open_bug("S401: every judge has gaps in its pulses")
 def test_leases_move_on_time_when_one_array_is_away_and_another_is_narrow(bin_dir):
-    assert bench_row(bin_dir, "one-away", "fifo").endswith("; 0 resets; met\n")
+    assert_met(bench_row(bin_dir, "one-away", "fifo"))
 
 
 @open_bug("S840: leave takes 3 s to ripen")

@@ -3,7 +3,7 @@
 import functools
 
 import pytest
-from simulated import bench_row, open_bug
+from simulated import assert_met, bench_row, open_bug
 
 figures = functools.cache(bench_row)
 
@@ -29,4 +29,4 @@ def test_every_failover_on_failing_arrays_meets_its_target(bin_dir):
     ("narrow-restart", "fair"), ("starved/100", "random"), ("standby", "fifo"),
     pytest.param("one-away", "fair", marks=open_bug("S401")), ("two-slow", "random")])
 def test_a_row_meets_its_targets_on_luns(bin_dir, row, queue):
-    assert figures(bin_dir, row, queue, "--luns").endswith("; 0 resets; met\n")
+    assert_met(figures(bin_dir, row, queue, "--luns"))
