@@ -1181,3 +1181,9 @@ These were not listed:
 | The slow tests of `one-away`, and of it and `flapping` on LUNs | Stricter | A reset fails them again. |
 
 With the cache, `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` fails as the rival is refused, and the holder is then granted. So it shows no second holder today, but would hide one.
+
+## A service of an earlier boot
+
+| Test | Kind | Why |
+| --- | --- | --- |
+| `scripts/guests`, and so `test_guests_come_back_once_in_the_lab` | Rig corrected, and nobody else has read it | It failed once in CI, as one guest stayed lost. The rig had restarted `tenure-ha` for a boot that had just ended. That ran on in the next boot, took the guest again and again, and had no process to start it. The rig now ends such a service. No limit, seed or check changed. |

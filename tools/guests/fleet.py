@@ -159,11 +159,13 @@ class Fleet:
             last = self.boots.get(host["host"])
             if host["up"] and host["pids"]["daemon"] and (not last or last.boot != host["boot"]):
                 self._past += [last] if last else []
-                # A large fleet needs nearly all of the machine's process IDs.
-                for process in last.processes if last else []:
-                    process.poll()
                 self.boots[host["host"]] = Boot(self.out, host["host"], host["boot"],
                                                 self._settings(host["host"]), self._fail_one_in)
+        # A service that was started just as its host rebooted runs in the new boot, with no guests
+        # to obey it. This also reaps the others, as a large fleet needs nearly every process ID.
+        for boot in self._past:
+            for process in boot.processes:
+                boot.kill(process)
         news = [record for boot in [*self._past, *self.boots.values()]
                 for record in boot.new_records()]
         self.records += news

@@ -149,6 +149,7 @@ class Membership {
   void note_peers();
   void note_progress();
   void commit_progress();
+  void assume_aborted_writes(DiskSet unended);
   void restore_ledger(const Notebook& notebook);
   Task<> acknowledge_replacements();
   Task<> note_early_testimony();

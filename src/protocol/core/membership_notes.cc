@@ -97,6 +97,19 @@ void Membership::note_progress() {
                step.fields());
 }
 
+// The last daemon's end aborted its writes, and they are over only after a drain check.
+void Membership::assume_aborted_writes(DiskSet unended) {
+  for (const size_t place : places_in(unended & disks_.all())) {
+    scheduler_.reached("resume: drained for a write in flight");
+    disks_[place].assume_unended(disks_.layout().pages());
+  }
+  if (!scheduler_.defends("a-new-daemon-drains-for-filler")) filling_.reset();
+  filling_ &= disks_.all();
+  for (const size_t place : places_in(filling_)) {
+    for (const Range space : disks_.layout().spaces_of(id_)) disks_[place].assume_unended(space);
+  }
+}
+
 void Membership::resume(Notebook& notebook) {
   const Time now = scheduler_.now();
   Mirror::Progress progress;
@@ -138,17 +151,8 @@ void Membership::resume(Notebook& notebook) {
   restore_ledger(notebook);
   resume_sightings(roster_, notebook);
 
-  // The last daemon's end aborted its writes, and they are over only after a drain check.
   resumed_ = now;
-  for (const size_t place : places_in(progress.unended & disks_.all())) {
-    scheduler_.reached("resume: drained for a write in flight");
-    disks_[place].assume_unended(disks_.layout().pages());
-  }
-  if (!scheduler_.defends("a-new-daemon-drains-for-filler")) filling_.reset();
-  filling_ &= disks_.all();
-  for (const size_t place : places_in(filling_)) {
-    for (const Range space : disks_.layout().spaces_of(id_)) disks_[place].assume_unended(space);
-  }
+  assume_aborted_writes(progress.unended);
   Pulses::Progress pulses;
   Pulses::Pasts pasts;
   DiskSet disowned;
