@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1023 fixed, 77 open, 34 no fix possible.
+1024 fixed, 77 open, 34 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -464,6 +464,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [F800](F800.md) | 3 | fixed | A daemon hangs in a read while a disk is replaced | `test_a_read_does_not_spin_once_a_disk_that_answered_stops_counting` in `tests/test_past_seeds.py` |
 | [F902](F902.md) | 3 | fixed | `tenure disk replace` with a clone of the old disk succeeds, and changes nothing | `Replacing.ACloneOfTheOldDiskIsRefused` in `tools/sim/stories/replacing_test.cc` |
 | [F903](F903.md) | 3 | fixed | `tenure disk add` of two disks succeeds after it has added two others | `Resizing.SucceedsOnlyForTheDisksThatWereAskedFor` in `tools/sim/stories/resizing_test.cc` |
+| [F907](F907.md) | 3 | fixed | A certain fence is refused for a node that died with its lease | `CertainFences.KnowTheHolderThoughItsClockHasBeenSetForward` in `tools/sim/stories/certain_fences_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
 | [G6j](G6j.md) | 3 | fixed | Any local user can copy a holder's mark, and keep its lease | `test_a_copied_mark_keeps_no_dead_holders_lease` in `tests/test_false_marks.py`; `test_a_copied_mark_counts_for_nothing_after_a_restart_either` in `tests/test_fork_record.py` |

@@ -2,7 +2,7 @@
 
 A language model that wrote none of the code tried to break [the promises](../../docs/promises.md). It ran the unchanged programs as separate processes, on one very busy virtual machine of 32 cores. Its scripts are not part of the project.
 
-**It found two ways to get two holders, and two wrong answers.** All four are fixed. On `8b1d2eee`, six random runs with 47,002 grants, 178 starts of guests and 304 faults broke no promise of safety. One met a false refusal of a certain fence, [F907](../leads/F907.md), which is not fixed.
+**It found two ways to get two holders, and two wrong answers.** All four are fixed. On `8b1d2eee`, six random runs with 47,002 grants, 178 starts of guests and 304 faults broke no promise of safety. One met a false refusal of a certain fence, [F907](../bugs/F907.md), which is not fixed.
 The fixes that followed that commit were not checked.
 
 ## Finds
@@ -16,7 +16,7 @@ Each came from reading the code, repeated on `66bfd809`, and passed with its tri
 | [F902](../bugs/F902.md) | `tenure disk replace` succeeded for a clone, and changed nothing | 2 of 2 |
 | [F903](../bugs/F903.md) | `tenure disk add` succeeded for another command's disks | 2 of 2 |
 
-Their scripts pass on `8b1d2eee`. It also filed the leads [F904](../leads/F904.md), [F905](../leads/F905.md), [F906](../leads/F906.md) and [F907](../leads/F907.md), and found that [R501](../bugs/R501.md)'s argument stands for disks that are added or removed.
+Their scripts pass on `8b1d2eee`. It also filed the leads [F904](../leads/F904.md), [F905](../leads/F905.md), [F906](../leads/F906.md) and [F907](../bugs/F907.md), and found that [R501](../bugs/R501.md)'s argument stands for disks that are added or removed.
 
 ## Method
 
@@ -45,7 +45,7 @@ The *standard* check is an earlier tester's, unchanged. The other runs extend it
 | | Rollbacks, cache | 10 | 17,390 | 14 | | 8 | Held |
 | | Changes, rollbacks, restores, hosts | 5 | 10,701 | 51 | 5 | 8 | Held |
 | | Upgrade, crashes | 5 | 10,117 | 57 | | | Held |
-| | Guests | 5 | 178 | 110 | | | **[F907](../leads/F907.md)** |
+| | Guests | 5 | 178 | 110 | | | **[F907](../bugs/F907.md)** |
 | `66bfd809` | Standard | 12 | 2,105 | 46 | | | Held |
 | | Changes, hosts | 6 | 7,112 | 41 | 4 | | Held |
 | | Changes from one disk, rollbacks, restores, hosts, cache | 6 | 13,539 | 114 | 10 | 13 | Held (1) |
@@ -79,7 +79,7 @@ Three more runs had no load or did not start, through faults of the harness.
 | Oddity | What the runs showed |
 | --- | --- |
 | A request that is refused during a replacement | It did not recur: 3,234 of 3,234 new names were granted through 11 changes. |
-| `fence --certain` exits with 2 for a known node | In 20 of 23 refusals, the host had given up its node lease, lost it, or booted again. The others are [F907](../leads/F907.md). |
+| `fence --certain` exits with 2 for a known node | In 20 of 23 refusals, the host had given up its node lease, lost it, or booted again. The others are [F907](../bugs/F907.md). |
 | `leave` exits with 2 after `park` | Either the guests' writes had yet to drain, or a guest had started there since. Cordon the host first. |
 | A presenter is told `outdated` across a restart | Never while its offer stood. |
 

@@ -99,3 +99,15 @@ The rows of 2,000 hosts ran on the newer commit alone.
 | `fleet-five-minutes` | 1 | 0.1 | 300,235 granted: p50 5.37, p99 10.35, worst 20.01 ms. Each took 96 KiB and 19.7 requests. |
 
 `power-loss`, and `storm` by itself, were not run. `main` ends with the same storm.
+
+## The storm and a power loss, at `39d014ae`
+
+    scripts/bench storm
+    scripts/bench power-loss
+
+The storms ran by turns. The machine lost up to 1.2 cores.
+
+| Row | 0.4.1 | `39d014ae` |
+| --- | --- | --- |
+| `storm`, the last lease, s | 38.24; 38.12; 38.30 | 38.22; 38.25; 38.23 |
+| `power-loss`, the last grant, s | | 69.18; 69.27; 68.02, which **missed** 55 |

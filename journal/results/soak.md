@@ -132,3 +132,22 @@ Seed 7's missing leases are 75 for each of the 20 hosts that were reset though t
 | 4, on seed 1 | On a cut from one disk, while another was empty | The second late repair: [K107](../bugs/K107.md) |
 
 [N8](../bugs/N8.md) has what the heaps held.
+
+## At `23468b12`, with the fixes of rollbacks
+
+The same set-up on another such machine. Seed 8 had `--changes --rounds 8`, and no threads in reserve. **Both failed.** No log of these was read, so their resets are not traced.
+
+| Check | Seed 1 | Seed 8, while disks change |
+| --- | --- | --- |
+| Promises | Held, over 634,814 grants and 2,597,515 image writes | Held, over 678,148 grants and 2,550,512 image writes |
+| Needless resets | **20 of 160** | **5 of 170,** on a cut from one disk soon after a late repair of another |
+| Repairs | **Two late, of up to 76.7 s,** as before | **One of two took 71.4 s** |
+| Least leases held through a calm | **59,325** | All 60,000 |
+| p50, in the first calms and the last | **6.7 and 9.4 ms** | **6.3 and 8.4 ms** |
+| p99 | **10.8 and 25.1 ms** | **9.4 and 37.2 ms** |
+| The daemons' mean memory, KiB | **6,533 to 7,585** | **7,400 to 8,578** |
+| The busy ones' | **7,530 to 8,837** | **8,044 to 9,821** |
+| Descriptors | Flat in each process that lasted | **One daemon gained 7** |
+| Changes of disks | | Four growths in 88 to 139 s, four shrinks in 40 to 46 s, and four replacements in 133 to 211 s |
+
+The smaller notebook saved about 350 KiB for each daemon, and did not lessen the growth. Whether the machine or the code made the waits longer is not known.

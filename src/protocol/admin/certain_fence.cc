@@ -144,8 +144,7 @@ class Fencer : CertainFence {
       if (!is_lost || !scheduler_.defends("a-certain-fence-looks-for-later-boots")) break;
       if (other.state == State::kLive) co_return runs_without_the_lease(other.id);
       const LostLease& lost = list.leases.front();
-      const bool held_it = other.id == lost.host_id && other.joined_at <= lost.generation;
-      if (!held_it && other.renewed_at > lost.generation) {
+      if (other.renewed_at > lost.generation && !co_await held(other, lost)) {
         co_return say(Setback::kRefused,
                       fmt::format("has since run as ID {} without its node lease, so nothing shows "
                                   "that it is down",
@@ -153,6 +152,17 @@ class Fencer : CertainFence {
       }
     }
     co_return {};
+  }
+
+  // A join's date is an estimate, which moves on whenever its host's clock is set forward. So one
+  // that came just before the grant can seem to follow it, and then the will decides.
+  Task<bool> held(HostStatus boot, LostLease lost) {
+    if (boot.id != lost.host_id) co_return false;
+    if (boot.joined_at <= lost.generation) co_return true;
+    const Incarnation last = roster.incarnation(boot.id);
+    if (last.epoch != boot.epoch || !scheduler_.defends("a-will-shows-who-held-it"))
+      co_return false;
+    co_return co_await leases.lost()->was_held_by(std::move(lost), last);
   }
 
   tl::unexpected<Setback> never_lost(const ClusterStatus& status) const {

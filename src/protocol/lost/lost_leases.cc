@@ -113,6 +113,16 @@ Task<LostList> LostLeases::list(LostQuery query) {
   co_return list;
 }
 
+Task<bool> LostLeases::was_held_by(LostLease lost, Incarnation holder) {
+  const std::optional<Estates::Whole> will = co_await estates_.read_whole(lost.host_id);
+  if (!will || will->head.revision != disks_.cluster().revision ||
+      Incarnation{will->head.epoch, will->head.salt} != holder)
+    co_return false;
+  co_return std::ranges::any_of(will->index.items, [&](const Item& item) {
+    return item.lease == lost.name && item.generation == lost.generation && !item.inherited;
+  });
+}
+
 Task<LostList> LostLeases::list_guests(LostQuery query) {
   Tasks hurrying;
   if (!query.estates.empty()) hurrying.spawn(hurry_through_takeovers());

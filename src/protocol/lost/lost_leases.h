@@ -63,6 +63,10 @@ class LostLeases {
   // Returns once this host can tell whether the lease is lost.
   Task<> await_wills(std::string lease);
 
+  // Whether that holder of its host ID had the lost lease itself. It can tell only until the ID's
+  // next holder has written a will.
+  Task<bool> was_held_by(LostLease lost, Incarnation holder);
+
   // As in LostCalls.
   Task<LostList> list(LostQuery query);
   Task<tenure::Estates> await_change(uint64_t seen) { return news_.await_change(seen); }

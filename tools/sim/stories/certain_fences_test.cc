@@ -67,6 +67,17 @@ TEST(CertainFences, ResetAHostThatRuns) {
   EXPECT_LE(fleet.now(), began + 10s);
 }
 
+// F907. Its clock is slow, so its peers keep setting its generation clock forward.
+TEST(CertainFences, KnowTheHolderThoughItsClockHasBeenSetForward) {
+  Fleet fleet;
+  fleet.leave(kNode);
+  fleet.reboot(kNode, {.name = kName, .clock_rate = 0.9991, .follows_cordons = true});
+  ASSERT_TRUE(fleet.joins(kNode));
+  fleet.enlist();
+  fleet.wait(30min);
+  EXPECT_EQ(fleet.fence(), kCertain);
+}
+
 TEST(CertainFences, WaitOutAHostThatCannotObey) {
   const std::vector<std::function<void(Fleet&)>> faults{
       [](Fleet& fleet) { fleet.kill_host(kNode); },
