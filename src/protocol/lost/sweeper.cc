@@ -154,10 +154,10 @@ Task<> Sweeper::keep_noting(SweepNote note) {
 Task<bool> Sweeper::write_note(SweepNote note) {
   note.last_swept = reader_.last_swept();
   const Extent sector = encode_sweep_note(disks_.cluster(), note);
-  bool written = false;
+  DiskSet written;
   for (const size_t place : places_in(note.disks))
-    written = co_await write(DiskSet().set(place), {sector}) || written;
-  co_return written;
+    written[place] = co_await write(DiskSet().set(place), {sector});
+  co_return reader_.reaches_every_host(written, note.disks);
 }
 
 Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> ids,

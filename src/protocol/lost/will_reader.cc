@@ -76,6 +76,7 @@ Task<SweepNote> WillReader::read_sweep_note(Lane lane) {
   const Reading reading =
       co_await read(disks_, sector, {lane == Lane::kHint ? From::kAll : From::kMajority, lane});
   SweepNote newest;
+  DiskSet shown_by;
   for (const size_t place : places_in(reading.intact(sector))) {
     const SectorView copy = reading.copy(place, sector);
     if (is_filler(copy) || stamp_of(copy).epoch != disks_.cluster().revision) continue;
@@ -89,9 +90,16 @@ Task<SweepNote> WillReader::read_sweep_note(Lane lane) {
     }
     if (note.done && note.began > roster_.clock().at(joined_ - disks_.timers().fence))
       lately_swept_ |= note.disks;
-    if (note.heard > newest.heard) newest = note;
+    if (note.heard > newest.heard) std::tie(newest, shown_by) = std::pair(note, DiskSet());
+    shown_by[place] = note.heard == newest.heard;
   }
+  newest.done = newest.done && reaches_every_host(shown_by, newest.disks & reading.answered());
   co_return newest;
+}
+
+bool WillReader::reaches_every_host(DiskSet written, DiskSet meant) const {
+  if (!disks_.scheduler().defends("a-sweeps-note-reaches-every-host")) return written.any();
+  return disks_.is_majority(written) || (meant & ~written).none();
 }
 
 // A loss breaks every connection, and each host that connects again sees to a sweep. That has had a

@@ -50,8 +50,11 @@ class WillReader {
   DiskSet swept() const;
   const std::array<uint32_t, kMaxDisks>& losses() const { return losses_; }
   const std::array<Generation, kMaxDisks>& last_swept() const { return last_swept_; }
-  // The newest, without its losses and `last_swept`.
+  // The newest, without its losses and `last_swept`. It is not done until it reaches every host.
   Task<SweepNote> read_sweep_note(Lane lane = Lane::kHint);
+  // Whether a note that is on these disks, of those that it is for, needs no other. A host that
+  // lacks a disk learns only from the note that its own have been swept.
+  bool reaches_every_host(DiskSet written, DiskSet meant) const;
   // Those that no sweep has covered since this host last connected to them. Only they can have
   // something that the other members cannot read.
   DiskSet awaiting_a_sweep() const;
