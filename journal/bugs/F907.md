@@ -18,7 +18,7 @@ That clock is set forward from peers', so the join can come to seem later than t
 ## Fix
 
 If the dates do not show it, the dead host's will does: it names the boot that wrote it, and says which leases were that boot's own.
-Once another host has taken that ID and written a will, only the dates are left, and the fence can still be refused. That errs on the safe side. Nobody else has read this fix.
+Once another host has taken that ID and written a will, only the dates are left, and the fence can still be refused. That errs on the safe side, and [A500](A500.md) has since ended it. Nobody else has read this fix.
 
 ## Cost
 

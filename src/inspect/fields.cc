@@ -170,13 +170,14 @@ Json pulse(const Pulse& pulse) {
                disowned, reach, heard, comparison, sees, word, cache, seen_on, watches, lately_used,
                lacks, level, deepest_queue, skips, had_the_last, span, timers, needs, has_its_span,
                votes, owes_drains, open_ids, release, leases, slow, image_names, limit, own_step,
-               acknowledges, has_a_stale_disk, renews_on, watched] = pulse;
+               acknowledges, has_a_stale_disk, renews_on, watched, boot] = pulse;
   return {{"epoch", stamp.epoch},
           {"salt", stamp.incarnation().salt},
           {"renewal", stamp.count()},
           {"clock", clock},
           {"interval", to_seconds(interval)},
           {"age", to_seconds(age)},
+          {"boot", boot},
           {"level", level},
           {"deepest_queue", deepest_queue},
           {"saved", saved},

@@ -178,8 +178,13 @@ struct HostStatus {
   ReleaseNumber release{};
   uint32_t leases = 0;
   DiskSet slow;
-  Generation joined_at = 0;  // Both by the generation clock.
+  // Both by the generation clock. The first moves on whenever the host's clock is set forward, so
+  // it tells for how long the host has run, and not what came before its join.
+  Generation joined_at = 0;
   Generation renewed_at = 0;
+  // Its generation clock as it claimed its ID. That never changes, and every later generation of a
+  // host that has seen it is higher.
+  Generation boot = 0;
 };
 
 // What a new watch is told first. That it has no holder waits until no claim is undecided.

@@ -154,11 +154,11 @@ class Fencer : CertainFence {
     co_return {};
   }
 
-  // A join's date is an estimate, which moves on whenever its host's clock is set forward. So one
-  // that came just before the grant can seem to follow it, and then the will decides.
+  // Release 0.5.0 does not state its boot. The estimate of that can seem to follow a grant that
+  // came just after it, and then the will decides.
   Task<bool> held(HostStatus boot, LostLease lost) {
     if (boot.id != lost.host_id) co_return false;
-    if (boot.joined_at <= lost.generation) co_return true;
+    if (boot.boot <= lost.generation) co_return true;
     const Incarnation last = roster.incarnation(boot.id);
     if (last.epoch != boot.epoch || !scheduler_.defends("a-will-shows-who-held-it"))
       co_return false;

@@ -180,7 +180,8 @@ class Membership {
   Testimony testimony_{disks_, roster_};
   Ledger ledger_;
   Publisher publisher_{disks_.cluster().id, disks_.layout(), id_};
-  Time armed_;  // The date of renewal 0.
+  Time armed_;       // The date of renewal 0.
+  Generation boot_;  // The generation clock then, or 0 if that daemon did not note it.
   Time date_;
   OwnSpan span_{disks_.claim_span(), disks_.claim_span()};
   RenewalLimit limit_;

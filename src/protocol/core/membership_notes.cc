@@ -81,7 +81,7 @@ void Membership::note_progress() {
                  record_.renewed, record_.vouched, progress.composed, progress.acknowledged,
                  progress.unended, note_drains(), inherited, roster_.board().marks().copies,
                  roster_.board().marks().admitted, progress.acknowledged_by,
-                 publisher_.holds_back_pages());
+                 publisher_.holds_back_pages(), boot_);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
                  testimony_.note(), pulses_.pasts(), missed_hosts_);
@@ -117,11 +117,12 @@ void Membership::resume(Notebook& notebook) {
   Marks marks;
   std::string_view inherited;
   bool holds_back_pages = false;
+  boot_ = 0;
   notebook.inherited(Kind::kProgress)[""].get(
       armed_, date_, renewed_, record_.renewal, renewing_, record_.changes, record_.highest, noted,
       record_.renewed, record_.vouched, progress.composed, progress.acknowledged, progress.unended,
-      drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by,
-      holds_back_pages);
+      drained_, inherited, marks.copies, marks.admitted, progress.acknowledged_by, holds_back_pages,
+      boot_);
   publisher_.hold_back_pages(holds_back_pages);
   Duration shortest_reset{};
   bool enrolled = false;

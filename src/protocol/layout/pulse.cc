@@ -61,6 +61,7 @@ void encode_pulse(const Pulse& pulse, ExtentBuilder& out) {
   out.put<uint8_t>((pulse.acknowledges ? 1 : 0) | (pulse.has_a_stale_disk ? 2 : 0))
       .put_disks(pulse.renews_on);
   for (const uint8_t seconds : pulse.watched) out.put(seconds);
+  out.put(pulse.boot);
 }
 
 Pulse decode_pulse(SectorView sector) {
@@ -106,7 +107,8 @@ Pulse decode_pulse(SectorView sector) {
           .acknowledges = (FieldReader(fields).get<uint8_t>() & 1) != 0,
           .has_a_stale_disk = (fields.get<uint8_t>() & 2) != 0,
           .renews_on = fields.get_disks(),
-          .watched = decode_bytes<decltype(Pulse::watched)>(fields)};
+          .watched = decode_bytes<decltype(Pulse::watched)>(fields),
+          .boot = fields.get<Generation>()};
 }
 
 }  // namespace tenure

@@ -87,6 +87,7 @@ struct Pulse {
   DiskSet renews_on;              // See RenewalLimit.
   // For each disk, how many seconds back its host can rule out a long rollback: see LossWatch.
   std::array<uint8_t, kMaxDisks> watched{};
+  Generation boot = 0;  // HostStatus::boot. Release 0.5.0 leaves it 0.
 
   bool obeys_an_order() const { return span != Span() && needs == 0s; }
 };

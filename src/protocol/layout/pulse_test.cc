@@ -19,6 +19,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   pulse.slow = 0b010;
   pulse.deepest_queue = 1024;
   pulse.watched = {1, 0, 80, 0, 255};
+  pulse.boot = 77;
   ExtentBuilder out(1, 9);
   encode_pulse(pulse, out);
 
@@ -40,6 +41,7 @@ TEST(Pulse, IsReadAsItWasWritten) {
   EXPECT_EQ(read.skips, pulse.skips);
   EXPECT_EQ(read.slow, pulse.slow);
   EXPECT_EQ(read.watched, pulse.watched);
+  EXPECT_EQ(read.boot, pulse.boot);
 }
 
 }  // namespace

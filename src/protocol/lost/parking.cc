@@ -79,18 +79,18 @@ Task<Answered<>> LostLeases::mark_parked(std::string lease, Generation generatio
 // until its verdict, as it may be riding out an outage.
 void LostLeases::hold_back_parked(std::vector<LostLease>& lost) const {
   if (std::ranges::none_of(lost, &LostLease::parked_at)) return;
-  std::vector<Generation> joins;
+  std::vector<Generation> boots;
   std::map<std::string, Generation> by_name;
   for (const HostStatus& host : roster_.hosts()) {
     if (host.state != HostStatus::State::kLive) continue;
-    joins.push_back(host.joined_at);
-    by_name[host.name] = std::max(by_name[host.name], host.joined_at);
+    boots.push_back(host.boot);
+    by_name[host.name] = std::max(by_name[host.name], host.boot);
   }
-  std::ranges::sort(joins);
+  std::ranges::sort(boots);
   for (LostLease& guest : lost) {
-    const size_t earlier = std::ranges::upper_bound(joins, guest.parked_at) - joins.begin();
+    const size_t earlier = std::ranges::upper_bound(boots, guest.parked_at) - boots.begin();
     if (guest.parked_at != 0 && by_name[guest.host_name] <= guest.parked_at &&
-        3 * earlier >= joins.size() && scheduler_.defends("a-parked-guest-is-held-back"))
+        3 * earlier >= boots.size() && scheduler_.defends("a-parked-guest-is-held-back"))
       guest.state = GuestState::kParked;
   }
 }

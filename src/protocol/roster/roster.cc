@@ -519,6 +519,9 @@ HostStatus Roster::status_of(HostId id, Time now) const {
   const bool has_renewed = pulse(id).stamp.epoch == host.stamp.epoch;
   const Generation renewed_at = has_renewed ? pulse(id).clock : host.renewed;
   const Generation age = has_renewed ? pulse(id).age.count() : 0;
+  const Generation joined_at = renewed_at - std::min(renewed_at, age);
+  const bool states_its_boot =
+      has_renewed && pulse(id).boot != 0 && scheduler_.defends("a-boot-has-one-number");
   return {id,
           host.stamp.epoch,
           host.host_name,
@@ -530,8 +533,9 @@ HostStatus Roster::status_of(HostId id, Time now) const {
           pulse(id).release,
           pulse(id).leases,
           pulse(id).slow,
-          renewed_at - std::min(renewed_at, age),
-          renewed_at};
+          joined_at,
+          renewed_at,
+          states_its_boot ? pulse(id).boot : joined_at};
 }
 
 std::vector<HostStatus> Roster::hosts() const {

@@ -10,7 +10,11 @@ const std::string kVm = std::string(kGuestLeasePrefix) + "vm";
 
 class Parked : public LostStage {
  public:
-  Parked() : LostStage({.hosts = 4}) {
+  explicit Parked(const std::vector<HostNumber>& with_slow_clocks = {}) : LostStage({.hosts = 4}) {
+    for (const HostNumber host : with_slow_clocks) kill_host(host);
+    if (!with_slow_clocks.empty()) wait(2min);
+    for (const HostNumber host : with_slow_clocks) world.start(host, {.clock_rate = 0.9991});
+    EXPECT_TRUE(start_all());
     generation = run_guest(kHolder, kVm, "xml");
     EXPECT_TRUE(finish<void>(start<void>(
         kHolder, [&](LostCalls& calls, auto done) { calls.park(kVm, generation, true, done); })));
@@ -62,6 +66,20 @@ TEST(Parking, HostsThatRideOutAnOutageStillHoldItBack) {
   cluster.wait(2 * kFailover);
   cluster.cut({kWitness, 3}, cluster.world.all_disks(), Cut::kHoldRequests, 27s);
   cluster.wait(25s);
+  EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked);
+}
+
+// A500. Their peers keep setting their generation clocks forward.
+TEST(Parking, HostsWithSlowClocksNeverSeemToHaveJoinedSince) {
+  Parked cluster({kRival, kWitness, 3});
+  cluster.clients(kHolder).crash_holder(kVm);
+  cluster.wait(1h);
+  cluster.kill_daemon(kRival, 100ms);
+  cluster.kill_daemon(kWitness, 100ms);
+  cluster.bury(kHolder);
+  cluster.reboot(3);
+  ASSERT_TRUE(cluster.joins(3));
+  cluster.wait(kFailover);
   EXPECT_EQ(cluster.lost(kRival).value().state, GuestState::kParked);
 }
 
