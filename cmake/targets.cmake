@@ -18,15 +18,19 @@ function(tell_version)
 endfunction()
 
 # tenure_test(NAME SOURCES a_test.cc ... LIBRARIES lib ... [WILL_FAIL])
-# With WILL_FAIL, each test shows an open bug, and ctest fails if it passes.
+# With WILL_FAIL, each test shows an open bug. ctest fails if it passes, or fails for another reason
+# that tools/sim/breaches.h can tell.
 function(tenure_test name)
   cmake_parse_arguments(arg "WILL_FAIL" "" "SOURCES;LIBRARIES" ${ARGN})
   add_executable(${name} ${arg_SOURCES})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(${name} PRIVATE ${arg_LIBRARIES} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES WILL_FAIL ${arg_WILL_FAIL})
+  if(arg_WILL_FAIL)
+    set(inverted PROPERTIES PASS_REGULAR_EXPRESSION "1.FAILED.TEST"
+      FAIL_REGULAR_EXPRESSION "breach.of.safety|expected.breach.did.not.show")
+  endif()
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 ${inverted})
 endfunction()
 
 # tenure_fuzzer(NAME SOURCES a_fuzz.cc LIBRARIES lib ...)

@@ -23,6 +23,14 @@ R202 = {593: ["late"]}
 S402 = {114: ["refused"], 474: ["late"], 652: ["refused"]}
 
 
+def delays_of(index, bin_dir, folder):
+    """No open bug here excuses a broken promise, a reset or a crash."""
+    failures = failures_of(1, index, bin_dir / "tenure-sim", folder)
+    if any(line.split()[1] in ("promise", "reset", "abort") for line in failures):
+        raise RuntimeError(failures)
+    return failures
+
+
 @pytest.mark.parametrize("first", range(0, 8 * RUNS, RUNS))
 def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, first):
     assert not [line for index in range(first, first + RUNS)
@@ -33,21 +41,21 @@ def test_crossed_faults_cost_no_more_than_the_manual_says(bin_dir, tmp_path, fir
 @open_bug("U20: hosts wait for a dead host's check-in")
 @pytest.mark.parametrize("index", U20)
 def test_a_death_near_a_restart_of_every_array_delays_no_other_lease(bin_dir, tmp_path, index):
-    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+    assert not delays_of(index, bin_dir, tmp_path)
 
 
 @open_bug("U20: an array stalls before it has drained for the hosts that lost power")
 @pytest.mark.parametrize("index", [5, 187, 630])
 def test_no_run_needs_the_excuse_that_a_drain_is_owed(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setattr(Run, "owes_a_drain", lambda *_: False)
-    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+    assert not delays_of(index, bin_dir, tmp_path)
 
 
 @pytest.mark.parametrize("index", [
     pytest.param(index, marks=[open_bug("S402")] if index == 407 else []) for index in U20])
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
-    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+    assert not delays_of(index, bin_dir, tmp_path)
 
 
 @pytest.mark.parametrize("index", [index for index in U20 if "late" in U20[index]])
@@ -62,7 +70,7 @@ def test_they_are_late_only_by_a_fence_time_after_the_break(bin_dir, tmp_path, m
 @open_bug("S402: a host that lacks a disk fears that a silent host was granted a lease unseen")
 @pytest.mark.parametrize("index", S402)
 def test_a_gap_in_a_hosts_pulses_holds_up_no_other_lease(bin_dir, tmp_path, index):
-    assert not failures_of(1, index, bin_dir / "tenure-sim", tmp_path)
+    assert not delays_of(index, bin_dir, tmp_path)
 
 
 def test_waiters_take_prompt_turns_while_an_array_holds_writes(bin_dir):

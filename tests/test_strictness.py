@@ -17,8 +17,11 @@ K124 = TABLE_ONLY.partition("journal/bugs/K124.md.")[2].partition("#")[0].split(
 @pytest.mark.parametrize("story", K124)
 def test_stories_of_slow_arrays_pass_with_the_cache_too(bin_dir, story):
     done = subprocess.run([bin_dir.parent / "tests/story_test", f"--gtest_filter={story}"],
-                          env={**os.environ, "TENURE_SIM_CACHE": "1"})
-    assert done.returncode == 0
+                          env={**os.environ, "TENURE_SIM_CACHE": "1"}, stdout=subprocess.PIPE,
+                          text=True)
+    if "breach of safety" in done.stdout or done.returncode not in (0, 1):
+        raise RuntimeError(done.stdout)
+    assert done.returncode == 0, done.stdout
 
 
 @open_bug("K126: some open bugs show only now and then")

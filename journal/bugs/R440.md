@@ -2,7 +2,7 @@
 
 - **Status:** no fix possible
 - **Rank:** 3
-- **Test:** `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc`
+- **Test:** `ZeroedReceipt.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc`
 - **Found by:** the fix of [R429](R429.md)
 - **Known issue:** With one array down, a guest that was lost on a host with a spare ID can be listed again after it was restarted and stopped. That takes a second array that this host never reached and that zeroes a sector, and a third that the guest's next host lacked. Stop it again.
 

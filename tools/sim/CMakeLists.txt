@@ -21,8 +21,8 @@ add_executable(tenure-sim main.cc)
 target_link_libraries(tenure-sim PRIVATE sim)
 
 tenure_test(sim_test
-  SOURCES replay_test.cc seed/seed_test.cc world/audit_test.cc world/connection_test.cc
-    world/storage_test.cc
+  SOURCES breaches_test.cc replay_test.cc seed/seed_test.cc world/audit_test.cc
+    world/connection_test.cc world/storage_test.cc
   LIBRARIES sim)
 file(GLOB stories CONFIGURE_DEPENDS stories/*_test.cc)
 tenure_test(story_test SOURCES ${stories} LIBRARIES inspection sim ZLIB::ZLIB)

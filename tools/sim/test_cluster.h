@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "protocol/time_to_ripen.h"
+#include "sim/breaches.h"
 #include "sim/story.h"
 #include "sim/world/no_ripening.h"
 
@@ -38,7 +39,7 @@ class TestCluster : public OwnsWorld, public Story {
     EXPECT_TRUE(start_all());
     if (is_given_a_cache(setup)) await_the_cache();
   }
-  ~TestCluster() { EXPECT_THAT(failures(), testing::IsEmpty()); }
+  ~TestCluster() { expect_none(failures()); }
 
  private:
   static bool is_given_a_cache(const Setup& setup) {

@@ -7,6 +7,7 @@ namespace {
 
 // The stage fails it: the rival is granted the lease while a write of the dead host's can land.
 TEST(HeldWrites, ATakeoverWaitsForAWriteThatTheArrayHoldsBack) {
+  const ExpectedBreach bug{"may still land"};
   Stage cluster;
   const std::string image = image_on(kB);
   ASSERT_THAT(cluster.acquire(kHolder, image), granted());
@@ -20,6 +21,7 @@ TEST(HeldWrites, ATakeoverWaitsForAWriteThatTheArrayHoldsBack) {
 
 // W20. The holder's connections take more than anybody can see, or has declared.
 TEST(HeldWrites, ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse) {
+  const ExpectedBreach bug{"may still land"};
   Backlogs cluster;
   cluster.hold_images_for(1024);
   cluster.die_with_a_backlog();

@@ -7,6 +7,7 @@ namespace tenure::sim {
 namespace {
 
 TEST(JoinerRollbacks, GiveNoIdToTwoHosts) {
+  const ExpectedBreach bug{"both ran with host ID", "takes ID"};
   Stage cluster({.hosts = 2, .hostility = kHostile, .ids = 8});
   cluster.wait(2min);
   const HostId id = *cluster.id_of(kHolder);

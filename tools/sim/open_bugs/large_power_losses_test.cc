@@ -23,6 +23,7 @@ Duration time_to_the_first_grant(uint64_t seed) {
     calls.push_back(&story.ask(host, image_on(kC), kLongWait));
   }
   world.run_until([&] { return std::ranges::any_of(calls, &Story::Call::granted); }, 5min);
+  expect_none(story.failures());
   return story.now() - back;
 }
 

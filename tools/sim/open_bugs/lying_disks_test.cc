@@ -9,6 +9,7 @@ using testing::Not;
 
 // The holder reaches A and B, and the rival A and C. Only the holder sees what it writes to A.
 TEST(LyingDisks, AHolderOutlivesASplitOfTheOnlySharedDisk) {
+  const ExpectedBreach bug{"takes vm"};
   Stage cluster;
   cluster.kill_host(kWitness);
   cluster.hide(kHolder, {kC});
@@ -21,6 +22,7 @@ TEST(LyingDisks, AHolderOutlivesASplitOfTheOnlySharedDisk) {
 }
 
 TEST(LyingDisks, AHostWithNothingButSnapshotsGrantsNothing) {
+  const ExpectedBreach bug{"takes vm"};
   Stage cluster;
   cluster.wait(2min);
   for (const DiskNumber disk : {kA, kB, kC})

@@ -13,6 +13,7 @@ TEST(SlowestReports, AreGivenOfALargeTable) {
   story.slow({kA, kB, kC}, {.latency = 2s}, 3min);
   story.wait(1min);
   EXPECT_EQ(story.status(0, {"vm"}).value().problem, "");
+  expect_none(story.failures());
 }
 
 // R562: in a fleet of over 16 hosts, only one of those that ask at once may hurry.

@@ -6,7 +6,13 @@ namespace tenure::sim {
 namespace {
 
 // journal/bugs/R440.md
-TEST_F(SpareWill, ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk) {
+// The bug must outlive the cluster.
+struct ListedAsLost {
+  ExpectedBreach bug{"as lost"};
+};
+class ZeroedReceipt : ListedAsLost, public SpareWill {};
+
+TEST_F(ZeroedReceipt, ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk) {
   keep_the_holder_from_b();
   for (const SectorNo sector : stop_a_lost_guest_without_c())
     cluster.contents(kB).write(sector, Bytes(kSectorBytes));

@@ -14,6 +14,7 @@ TEST(SilentDisks, LetNoBlindHostClaimAnEpochAgain) {
 
 // H19. Only A has the holder's generation, and the rival's date is two hours behind.
 TEST(SilentDisks, LetNoGenerationFallThoughAWallClockIsWrong) {
+  const ExpectedBreach bug{"promise 2"};
   Stage cluster;
   expect_generations_to_rise(cluster, 2h);
 }

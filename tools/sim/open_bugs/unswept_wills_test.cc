@@ -13,6 +13,7 @@ TEST(UnsweptWill, HoldsUpNoNewName) {
 
 // journal/bugs/R443.md
 TEST(UnsweptWill, ListsNoStoppedGuestWhileNoHostReachesItsOnlyCopy) {
+  const ExpectedBreach bug{"as lost"};
   LostStage cluster;
   leave_the_will_only_on_a(cluster);
   cluster.kill_disk(kA);
