@@ -25,7 +25,7 @@ It was not reproduced in 1,400 crashes, beside idle-priority hogs, 2.4 GB of dir
 
 ## What was done
 
-The hosts' folders are in memory, CI runs the test on a quiet machine, and a failure prints the runner's lags and the daemons' last warnings.
+A daemon that takes over now renews while it replaces its socket: see [A503](../bugs/A503.md). Nothing shows that this was the cause. The hosts' folders are in memory, CI runs the test on a quiet machine, and a failure prints the runner's lags and the daemons' last warnings.
 
 ## Other ways in which the test fails on a starved machine
 

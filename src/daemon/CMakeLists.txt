@@ -23,7 +23,7 @@ target_link_libraries(clients PUBLIC config holder_ledger images platform protoc
 add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   images/bundle_taker.cc images/bundles.cc images/image_finder.cc
   images/hidden_aliases.cc images/protector.cc images/relays.cc
-  main.cc own_disks.cc rescuers.cc restart/kept_routes.cc
+  main.cc opening.cc own_disks.cc rescuers.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
   restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc

@@ -9,28 +9,23 @@
 namespace tenure {
 
 Daemon::Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeConfig& config,
-               const EventFile& events, UnixAcceptor acceptor, Restarting restarting)
+               EventFile& events, Restarting restarting)
     : loop_(loop),
       disks_(disks),
       events_(events),
       restarting_(std::move(restarting)),
-      listener_(acceptor.native_handle()),
       host_(
           loop, disks.addresses(), watchdog, config, events,
           {.expired = [this] { server_.stop_holders(); },
            .ended = [this](Result<> outcome) { end(std::move(outcome)); },
            .restart = std::bind_front(&Daemon::restart, this),
            .has_restarted_for = std::bind_front(&Successor::was_run_for, &restarting_.successor)}),
-      server_(loop, host_, std::move(acceptor), disks.addresses()) {
+      server_(loop, host_, disks.addresses()) {
   disks_.on_move([this] {
     if (protector_) protector_->set_lock_disks(disks_.routes().addresses);
   });
   host_.rescuers().set_socket(restarting_.heritage.socket);
-  const Uncarried rule =
-      config.demands_identities ? Uncarried::kRefused : Uncarried::kTrustedInALab;
-  host_.image_finder().set_rule_for_names(rule);
-  if (const Result<> noted = note_rule_for_names(restarting_.heritage.socket, rule); !noted)
-    loop_.log(LogLevel::kWarning, noted.error());
+  host_.image_finder().set_rule_for_names(rule_for_names(config));
 }
 
 void Daemon::explain_resets(const std::string& state_dir) {
@@ -45,16 +40,41 @@ void Daemon::note_pulses(const std::string& state_dir) {
   pulse_noter_.emplace(loop_, SeenClusters(state_dir), [this] { return host_.vitals(); });
 }
 
-Result<> Daemon::run() {
+Result<> Daemon::run(const Opening& opening, std::vector<std::string> unapplied) {
+  // A host that cannot serve must not join.
+  const auto opened_first = opening.succeeds ? std::nullopt : std::optional(opening.run());
+  if (opened_first && !*opened_first) return failure("{}", opened_first->error());
   if (Result<> restored = server_.restore(); !restored) return restored;
   if (protector_) protector_->start();
   tasks_.spawn(hold_clients_until_fit());
-  await_signal();
-  hold_back_signals(false);
-  events_.write("listening");
-  notify_ready(loop_.io());
+  const auto note_opened = [=, this](const Result<Opening::Outcome>& opened) {
+    if (opened) return take_clients(*opened, unapplied);
+    outcome_ = failure("{}", opened.error());
+    loop_.stop();
+  };
+  if (opened_first) {
+    note_opened(*opened_first);
+  } else {
+    opener_.run(IoThreads::Turn::kFirst,
+                [=] { return std::bind_front(note_opened, opening.run()); });
+  }
   loop_.run();
   return outcome_;
+}
+
+void Daemon::take_clients(const Opening::Outcome& opened, std::vector<std::string> unapplied) {
+  std::ranges::copy(opened.unapplied, std::back_inserter(unapplied));
+  for (const std::string& setting : unapplied)
+    loop_.log(LogLevel::kError, "not applied: " + setting);
+  for (const std::string& warning : opened.warnings) loop_.log(LogLevel::kWarning, warning);
+  host_.set_unapplied(std::move(unapplied));
+  listener_ = opened.listener;
+  server_.listen(UnixAcceptor(loop_.io(), asio::local::stream_protocol(), listener_));
+  await_signal();
+  hold_back_signals(false);
+  events_.note_listening();
+  notify_ready(loop_.io());
+  if (!late_askers_.empty()) begin_restart();
 }
 
 // A client may be what has crashed the last daemons, and more crashes now would reset the host.
@@ -82,7 +102,8 @@ void Daemon::await_signal() {
 
 void Daemon::restart(std::string request, Host::Refused refused) {
   late_askers_.push_back({std::move(request), std::move(refused)});
-  if (restart_askers_.empty()) begin_restart();
+  // A holder can ask through its door before there is a listener to pass on.
+  if (restart_askers_.empty() && listener_ >= 0) begin_restart();
 }
 
 void Daemon::begin_restart() {

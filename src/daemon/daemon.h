@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/images/protector.h"
+#include "daemon/opening.h"
 #include "daemon/own_disks.h"
 #include "daemon/pulse_noter.h"
 #include "daemon/restart/notebook_file.h"
@@ -15,6 +16,10 @@
 #include "watchdog/resets/witness.h"
 
 namespace tenure {
+
+inline Uncarried rule_for_names(const NodeConfig& config) {
+  return config.demands_identities ? Uncarried::kRefused : Uncarried::kTrustedInALab;
+}
 
 // The running process: its host, its clients, and the signals that make it leave or restart.
 class Daemon {
@@ -27,11 +32,8 @@ class Daemon {
   };
 
   Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeConfig& config,
-         const EventFile& events, UnixAcceptor acceptor, Restarting restarting);
+         EventFile& events, Restarting restarting);
 
-  void set_unapplied(std::vector<std::string> settings) {
-    host_.set_unapplied(std::move(settings));
-  }
   void demand_a_record_of_forks() { server_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) {
     host_.set_image_map(map);
@@ -45,7 +47,7 @@ class Daemon {
   void explain_resets(const std::string& state_dir);
   void note_pulses(const std::string& state_dir);
   // Returns once the host has left, or cannot join.
-  Result<> run();
+  Result<> run(const Opening& opening, std::vector<std::string> unapplied);
 
  private:
   struct Asker {
@@ -53,6 +55,7 @@ class Daemon {
     Host::Refused refused;
   };
 
+  void take_clients(const Opening::Outcome& opened, std::vector<std::string> unapplied);
   Task<> hold_clients_until_fit();
   void await_signal();
   void restart(std::string request, Host::Refused refused);
@@ -64,11 +67,11 @@ class Daemon {
 
   EventLoop& loop_;
   OwnDisks& disks_;
-  const EventFile& events_;
+  EventFile& events_;
   Restarting restarting_;
   std::vector<Asker> restart_askers_;
   std::vector<Asker> late_askers_;  // They may have made an edit that the vetting has not seen.
-  const int listener_;
+  int listener_ = -1;
   Host host_;
   Server server_;
   std::optional<Protector> protector_;
@@ -76,6 +79,7 @@ class Daemon {
   std::optional<PulseNoter> pulse_noter_;
   asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT, SIGUSR2};
   Result<> outcome_;
+  IoThreads opener_{loop_.io()};
   Tasks tasks_;
 };
 

@@ -16,8 +16,15 @@ Result<> EventFile::open(const std::string& path) {
   return {};
 }
 
+void EventFile::note_listening() {
+  is_listening_ = true;
+  write("listening");
+  for (const auto& [event, host_id] : std::exchange(held_, {})) write(event, host_id);
+}
+
 void EventFile::write(std::string_view event, std::optional<HostId> host_id) const {
   if (!file_) return;
+  if (!is_listening_) return void(held_.emplace_back(event, host_id));
   const Duration now = read_clock(CLOCK_MONOTONIC);
   const std::string line =
       fmt::format("{{\"ev\":\"{}\",\"t\":{}.{:06}{}}}\n", event, now / 1s, now % 1s / 1us,

@@ -3,6 +3,8 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "platform/file_descriptor.h"
@@ -15,10 +17,14 @@ namespace tenure {
 class EventFile {
  public:
   Result<> open(const std::string& path);
+  // A supervisor may connect upon any event, so the others wait for this one.
+  void note_listening();
   void write(std::string_view event, std::optional<HostId> host_id = {}) const;
 
  private:
   FileDescriptor file_;
+  bool is_listening_ = false;
+  mutable std::vector<std::pair<std::string, std::optional<HostId>>> held_;
 };
 
 }  // namespace tenure

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <grp.h>
 #include <sys/file.h>
 
 #include <CLI/CLI.hpp>
@@ -13,7 +12,6 @@
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
 #include "daemon/restart/unapplied_settings.h"
-#include "daemon/sessions/client_socket.h"
 #include "daemon/set_up.h"
 #include "images/renames.h"
 #include "platform/deputy.h"
@@ -133,19 +131,6 @@ Result<> lock_socket(const std::string& socket) {
   return failure("cannot lock {}: {}", path, std::strerror(errno));
 }
 
-// A socket that the last daemon passed on may have a group that the settings no longer name.
-Result<> give_to_group(const std::string& socket, const std::optional<std::string>& name) {
-  const group* const found = name ? getgrnam(name->c_str()) : nullptr;
-  if (chown(socket.c_str(), -1, found != nullptr ? found->gr_gid : getegid()) != 0)
-    return failure("cannot give {} to {}: {}", socket,
-                   name ? "the group " + in_quotes(*name) : "the daemon's group",
-                   std::strerror(errno));
-  if (name && found == nullptr)
-    return failure("cannot give {} to the group {}: there is no such group", socket,
-                   in_quotes(*name));
-  return {};
-}
-
 // The last daemon's, if the watchdog is armed, and otherwise a new one.
 Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfig& node) {
   Result<FileDescriptor> kept = feeder.resume();
@@ -157,23 +142,18 @@ Result<std::unique_ptr<NotebookFile>> open_notes(FeederClient& feeder, NodeConfi
 }
 
 // Returns those that a daemon which takes over has had to do without.
-Result<std::vector<std::string>> apply_settings(EventLoop& loop, const Options& options,
-                                                NodeConfig& node, EventFile& events,
-                                                ImageMap& images) {
+Result<std::vector<std::string>> apply_settings(const Options& options, NodeConfig& node,
+                                                EventFile& events, ImageMap& images) {
   std::vector<std::string> unapplied;
   for (const Result<>& setting :
        {options.events.empty() ? Result<>() : events.open(options.events),
-        give_to_group(options.socket, options.socket_group), check_host_name(node.host_name),
-        check_can_protect(options.protected_devices),
-        node.succeeds ? undo_renames(options.socket, images.names, system_root()) : Result<>(),
-        note_names_in_use(options.socket, images.names)}) {
+        check_host_name(node.host_name), check_can_protect(options.protected_devices),
+        node.succeeds ? undo_renames(options.socket, images.names, system_root()) : Result<>()}) {
     // A daemon that takes over has leases to keep, so it carries on.
     if (!setting && !node.succeeds) return tl::make_unexpected(setting.error());
     if (!setting) unapplied.push_back(setting.error());
   }
   std::ranges::copy(unapplied_settings(options, node), std::back_inserter(unapplied));
-  for (const std::string& setting : unapplied)
-    loop.log(LogLevel::kError, "not applied: " + setting);
   return unapplied;
 }
 
@@ -221,17 +201,20 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   node.places = &disks.places();
   node.check_sessions = std::bind_front(&OwnDisks::check_sessions, &disks);
 
-  auto acceptor = Successor::listen(loop, options.socket);
-  if (!acceptor) return failure("{}", acceptor.error());
-  prepare_listener(acceptor->native_handle());
+  const int listener = Successor::inherit_listener();
   EventFile events;
   ImageMap images = options.image_disks;
-  auto unapplied = apply_settings(loop, options, node, events, images);
+  auto unapplied = apply_settings(options, node, events, images);
   if (!unapplied) return failure("{}", unapplied.error());
-  if (const Result<> kept = keep_settings(options.source); !kept)
-    loop.log(LogLevel::kWarning, kept.error());
+  const Opening opening{.socket = options.socket,
+                        .group = options.socket_group,
+                        .inherited_listener = listener,
+                        .names = images.names,
+                        .rule_for_names = rule_for_names(node),
+                        .settings = options.source,
+                        .succeeds = node.succeeds};
   Successor successor(loop, argv);
-  Daemon daemon(loop, disks, **watchdog, node, events, std::move(*acceptor),
+  Daemon daemon(loop, disks, **watchdog, node, events,
                 {successor,
                  {options.socket, options.watchdog_socket, {}, node.demands_identities},
                  **notes,
@@ -239,12 +222,11 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   if (!(*watchdog)->is_stand_in()) daemon.demand_a_record_of_forks();
   daemon.set_image_map(images);
   daemon.protect({options.protected_devices, disks.routes().addresses});
-  daemon.set_unapplied(std::move(*unapplied));
   if (options.state_dir) {
     daemon.explain_resets(*options.state_dir);
     daemon.note_pulses(*options.state_dir);
   }
-  return daemon.run();
+  return daemon.run(opening, std::move(*unapplied));
 }
 
 }  // namespace

@@ -99,17 +99,14 @@ std::optional<std::string> Successor::vetted_words() {
   return words != nullptr ? words : "";
 }
 
-Result<UnixAcceptor> Successor::listen(EventLoop& loop, const std::string& path) {
+int Successor::inherit_listener() {
   const char* const number = std::getenv(kListenerVariable);
   FileDescriptor listener(number != nullptr ? static_cast<int>(std::strtol(number, nullptr, 10))
                                             : -1);
   unsetenv(kListenerVariable);
   unsetenv(kWordsVariable);
   close_inherited_client_sockets(listener.get());
-  // If its file has been deleted, nobody could reach it.
-  if (fcntl(listener.get(), F_SETFD, FD_CLOEXEC) != 0 || access(path.c_str(), F_OK) != 0)
-    return listen_unix(loop.io(), path, 0660);
-  return UnixAcceptor(loop.io(), asio::local::stream_protocol(), listener.release());
+  return fcntl(listener.get(), F_SETFD, FD_CLOEXEC) == 0 ? listener.release() : -1;
 }
 
 void hold_back_signals(bool held) {

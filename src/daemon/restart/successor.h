@@ -24,12 +24,12 @@ class Successor {
   Result<> exec(int listener, const std::string& requests, bool again);
 
   // The rest is for the successor.
-  // What this program said at its vetting, if a daemon executed it. Ask before listen().
+  // What this program said at its vetting, if a daemon executed it. Ask before the next two.
   static std::optional<std::string> vetted_words();
   // Whether a daemon was replaced to answer that request.
   bool was_run_for(const std::string& request) const;
-  // Takes the listener that exec() left, if there is one.
-  static Result<UnixAcceptor> listen(EventLoop& loop, const std::string& path);
+  // Takes the listener that exec() left, or returns -1.
+  static int inherit_listener();
 
  private:
   std::string program_;

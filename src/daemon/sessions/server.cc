@@ -32,14 +32,17 @@ void turn_away(UnixSocket& socket, const std::string& why) {
 
 }  // namespace
 
-Server::Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const LockDisks& disks)
+Server::Server(EventLoop& loop, Host& host, const LockDisks& disks)
     : loop_(loop),
       host_(host),
       max_sessions_(make_room_for_sessions()),
       users_({max_sessions_, kMaxLeasesPerHost, Host::kMaxOpenReports, kBufferedBytes,
               kMaxWatchedLeases}),
-      peers_(loop, turns_, users_, disks),
-      listener_(loop.io(), std::move(acceptor), std::bind_front(&Server::on_accept, this)) {}
+      peers_(loop, turns_, users_, disks) {}
+
+void Server::listen(UnixAcceptor acceptor) {
+  listener_.emplace(loop_.io(), std::move(acceptor), std::bind_front(&Server::on_accept, this));
+}
 
 void Server::on_accept(UnixSocket socket) {
   if (const Result<> admitted = admit(socket); !admitted) turn_away(socket, admitted.error());

@@ -15,13 +15,14 @@ namespace tenure {
 class Server {
  public:
   // `disks` are the addresses of the lock disks.
-  Server(EventLoop& loop, Host& host, UnixAcceptor acceptor, const LockDisks& disks);
+  Server(EventLoop& loop, Host& host, const LockDisks& disks);
 
   void demand_a_record_of_forks() { peers_.demand_a_record_of_forks(); }
   void set_image_map(const ImageMap& map) { peers_.set_image_map(map); }
   ImageFlags& image_flags() { return peers_.image_flags(); }
   // Adopts the last daemon's holders, and releases what none of them had. Call it first.
   Result<> restore();
+  void listen(UnixAcceptor acceptor);
   void stop_holders();
   // Clients can connect meanwhile, and their requests wait.
   void set_held(bool held) { turns_.set_held(held); }
@@ -45,7 +46,7 @@ class Server {
   std::multiset<pid_t> may_return_;
   uint64_t last_session_ = 0;
   std::map<uint64_t, Session> sessions_;
-  Listener listener_;
+  std::optional<Listener> listener_;
 };
 
 }  // namespace tenure
