@@ -115,8 +115,10 @@ def test_status_and_watches_show_the_holder_of_a_paths_image(hosts, pool, python
     assert program.wait(PATIENCE) == 0
 
 
-def test_a_name_is_granted_if_its_image_stays_missing(hosts):
-    assert hosts[0].tenure("elect", "job", "--image", "missing.img", "--", "true").returncode == 0
+def test_a_name_is_refused_if_its_image_is_missing(hosts):
+    """K724. Another host may have that image, as when a volume is active only there."""
+    done = hosts[0].tenure("elect", "job", "--image", "missing.img", "--", "true")
+    assert done.returncode == 2 and "finds no block device or file" in done.stderr
 
 
 def test_status_and_refusals_show_the_generation_that_a_files_holder_has(hosts, pool):

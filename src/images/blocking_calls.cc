@@ -1,6 +1,8 @@
 #include "images/blocking_calls.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <filesystem>
@@ -40,6 +42,16 @@ struct Reading {
 };
 
 }  // namespace
+
+FileDescriptor open_within(const std::string& root, const std::string& path) {
+  const FileDescriptor top(open(root.c_str(), O_PATH | O_CLOEXEC));
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_IN_ROOT};
+  long file = -1;
+  // Any rename on the host can make Linux give up a path that has "..", as udev's links do.
+  do file = syscall(SYS_openat2, top.get(), path.c_str(), &how, sizeof how);
+  while (file < 0 && errno == EAGAIN);
+  return FileDescriptor(static_cast<int>(file));
+}
 
 tl::expected<std::string, int> read_past_cache(const std::string& device, uint64_t offset,
                                                size_t count, const MakeCall& make) {

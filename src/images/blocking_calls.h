@@ -7,6 +7,7 @@
 #include <tl/expected.hpp>
 
 #include "base/result.h"
+#include "platform/file_descriptor.h"
 
 namespace tenure {
 
@@ -19,6 +20,10 @@ inline Result<> call_directly(const std::string& /*path*/, const std::function<v
   call();
   return {};
 }
+
+// An O_PATH descriptor of what a process finds at that path. `root` is its link in /proc. It makes
+// only system calls.
+FileDescriptor open_within(const std::string& root, const std::string& path);
 
 // Bytes of a device that other hosts write. An error is an errno: EMSGSIZE beyond the device's end,
 // and ETIMEDOUT if `make` gave up.

@@ -1,6 +1,8 @@
 #include "images/carried_names.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -26,11 +28,18 @@ std::string file_of_rule(const std::string& socket) {
   return beside_socket(socket, ".uncarried-names");
 }
 
+// A client names the folder, and a link in it could lead root anywhere.
+FileDescriptor open_with_no_links(const std::string& path, uint64_t flags, uint64_t mode = 0) {
+  const open_how how{.flags = flags | O_CLOEXEC, .mode = mode, .resolve = RESOLVE_NO_SYMLINKS};
+  return FileDescriptor(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+}
+
 // The file of one folder on the way to an image.
 struct NameFile {
   // Makes only system calls.
   void write_if_missing() {
-    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+    const FileDescriptor file = open_with_no_links(path, O_WRONLY | O_CREAT | O_EXCL, 0644);
     const bool is_written = file && write(file.get(), line.data(), line.size()) == std::ssize(line);
     if (!is_written) write_error = errno;
     if (file && !is_written) unlink(path.c_str());
@@ -42,7 +51,7 @@ struct NameFile {
     constexpr int kMostLooks = 50;
     constexpr useconds_t kPause = 20'000;
     for (int looks = 0; looks < kMostLooks; ++looks, usleep(kPause)) {
-      const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+      const FileDescriptor file = open_with_no_links(path, O_RDONLY | O_NONBLOCK);
       const ssize_t count = file ? read(file.get(), found.data(), found.size() - 1) : -1;
       read_error = count < 0 ? errno : 0;
       if (count != 0) return;
@@ -139,7 +148,8 @@ bool can_go_by_another_name(const Location& file, const ImageNames& names) {
 // Another host may reach the other link through folders that none of ours leads to.
 Result<> check_one_link(const fs::path& file, const MakeCall& make) {
   const auto status = std::make_shared<struct stat>();
-  return make(file, [status, file] { lstat(file.c_str(), status.get()); }).and_then([&] {
+  const auto look = [status, file] { fstat(open_with_no_links(file, O_PATH).get(), status.get()); };
+  return make(file, look).and_then([&] {
     if (status->st_nlink <= 1) return Result<>();
     return Result<>(failure(
         "it has {} hard links on storage that shows no identity, so a host that used another could "
@@ -206,11 +216,33 @@ Result<> check_carried_name(const Location& image, const ImageNames& names, cons
   if (image.kind == Location::Kind::kDevice && !is_trusted)
     return check_drive(folder_of_number(image.device.number, root), names, root);
   if (image.kind != Location::Kind::kFile || !goes_by_name(image, names, root)) return {};
-  const fs::path file = fs::path(image.file).lexically_normal();
+  const fs::path file = image.file;
   if (file == image.mount.folder || line_for(file.parent_path(), names) != line_for(file, names))
     return is_trusted ? Result<>() : refuse_lone_file();
   return check_folder(file.parent_path(), names, root, make).and_then([&] {
     return can_go_by_another_name(image, names) ? check_one_link(file, make) : Result<>();
+  });
+}
+
+// Anybody can leave such a file in /tmp, so only a daemon's own counts.
+Result<> check_carries_no_name(const Location& file, pid_t client, const MakeCall& make) {
+  const auto paths = std::make_shared<std::vector<std::pair<std::string, struct stat>>>();
+  for (fs::path folder = file.file; folder != file.mount.folder && folder.has_relative_path();)
+    paths->push_back({(folder = folder.parent_path()) / kNameFile, {}});
+  const auto look = [paths, root = fmt::format("/proc/{}/root", client)] {
+    for (auto& [path, status] : *paths) fstat(open_within(root, path).get(), &status);
+  };
+  return make(file.file, look).and_then([&]() -> Result<> {
+    for (const auto& [path, status] : *paths) {
+      const bool is_a_daemons = status.st_uid == 0 || status.st_uid == geteuid();
+      if (!S_ISREG(status.st_mode) || !is_a_daemons) continue;
+      return failure(
+          "{} shows that another host names that storage, and this host's [image_names] does not, "
+          "so it could be writing the image. Name the folder in tenure.toml, or delete that file "
+          "if the folder is only a copy",
+          in_quotes(path));
+    }
+    return {};
   });
 }
 

@@ -22,11 +22,11 @@ namespace {
 
 // A bind mount of a server's folder or file has the whole file system's source, unless it is NFS.
 // Only mountinfo has the part that was bound.
-std::string source_of_bound_part(const Mount& mount, const fs::path& root) {
+std::string source_of_bound_part(const Mount& mount, const fs::path& process) {
   const bool is_smb = mount.source.starts_with("//");
   if (!is_smb && mount.source.find(":/") == std::string::npos) return mount.source;
   std::string part = "/";
-  std::ifstream table(root / "proc/self/mountinfo");
+  std::ifstream table(process / "mountinfo");
   for (std::string line; std::getline(table, line);) {
     std::array<std::string, 5> fields;
     std::istringstream words(line);
@@ -51,17 +51,43 @@ std::string local_handle_of(const std::string& file) {
 
 // The server's own handle has its file system's ID, and the inode's number and generation.
 std::string handle_on_nfs(const std::string& local) {
-  if (local.empty()) return "";
+  if (local.size() <= sizeof(file_handle)) return "";
   const std::vector<unsigned char> bytes(local.begin() + sizeof(file_handle), local.end());
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
 // Ceph's has only the inode's number, and each of its file systems counts from the same one.
-std::string handle_on_ceph(const std::string& file) {
-  struct statx status{};
-  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return "";
-  return fmt::format("{} born {}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec);
+std::string handle_on_ceph(const Location& file) {
+  constexpr uint64_t kSecond = 1'000'000'000;
+  if (file.inode == 0) return "";
+  return fmt::format("{} born {}.{:09}", file.inode, file.born / kSecond, file.born % kSecond);
+}
+
+std::vector<Mount> mounts_of(const fs::path& process) {
+  const auto close = [](FILE* table) { endmntent(table); };
+  const std::unique_ptr<FILE, decltype(close)> table(setmntent((process / "mounts").c_str(), "re"));
+  std::vector<Mount> mounts;
+  mntent entry{};
+  std::array<char, 16384> line;
+  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
+    const char* const option = hasmntopt(&entry, "addr");
+    const std::string address = option != nullptr ? option : "";
+    mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
+                      address.substr(0, address.find(',')).substr(address.find('=') + 1),
+                      hasmntopt(&entry, "ro") != entry.mnt_opts, entry.mnt_opts});
+  }
+  return mounts;
+}
+
+// A later mount hides the earlier ones at or below its folder.
+Mount mount_seen_by(const fs::path& process, const std::string& file) {
+  Mount found;
+  for (Mount& mount : mounts_of(process)) {
+    if (mount.folder != "/" && !(file + "/").starts_with(mount.folder + "/")) continue;
+    if (mount.folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
+    found = std::move(mount);
+  }
+  return found;
 }
 
 }  // namespace
@@ -87,32 +113,19 @@ bool is_address(std::string_view image) {
   return !image.starts_with('/') && image.find("://") != std::string_view::npos;
 }
 
-std::vector<Mount> all_mounts(const fs::path& root) {
-  const auto close = [](FILE* table) { endmntent(table); };
-  const std::unique_ptr<FILE, decltype(close)> table(
-      setmntent((root / "proc/self/mounts").c_str(), "re"));
-  std::vector<Mount> mounts;
-  mntent entry{};
-  std::array<char, 16384> line;
-  while (table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr) {
-    const char* const option = hasmntopt(&entry, "addr");
-    const std::string address = option != nullptr ? option : "";
-    mounts.push_back({entry.mnt_fsname, entry.mnt_dir, entry.mnt_type,
-                      address.substr(0, address.find(',')).substr(address.find('=') + 1),
-                      hasmntopt(&entry, "ro") != entry.mnt_opts, entry.mnt_opts});
-  }
-  return mounts;
+std::vector<Mount> all_mounts(const fs::path& root) { return mounts_of(root / "proc/self"); }
+
+Mount mount_of(const std::string& file, const fs::path& root) {
+  return mount_seen_by(root / "proc/self", file);
 }
 
-// A later mount hides the earlier ones at or below its folder.
-Mount mount_of(const std::string& file, const fs::path& root) {
-  Mount found;
-  for (Mount& mount : all_mounts(root)) {
-    if (mount.folder != "/" && !(file + "/").starts_with(mount.folder + "/")) continue;
-    if (mount.folder == "/" && found.folder.size() > 1) continue;  // The root may be listed late.
-    found = std::move(mount);
-  }
-  return found;
+void find_mount(Location& file, const fs::path& process) {
+  file.mount = mount_seen_by(process, file.file);
+  file.mount.source = source_of_bound_part(file.mount, process);
+  if (file.mount.kind.starts_with("nfs")) file.handle = handle_on_nfs(file.local_handle);
+  if (file.mount.kind == "ceph") file.handle = handle_on_ceph(file);
+  // FUSE may give another time at each look, as from another replica.
+  if (file.mount.kind.starts_with("fuse")) file.born = 0;
 }
 
 bool is_cluster_file_system(const Mount& mount) {
@@ -134,16 +147,11 @@ Location locate(const std::string& path, const fs::path& root) {
   found.file_system = status.st_dev;
   found.file = fs::canonical(path, missing);
   if (missing) found.file = path;
-  found.mount = mount_of(found.file, root);
-  found.mount.source = source_of_bound_part(found.mount, root);
   found.local_handle = local_handle_of(found.file);
-  if (found.mount.kind.starts_with("nfs")) found.handle = handle_on_nfs(found.local_handle);
-  if (found.mount.kind == "ceph") found.handle = handle_on_ceph(found.file);
-  // FUSE may give another time at each look, as from another replica.
-  if (struct statx file{}; !found.mount.kind.starts_with("fuse") &&
-                           statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &file) == 0 &&
+  if (struct statx file{}; statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &file) == 0 &&
                            file.stx_ino == found.inode)
     found.born = birth_in(file);
+  find_mount(found, root / "proc/self");
   if (is_cluster_file_system(found.mount) && stat(found.mount.source.c_str(), &status) == 0)
     found.device = BlockDevice::with_number(status.st_rdev);
   return found;

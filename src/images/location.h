@@ -1,8 +1,7 @@
 #pragma once
 
 // Where a path leads. The process that names an image finds that out, with its own rights and in
-// its own mount namespace. So the daemon follows no user's path: it could show a user what the
-// user may not see, or hang on a file server.
+// its own mount namespace. The daemon checks that, and fills it in: see daemon/images/own_view.h.
 
 #include <sys/stat.h>
 
@@ -63,6 +62,9 @@ bool is_address(std::string_view image);
 
 // It blocks if the path leads through a file server that is down.
 Location locate(const std::string& path, const std::filesystem::path& root);
+
+// Sets a file's `mount` and `handle`, by the table of that folder in /proc.
+void find_mount(Location& file, const std::filesystem::path& process);
 
 std::vector<Mount> all_mounts(const std::filesystem::path& root);
 // `file` must have no links.

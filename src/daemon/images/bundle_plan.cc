@@ -17,11 +17,22 @@ bool lacks_its_handle(const Location& file) {
   return file.kind == Location::Kind::kFile && gives_handles(file.mount) && file.handle.empty();
 }
 
+// Whether an image that has no identity here has none on any other host either. Another may find
+// what this one cannot, or name the folder of a shared file.
+bool can_go_by_name(const WantedLease& lease, const Storage& storage) {
+  const Location& image = lease.location;
+  // libvirt's library sends no location, as it takes the identity's leases itself.
+  const bool has_no_image = image.path.empty() || lease.is_out_of_reach();
+  return lease.naming != Naming::kImage &&
+         (has_no_image || storage.local || image.kind == Location::Kind::kDevice);
+}
+
 // The lease that the client hears of.
 Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Found& image) {
   AcquireRequest request = lease.request;
   // A presenter goes on with a grant that there is already.
-  if (lacks_its_handle(lease.location) && request.presents == 0) {
+  if (!image.unseen.empty() && request.presents == 0) return failure("{}", image.unseen);
+  if (lacks_its_handle(image.location) && request.presents == 0) {
     return failure(
         "this program sent no handle for that file, so a hard link or a rename could give it a "
         "second writer. Link the program with this release's library, and start it again. NFS 4.0 "
@@ -29,15 +40,15 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
   }
   if (lease.is_out_of_reach() && request.presents == 0)
     return failure("{}", explain_unseen(lease.location));
+  const Storage& storage = image.storage;
+  if (storage.identity.empty() && !can_go_by_name(lease, storage))
+    return failure("{}", explain_no_identity(lease.location, storage));
   if (lease.naming == Naming::kLease) return request;
   // An array that is seen to have the image counts, whatever else the request or the map names.
   if (image.disks && request.image_disks != DiskSet())
     request.image_disks = request.image_disks.value_or(DiskSet()) | *image.disks;
-  const Storage& storage = image.storage;
-  const bool is_misspelt = lease.looks_like_an_address() && storage.identity.empty();
-  if (lease.naming == Naming::kBoth && !is_misspelt) return request;
+  if (lease.naming == Naming::kBoth) return request;
 
-  if (storage.identity.empty()) return failure("{}", explain_no_identity(lease.location, storage));
   if (image.is_mounted && !request.shared) return failure("this host has it mounted");
   if (!request.image_disks && !request.shared && !storage.arrays.empty()) {
     return failure(
@@ -104,7 +115,7 @@ tl::expected<BundlePlan, Together::Refusal> plan_bundles(
     return tl::make_unexpected(Together::Refusal{index, refused(std::move(why))});
   };
   constexpr const char* kTwice = "the call names it twice, or names an image that overlaps it";
-  BundlePlan plan;
+  BundlePlan plan{.images = images};
   std::map<std::string, size_t> places;
   for (size_t index = 0; index < leases.size(); ++index) {
     Result<AcquireRequest> first = first_of(leases[index], images[index]);
@@ -112,7 +123,6 @@ tl::expected<BundlePlan, Together::Refusal> plan_bundles(
     if (!places.emplace(first->lease, index).second) return refuse(index, kTwice);
     plan.parts.push_back({std::move(*first), index});
     plan.bundles.push_back({index});
-    plan.mounted.push_back(images[index].is_mounted);
   }
   for (size_t index = 0; index < leases.size(); ++index) {
     for (AcquireRequest& companion :

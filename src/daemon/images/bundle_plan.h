@@ -5,6 +5,7 @@
 // rest are its *companions*, which images/leases.h lists.
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,16 +28,10 @@ struct WantedLease {
 
   bool has_image() const {
     return naming == Naming::kImage || location.kind != Location::Kind::kOther ||
-           looks_like_an_address() || is_out_of_reach();
+           !location.path.empty() || is_out_of_reach();
   }
   // As on a file server that is failing. A command may have rights that its client lacks.
   bool is_out_of_reach() const { return location.error != 0; }
-  // QEMU also takes words such as "rbd:pool/vm" for network disks: a colon comes before any slash.
-  bool looks_like_an_address() const {
-    return location.kind == Location::Kind::kAddress ||
-           (location.kind == Location::Kind::kOther &&
-            location.file.find(':') < location.file.find('/'));
-  }
 };
 
 // The node's leases for all the bundles of one call. Each is listed once.
@@ -49,7 +44,8 @@ struct BundlePlan {
 
   std::vector<Part> parts;
   std::vector<std::vector<size_t>> bundles;  // Of each lease in the call, by place in `parts`.
-  std::vector<bool> mounted;                 // Whether each one's image was, before the grant.
+  std::vector<ImageFinder::Found> images;    // Of each, before the grant.
+  std::set<size_t> not_writable;             // Those whose devices the client may not write.
   std::vector<size_t> gates;
 };
 

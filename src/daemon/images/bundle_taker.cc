@@ -27,7 +27,7 @@ constexpr Duration kImagesAreFreshFor = 100ms;
 
 bool have_the_same_leases(const ImageFinder::Found& one, const ImageFinder::Found& other) {
   return identity_leases(one.storage) == identity_leases(other.storage) &&
-         one.storage.wholes == other.storage.wholes;
+         one.storage.wholes == other.storage.wholes && one.location.device == other.location.device;
 }
 
 Together::Refusal as_timeout(Together::Refusal refusal) {
@@ -152,7 +152,7 @@ Task<std::vector<ImageFinder::Found>> BundleTaker::find_images(Shared call) {
     *images = std::move(all);
     call->end_step();
   };
-  co_await call->await_step(finder_.find(std::move(locations), call->order.privileged, found));
+  co_await call->await_step(finder_.find(std::move(locations), call->order.client, found));
   co_return *images;
 }
 
@@ -200,10 +200,10 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
     co_await find_presented_alias(call, images.front().storage.aliases.size());
     // Nothing may follow the win of an offer, so a presenter reads the labels first.
     const bool is_presenter = call->plan.parts.front().request.presents != 0;
-    if (!call->cancelled && is_presenter) refusal = co_await check_storage(call, Check::kLabels);
+    if (!call->cancelled && is_presenter) refusal = co_await check_storage(call, Check::kDevice);
     if (!refusal && !call->cancelled) refusal = co_await take_all(call);
     if (!refusal && !call->cancelled && !is_presenter)
-      refusal = co_await check_storage(call, Check::kLabels);
+      refusal = co_await check_storage(call, Check::kDevice);
     if (refusal || call->cancelled || scheduler_.now() < found + kImagesAreFreshFor) break;
 
     // During a wait, a device's number can pass to another drive, and a volume can grow.
@@ -241,22 +241,25 @@ Task<BundleTaker::Refused> BundleTaker::agree_on_names(Shared call,
 
 Task<BundleTaker::Refused> BundleTaker::check_storage(Shared call, Check check) {
   std::vector<size_t> places;
-  std::vector<Location> locations;
+  std::vector<ImageFinder::Image> images;
   for (size_t place = 0; place < call->order.leases.size(); ++place) {
-    const Location& location = call->order.leases[place].location;
-    if (!finder_.is_needed(check, location)) continue;
+    const ImageFinder::Found& found = call->plan.images[place];
+    if (!finder_.is_needed(check, found, call->order.client)) continue;
     places.push_back(place);
-    locations.push_back(location);
+    images.push_back({call->order.leases[place].location, found});
   }
   if (places.empty()) co_return std::nullopt;
   const auto refusal = std::make_shared<Refused>();
-  const auto checked = [call, places, refusal](const std::vector<Result<>>& results) {
+  const auto checked = [call, places,
+                        refusal](const std::vector<Result<ImageFinder::Checked>>& results) {
+    for (size_t next = 0; next < results.size(); ++next) {
+      if (results[next] && !results[next]->may_write) call->plan.not_writable.insert(places[next]);
+    }
     if (!results.back())
       *refusal = Together::Refusal{places[results.size() - 1], refused(results.back().error())};
     call->end_step();
   };
-  co_await call->await_step(
-      finder_.check(check, std::move(locations), call->order.privileged, checked));
+  co_await call->await_step(finder_.check(check, std::move(images), call->order.client, checked));
   co_return *refusal;
 }
 

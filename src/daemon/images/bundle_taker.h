@@ -17,7 +17,7 @@ class BundleTaker {
   struct Order {
     std::vector<WantedLease> leases;  // Only one, if it presents a generation.
     Duration wait{};
-    bool privileged = false;
+    ImageFinder::Client client;
     // For a client that takes its own offer back: the generation of each lease that it offered.
     std::map<std::string, Generation> own_offers;
   };

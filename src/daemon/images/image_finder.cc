@@ -2,6 +2,8 @@
 
 #include "base/in_quotes.h"
 #include "daemon/holders/device_calls.h"
+#include "daemon/images/device_rights.h"
+#include "daemon/images/own_view.h"
 #include "images/leases.h"
 #include "images/lock_arrays.h"
 #include "images/lvm_labels.h"
@@ -12,16 +14,19 @@
 namespace tenure {
 namespace {
 
-std::vector<ImageFinder::Found> find_each(const std::vector<Location>& locations,
+std::vector<ImageFinder::Found> find_each(const std::vector<Location>& locations, pid_t client,
                                           const std::vector<std::string>& lock_disks,
                                           const ImageNames& names) {
   const std::filesystem::path root = system_root();
   std::optional<LockArrays> arrays;
   NameSet summary;
   std::vector<ImageFinder::Found> all;
-  for (const Location& location : locations) {
+  for (const Location& claimed : locations) {
     ImageFinder::Found& found = all.emplace_back();
-    if (location.kind == Location::Kind::kOther) continue;
+    const Result<Location> own = in_own_view(claimed, client, names, root);
+    const Location& location = found.location = own.value_or(claimed);
+    if (!own) found.unseen = own.error();
+    if (!own || location.kind == Location::Kind::kOther) continue;
     found.storage = storage_at(location, root, names);
     if (found.storage.is_named && summary.empty()) summary = summary_of(names, root);
     if (found.storage.is_named) found.names = summary;
@@ -49,6 +54,33 @@ Result<> call_aside(const std::string& path, std::function<void()> call) {
   return made.map([](bool) {});
 }
 
+// Only root changes flags.
+bool needs_rights(const ImageFinder::Client& client) {
+  return !client.privileged && geteuid() == 0;
+}
+
+bool may_carry_a_name(const ImageFinder::Found& image, const ImageNames& names) {
+  return image.location.kind == Location::Kind::kFile && image.storage.identity.empty() &&
+         !line_for(image.location.file, names);
+}
+
+// A device that has no identity has no lease to refuse.
+Result<ImageFinder::Checked> check_device(const ImageFinder::Found& image,
+                                          const ImageFinder::Client& client) {
+  const Location& device = image.location;
+  const Result<DeviceRights> rights = needs_rights(client)
+                                          ? rights_to(device, client.pid, client.user, call_aside)
+                                          : DeviceRights{true, true};
+  if (!rights) return failure("{}", rights.error());
+  if (!rights->reads && !rights->writes && !image.storage.identity.empty())
+    return failure("user {} may neither read nor write it. Ask as a user that may", client.user);
+  const Result<> unlabelled =
+      device.nested_lvm
+          ? Result<>()
+          : check_in_no_shared_group(folder_of_number(device.device.number, "/"), call_aside);
+  return unlabelled.map([&] { return ImageFinder::Checked{.may_write = rights->writes}; });
+}
+
 template <typename Work, typename Done>
 std::function<void()> run_on(IoThreads& threads, bool privileged, Work work, Done done) {
   // What `done` keeps alive must not be destroyed on a thread, so only the loop empties this.
@@ -67,36 +99,41 @@ std::function<void()> run_on(IoThreads& threads, bool privileged, Work work, Don
 
 }  // namespace
 
-std::function<void()> ImageFinder::find(std::vector<Location> locations, bool privileged,
+std::function<void()> ImageFinder::find(std::vector<Location> locations, Client client,
                                         std::function<void(std::vector<Found>)> done) {
   return run_on(
-      threads_, privileged,
-      [locations = std::move(locations), disks = lock_disks_.addresses(), names = names_] {
-        return find_each(locations, disks, names);
+      threads_, client.privileged,
+      [locations = std::move(locations), client, disks = lock_disks_.addresses(), names = names_] {
+        return find_each(locations, client.pid, disks, names);
       },
       std::move(done));
 }
 
-bool ImageFinder::is_needed(Check check, const Location& location) const {
+bool ImageFinder::is_needed(Check check, const Found& image, Client client) const {
+  const Location& location = image.location;
   const bool is_device = location.kind == Location::Kind::kDevice;
-  if (check == Check::kLabels) return is_device && !location.nested_lvm;
-  return is_device ? !names_.empty() : line_for(location.file, names_).has_value();
+  if (check == Check::kDevice) return is_device && (!location.nested_lvm || needs_rights(client));
+  return is_device ? !names_.empty()
+                   : line_for(location.file, names_) || may_carry_a_name(image, names_);
 }
 
-std::function<void()> ImageFinder::check(Check check, std::vector<Location> locations,
-                                         bool privileged,
-                                         std::function<void(std::vector<Result<>>)> done) {
-  const auto check_one = [check, names = names_, uncarried = uncarried_](const Location& image) {
-    if (check == Check::kLabels)
-      return check_in_no_shared_group(folder_of_number(image.device.number, "/"), call_aside);
-    return check_carried_name(image, names, system_root(), uncarried, call_aside);
+std::function<void()> ImageFinder::check(Check check, std::vector<Image> images, Client client,
+                                         std::function<void(std::vector<Result<Checked>>)> done) {
+  const auto check_one = [check, client, names = names_,
+                          uncarried = uncarried_](const Image& image) {
+    if (check == Check::kDevice) return check_device(image.found, client);
+    const Result<> agreed =
+        may_carry_a_name(image.found, names)
+            ? check_carries_no_name(image.claimed, client.pid, call_aside)
+            : check_carried_name(image.found.location, names, system_root(), uncarried, call_aside);
+    return agreed.map([] { return Checked(); });
   };
   return run_on(
-      readers_, privileged,
-      [locations = std::move(locations), check_one] {
-        std::vector<Result<>> results;
-        for (const Location& location : locations) {
-          if (!results.emplace_back(check_one(location))) break;
+      readers_, client.privileged,
+      [images = std::move(images), check_one] {
+        std::vector<Result<Checked>> results;
+        for (const Image& image : images) {
+          if (!results.emplace_back(check_one(image))) break;
         }
         return results;
       },

@@ -18,7 +18,14 @@ namespace tenure {
 // only what sysfs and the table of mounts show to everybody.
 class ImageFinder {
  public:
+  struct Client {
+    pid_t pid = 0;
+    uid_t user = 0;
+    bool privileged = false;
+  };
   struct Found {
+    Location location;   // In the daemon's own view.
+    std::string unseen;  // Why that view does not have it. It then has no identity.
     Storage storage;
     std::optional<DiskSet> disks;  // Unset unless each of its arrays is seen to have one.
     bool is_mounted = false;  // On this host: the device, a part of it, or what it is a part of.
@@ -34,16 +41,23 @@ class ImageFinder {
   void set_rule_for_names(Uncarried uncarried) { uncarried_ = uncarried; }
 
   // Returns a call that withdraws the work if it has not begun. Otherwise `done` still runs.
-  std::function<void()> find(std::vector<Location> locations, bool privileged,
+  std::function<void()> find(std::vector<Location> locations, Client client,
                              std::function<void(std::vector<Found>)> done);
 
-  // What the storage itself must show: that it carries its name, or that it has no label of a
-  // shared volume group.
-  enum class Check { kNames, kLabels };
-  bool is_needed(Check check, const Location& location) const;
+  // What the storage itself must show: that it carries its name, or none if it goes by none. Or
+  // that the client may use the device, which has no label of a shared volume group.
+  enum class Check { kNames, kDevice };
+  struct Image {
+    Location claimed;
+    Found found;
+  };
+  struct Checked {
+    bool may_write = true;
+  };
+  bool is_needed(Check check, const Found& image, Client client) const;
   // As `find`. The results end with the first that fails, as one does if its storage stalls.
-  std::function<void()> check(Check check, std::vector<Location> locations, bool privileged,
-                              std::function<void(std::vector<Result<>>)> done);
+  std::function<void()> check(Check check, std::vector<Image> images, Client client,
+                              std::function<void(std::vector<Result<Checked>>)> done);
 
  private:
   LockDisks lock_disks_;

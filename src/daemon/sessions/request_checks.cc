@@ -20,10 +20,20 @@ size_t size_of(const Location& location) {
          location.local_handle.size();
 }
 
+// The daemon goes by the folders in it.
+bool is_resolved(const std::filesystem::path& file) {
+  return file.is_absolute() && file.has_filename() &&
+         file.native().find('\0') == std::string::npos &&
+         file.native() == file.lexically_normal().native();
+}
+
 Result<> check_location(const Location& location) {
   if (location.kind > Location::Kind::kAddress) return failure("that kind of image is unknown");
-  if (size_of(location) <= kMaxLocationBytes) return {};
-  return failure("an image's path and mount may take at most {} bytes", kMaxLocationBytes);
+  if (size_of(location) > kMaxLocationBytes)
+    return failure("an image's path and mount may take at most {} bytes", kMaxLocationBytes);
+  if (location.kind != Location::Kind::kFile) return {};
+  if (location.file.size() < PATH_MAX && is_resolved(location.file)) return {};
+  return failure("an image's file must have its whole path, with no link, \".\" or \"..\"");
 }
 
 Result<> check_locations(const std::vector<wire::Located>& images) {

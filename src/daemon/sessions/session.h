@@ -86,7 +86,7 @@ class Session {
     BlockDevice image;  // The only one that its holder writes under it, if the request said so.
     ImageWriters::File file;     // The same.
     CountedFile counted;         // The same.
-    ImageFlags::Use use;         // Null unless its name or its image is a block device.
+    ImageFlags::Use use;         // Null unless it has a block device that its client may write.
     bool closes_device = false;  // Its end waits for that device's openers: see ImageClosing.
     MountWaits::Claim claim;     // Null if no mount keeps it.
     // The client has given it up, and the kernel may still have some of its writes.
@@ -99,6 +99,7 @@ class Session {
 
     Duration since() const { return claim ? claim->since : Duration(); }  // By CLOCK_MONOTONIC.
     bool writes_named_disks() const { return !shared && has_image && !image_disks.all(); }
+    uint64_t device_number() const { return use ? use->image.number : image.number; }
     bool names_a_device() const { return use && image.serial != 0; }
     bool writes_one_image() const {
       return !shared && (closes_device || image.serial != 0 || file.with_name != 0);
@@ -121,6 +122,7 @@ class Session {
     WantedLease lease;  // With the image disks that it was granted.
     Generation generation = 0;
     bool was_mounted = false;  // Its image, before the grant.
+    bool may_write = true;     // Its device, by the client's own rights.
   };
   using Taken = tl::expected<std::vector<Won>, Together::Refusal>;
   struct OpenOffer {
@@ -199,6 +201,7 @@ class Session {
   Taken keep_plain(std::vector<Won> won);
   Taken keep(std::vector<WantedLease> leases, const BundlePlan& plan);
   Result<> check_one_meaning(const std::string& name, const std::string& first) const;
+  ImageFinder::Client as_client() const;
   static Locations locations_in(std::vector<wire::Located> images);
   void report_on_images(wire::AskStatus request, std::function<void(Status)> done);
   void forget_with_image(wire::Id id, const std::string& name, const std::string& image);

@@ -248,7 +248,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
     made.counted = CountedFile::at(image);
   }
   if (const Location& image = won.lease.location;
-      image.kind == Location::Kind::kDevice && reads_any_device(made))
+      image.kind == Location::Kind::kDevice && reads_any_device(made) && won.may_write)
     made.use = peer_->image_flags().use(image.device, true);
   // A name that is a device's path stands for that image, though its holder may write elsewhere
   // too.

@@ -30,7 +30,7 @@ void Session::handle(wire::Watch& request) {
   if (watches_.is_open(id)) return connection_.dismiss("a request reused an open request's ID");
   if (refuse_if_expired(id)) return;
   request.lease = bundles_.first_of(request.lease);
-  refuse_if_failed(id, watches_.add(request, peer_->user()));
+  refuse_if_failed(id, watches_.add(request, peer_->user(), peer_->pid()));
 }
 
 }  // namespace tenure

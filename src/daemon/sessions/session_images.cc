@@ -18,6 +18,10 @@ Session::Locations Session::locations_in(std::vector<wire::Located> images) {
   return locations;
 }
 
+ImageFinder::Client Session::as_client() const {
+  return {peer_->pid(), peer_->user().uid(), peer_->privileged()};
+}
+
 Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
                               std::function<void(Taken)> done) {
   const auto places = std::make_shared<Charge>(peer_->user(), Users::kLeases, 0);
@@ -25,7 +29,7 @@ Session::Cancel Session::take(std::vector<WantedLease> leases, Duration wait,
   size_t kept = 0;
   for (const WantedLease& lease : leases) kept += bytes_to_keep(lease.location);
   const auto bytes = std::make_shared<Charge>(peer_->user(), Users::kBytes, kept);
-  BundleTaker::Order order{leases, wait, peer_->privileged(), own_offers(leases.front().request)};
+  BundleTaker::Order order{leases, wait, as_client(), own_offers(leases.front().request)};
   return host_.bundle_taker().take(
       std::move(order), [this, leases = std::move(leases), places, bytes,
                          done = std::move(done)](BundleTaker::Outcome plan) mutable {
@@ -69,9 +73,12 @@ Session::Taken Session::keep(std::vector<WantedLease> leases, const BundlePlan& 
     }
     leases[index].request.image_disks = first.request.image_disks;
     // Nothing shows which of that file system's writes are the holder's.
-    if (plan.mounted[index] && !first.request.shared)
+    const ImageFinder::Found& image = plan.images[index];
+    if (image.is_mounted && !first.request.shared)
       leases[index].naming = WantedLease::Naming::kLease;
-    won.push_back({std::move(leases[index]), first.generation, plan.mounted[index]});
+    leases[index].location = image.location;
+    won.push_back({std::move(leases[index]), first.generation, image.is_mounted,
+                   !plan.not_writable.contains(index)});
   }
   bundles_.add(names, plan, peer_->user());
   return won;
@@ -105,6 +112,8 @@ void Session::report_on_images(wire::AskStatus request, std::function<void(Statu
     for (size_t index = 0; index < found.size(); ++index) {
       const std::string& name = request.leases[index];
       const Storage& storage = found[index].storage;
+      if (const std::string& why = found[index].unseen; !why.empty())
+        return refuse_if_failed(request.id, failure("{}: {}", in_quotes(name), why));
       if (request.only_images && storage.identity.empty()) {
         return refuse_if_failed(
             request.id,
@@ -126,7 +135,7 @@ void Session::report_on_images(wire::AskStatus request, std::function<void(Statu
     refuse_if_failed(request.id, host_.status(question.leases(), answer,
                                               {.only_holders = request.only_holders}));
   };
-  host_.image_finder().find(std::move(locations), peer_->privileged(), lifetime_.guard(ask));
+  host_.image_finder().find(std::move(locations), as_client(), lifetime_.guard(ask));
 }
 
 }  // namespace tenure

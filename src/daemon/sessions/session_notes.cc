@@ -106,12 +106,14 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
              grant.file.with_file_system, grant.file.only_name, grant.counted.handle,
              grant.counted.file_system, grant.counted.inode, device, grant.closes_device);
     claim_mounts(lease, grant, claim.since, claim.device);
+    const bool has_noted_use = device.serial != 0;
     // Release 0.4.1 noted only an image that the request named, or a path under /dev.
     if (device.serial == 0) device = grant.image;
     if (const auto named = block_devices::number_within_dev(claim.device);
         named && device.serial == 0)
       device = BlockDevice::with_number(*named);
-    if (grant.claim && device.serial != 0) grant.use = peer_->image_flags().use(device, false);
+    if (grant.claim && device.serial != 0 && (has_noted_use || peer_->privileged()))
+      grant.use = peer_->image_flags().use(device, false);
     grant.closes_device = grant.use && (grant.closes_device || grant.names_a_device());
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});

@@ -75,7 +75,7 @@ void Session::handle(wire::AboutLost& request) {
       std::ranges::copy(identity_leases(image.storage), std::back_inserter(named.query.names));
     lost_.serve(named, *peer_, token_);
   };
-  host_.image_finder().find(std::move(locations), peer_->privileged(), lifetime_.guard(list));
+  host_.image_finder().find(std::move(locations), as_client(), lifetime_.guard(list));
 }
 
 void Session::handle(wire::AskEvents& request) {

@@ -65,7 +65,7 @@ bool Session::may_have_open(const Location& image) const {
   const uint64_t file = ImageWriters::File::at(image).with_file_system;
   return std::ranges::any_of(held_, [&](const auto& held) {
     const Grant& grant = held.second;
-    return !grant.ending && (is_device ? grant.use && grant.use->image == image.device
+    return !grant.ending && (is_device ? grant.device_number() == image.device.number
                                        : grant.file.with_file_system == file);
   });
 }
@@ -75,7 +75,7 @@ Task<> Session::refuse_waiter(wire::Id id, uint32_t index) {
   const WaitedImage image = acquires_.at(id).awaited.at(index);
   using Found = std::vector<ImageFinder::Found>;
   const auto find = [&](auto done) {
-    host_.image_finder().find({image.location}, peer_->privileged(), done);
+    host_.image_finder().find({image.location}, as_client(), done);
   };
   // A name that is the path of a file with no identity is only a name.
   const bool is_only_a_name =

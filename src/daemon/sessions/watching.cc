@@ -17,7 +17,7 @@ bool is_news(const Leader& leader, const wire::Watch& seen) {
 
 }  // namespace
 
-Result<> Watching::add(const wire::Watch& seen, const User& user) {
+Result<> Watching::add(const wire::Watch& seen, const User& user, pid_t client) {
   if (open_.size() >= kMost) return failure("a client may have {} watches open", kMost);
   Open open;
   return check_value(seen.value).and_then([&] { return charge(open, seen.lease, user); }).map([&] {
@@ -30,8 +30,8 @@ Result<> Watching::add(const wire::Watch& seen, const User& user) {
                            const std::vector<ImageFinder::Found>& images) {
       if (!alive.expired()) begin(kept, images.front().storage, user);
     };
-    added.stop_finding =
-        host_.image_finder().find({seen.images.front().location}, user.privileged(), found);
+    added.stop_finding = host_.image_finder().find({seen.images.front().location},
+                                                   {client, user.uid(), user.privileged()}, found);
   });
 }
 

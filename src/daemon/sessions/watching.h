@@ -23,7 +23,7 @@ class Watching {
 
   bool is_open(wire::Id id) const { return open_.contains(id); }
   // Fails, and sends nothing, if the client or its user has no room for it.
-  Result<> add(const wire::Watch& seen, const User& user);
+  Result<> add(const wire::Watch& seen, const User& user, pid_t client);
   // No effect unless it is open.
   void end(wire::Id id, const wire::Reply& reply);
   // Call it before this is destroyed.

@@ -15,7 +15,8 @@ tl::unexpected<Error> refusal(std::string why) {
 std::map<std::string, BlockDevice> devices_in(const wire::ForProcess& request) {
   std::map<std::string, BlockDevice> devices;
   for (const auto& [index, location] : request.images) {
-    if (index < request.leases.size()) devices[request.leases[index].name] = location.device;
+    if (index < request.leases.size())
+      devices[request.leases[index].name] = BlockDevice::with_number(location.device.number);
   }
   return devices;
 }
