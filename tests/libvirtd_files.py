@@ -185,6 +185,7 @@ class Libvirtd:
         self._run.mkdir(parents=True)
         (self.root / "etc/libvirt").mkdir(parents=True)
         host.environment["TENURE_LIBVIRT_ROOT"] = str(self.root)
+        self._list_mounts()
         self.configure()
         self.configure_tenure("")
 
@@ -196,9 +197,12 @@ class Libvirtd:
 
     def mount(self, folder, kind="nfs4", source="filer:/vms", options="addr=10.0.0.1"):
         """Shows that folder as one of a file server's."""
+        self._list_mounts(f"{source} {folder} {kind} {options} 0 0\n")
+
+    def _list_mounts(self, others=""):
         mounts = self.root / "proc/self/mounts"
         mounts.parent.mkdir(parents=True, exist_ok=True)
-        mounts.write_text(f"{source} {folder} {kind} {options} 0 0\n")
+        mounts.write_text("root / ext4 rw 0 0\n" + others)
 
     def configure_tenure(self, text, queue="uncounted_queue = 128\n"):
         (self.root / "etc/tenure").mkdir(exist_ok=True)

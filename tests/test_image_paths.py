@@ -180,3 +180,17 @@ def test_a_file_that_has_taken_a_held_ones_path_shows_no_generation(hosts, pool,
     for words in ["who", "--image", pool / "old"], ["run", "--image", pool / "old", "--", "true"]:
         done = hosts[1].tenure(*words)
         assert "alpha" in (said := done.stdout + done.stderr) and "generation" not in said, said
+
+
+def test_a_name_that_drains_does_not_hide_its_images_holder(cluster, hosts, pool):
+    """A101. The image's own lease waits for no disk, as its holder has only read it."""
+    alpha, beta = hosts
+    image = pool / "old"
+    failed = alpha.start_tenure("run", image, "--image-disk", "0", "--wait", "60", "--", "sh", "-c",
+                                "echo; read _; false")
+    assert failed.stdout.readline()
+    with paused(cluster.servers[cluster.disks[0]]):
+        failed.stdin.close()
+        eventually(lambda: "drain" in beta.tenure("who", image).stdout)
+        alpha.hold("--image", image, "--image-disk", "none", "--wait", "20")
+        eventually(lambda: beta.status(image)["leases"][0]["state"] == "held", 10)

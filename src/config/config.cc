@@ -289,7 +289,7 @@ Result<> read_table(const toml::table& table, const std::string& prefix, BadKeys
       if (!read && bad_keys == BadKeys::kRefuse)
         return failure("{}: {} {}", line, name, read.error());
     } else if (std::ranges::none_of(kKeys, inside)) {
-      if (bad_keys == BadKeys::kSkip) continue;
+      if (bad_keys != BadKeys::kRefuse) continue;
       return failure(R"({}: unknown key "{}". {})", line, name, hint_for(name));
     } else if (!node.is_table()) {
       return failure("{0}: {1} is a section: write [{1}], and its keys below", line, name);
@@ -349,10 +349,28 @@ std::string machine_config_file() {
   return beside.is_absolute() && exists(beside, ignored) ? beside.string() : TENURE_CONFIG_FILE;
 }
 
+// An error may show only on a later line, as after a list that is not closed. So if that line is
+// empty already, the last one before it goes.
+static toml::table parse_toml(std::string text, BadKeys bad_keys) {
+  for (;;) {
+    try {
+      return toml::parse(text);
+    } catch (const toml::parse_error& error) {
+      size_t end = 0;
+      for (size_t line = 0; line < error.source().begin.line && end < text.size(); ++line)
+        end = std::min(text.find('\n', end), text.size()) + 1;
+      const size_t last = text.find_last_not_of('\n', end - 1);
+      if (bad_keys != BadKeys::kSkipBadLinesToo || last == text.npos) throw;
+      const size_t first = text.rfind('\n', last) + 1;
+      text.erase(first, last + 1 - first);
+    }
+  }
+}
+
 Result<Config> parse_config(std::string_view text, std::string_view path, BadKeys bad_keys) {
   Config config;
   try {
-    const toml::table table = toml::parse(text);
+    const toml::table table = parse_toml(std::string(text), bad_keys);
     Result<> read = read_table(table, "", bad_keys, config);
     if (read && bad_keys == BadKeys::kRefuse) read = check_sockets(table, text, config);
     if (!read) return failure("{}:{}", path, printable(read.error()));

@@ -68,7 +68,8 @@ struct Config {
 };
 
 // What to do about a key that is unknown or has a bad value. One that is skipped has its default.
-enum class BadKeys { kRefuse, kSkip };
+// The last also passes over lines that are not TOML, for a program that cannot refuse to run.
+enum class BadKeys { kRefuse, kSkip, kSkipBadLinesToo };
 
 // For a line of [image_names]. The reason can follow "which".
 Result<> check_image_name(const std::string& path, const std::string& name);

@@ -6,9 +6,9 @@ add_library(clients STATIC holders/array_sessions.cc holders/borrowers.cc holder
   holders/storage_ports.cc holders/tracers.cc
   holders/cgroups.cc holders/file_servers.cc holders/holder_id.cc
   holders/image_devices.cc holders/image_writers.cc holders/kernel_writes.cc
-  holders/files_by_path.cc holders/open_files.cc holders/write_count.cc
+  holders/write_count.cc
   holders/block_devices.cc holders/late_writes.cc holders/mounts.cc holders/networks.cc
-  holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc holders/procfs.cc
+  holders/lost_writes.cc holders/old_sockets.cc holders/peer.cc holders/process.cc
   holders/mount_watch.cc holders/socket_diag.cc holders/unsent_bytes.cc holders/users.cc
   holders/device_arrays.cc holders/device_calls.cc holders/own_mounts.cc
   holders/flag_notes.cc holders/image_closing.cc holders/image_flags.cc holders/image_openers.cc

@@ -6,9 +6,9 @@
 #include <csignal>
 
 #include "daemon/holders/peer.h"
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/storage_ports.h"
 #include "platform/io_rings.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

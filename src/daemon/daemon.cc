@@ -46,6 +46,7 @@ Result<> Daemon::run(const Opening& opening, std::vector<std::string> unapplied)
   if (opened_first && !*opened_first) return failure("{}", opened_first->error());
   if (Result<> restored = server_.restore(); !restored) return restored;
   if (protector_) protector_->start();
+  if (protector_) disks_.before_opening(protector_->opener_of_lock_disks());
   tasks_.spawn(hold_clients_until_fit());
   const auto note_opened = [=, this](const Result<Opening::Outcome>& opened) {
     if (opened) return take_clients(*opened, unapplied);

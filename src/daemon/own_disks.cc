@@ -66,11 +66,13 @@ Task<DiskPlaces::Opened> OwnDisks::find_and_open(size_t place, std::string addre
   if (const Result<> sound = check_disk_address(address); !sound)
     co_return failure("{} {}", in_quotes(address), sound.error());
   const auto answer = std::make_shared<Answer<Result<Route>>>(loop_.scheduler());
-  searchers_.run(IoThreads::Turn::kFirst, [address, asker = std::weak_ptr(answer)] {
-    return [asker, route = find_route(address)] {
-      if (const auto waiting = asker.lock()) waiting->set(route);
-    };
-  });
+  searchers_.run(IoThreads::Turn::kFirst,
+                 [address, prepare = before_opening_, asker = std::weak_ptr(answer)] {
+                   prepare(address);
+                   return [asker, route = find_route(address)] {
+                     if (const auto waiting = asker.lock()) waiting->set(route);
+                   };
+                 });
   const Result<Route> route = co_await answer->get();
   co_return route.and_then([&](const Route& found) { return open_at(place, address, found, use); });
 }

@@ -37,6 +37,10 @@ class OwnDisks {
                     std::move(done));
   }
   void on_move(std::function<void()> listener) { on_move_ = std::move(listener); }
+  // It runs off the loop, with the address of each disk that is opened from now on.
+  void before_opening(std::function<void(const std::string&)> step) {
+    before_opening_ = std::move(step);
+  }
 
  private:
   DiskPlaces::Opened open_at(size_t place, const std::string& address, const Route& route,
@@ -54,6 +58,7 @@ class OwnDisks {
   std::shared_ptr<const QueueWatch> queues_;
   Route last_opened_;
   std::function<void()> on_move_ = [] {};
+  std::function<void(const std::string&)> before_opening_ = [](const auto&) {};
   ArraySessions sessions_{loop_};
   IoThreads searchers_{loop_.io()};
   IoThreads writer_{loop_.io(), {.threads = 1, .later = 1}};

@@ -47,13 +47,19 @@ Status ImageQuestion::answer(Status status) const {
   const std::vector<Status::Lease> seen = std::exchange(status.leases, {});
   if (seen.size() != leases_.size()) return status;
   const auto is_in_use = [&](size_t place) { return !seen[place].is_free(); };
+  const auto has_users = [&](size_t place) {
+    return seen[place].holder || !seen[place].readers.empty() || !seen[place].claimants.empty();
+  };
   const auto is_held_alone = [&](size_t place) {
     return seen[place].holder ||
            std::ranges::count(seen[place].claimants, false, &LeaseHolder::shared) != 0;
   };
   for (const auto& [name, rivals, wholes, aliases] : subjects_) {
-    const auto rival = std::ranges::find_if(rivals, is_in_use);
+    auto rival = std::ranges::find_if(rivals, has_users);
     const auto whole = std::ranges::find_if(wholes, is_held_alone);
+    // One that only drains must not hide a holder.
+    if (rival == rivals.end() && whole == wholes.end())
+      rival = std::ranges::find_if(rivals, is_in_use);
     const size_t shown = rival != rivals.end()   ? *rival
                          : whole != wholes.end() ? *whole
                                                  : rivals[0];

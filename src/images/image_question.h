@@ -9,7 +9,7 @@
 namespace tenure {
 
 // A client's question about leases, some of which stand for images. Such a one is answered with the
-// first lease that would keep its taker out.
+// first lease that would keep its taker out, and if it can be with one that has a user.
 class ImageQuestion {
  public:
   // `lease` is the node's name for it, or empty if only the image is meant.

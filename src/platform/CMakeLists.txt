@@ -8,7 +8,7 @@ add_library(platform STATIC alarm.cc buffer_pool.cc deputy.cc disks/block_paths.
   disks/nbd_address.cc disks/nbd_cut_watch.cc disks/nbd_disk.cc disks/nbd_link.cc disks/open_disk.cc
   disks/nfs_watch.cc disks/path_watch.cc disks/slots.cc disks/write_token.cc
   event_loop.cc io_rings.cc io_threads.cc listener.cc log.cc
-  log_queue.cc ordinary_pages.cc programs.cc residence.cc unix_socket.cc)
+  log_queue.cc ordinary_pages.cc procfs.cc programs.cc residence.cc unix_socket.cc)
 target_link_libraries(platform PUBLIC base asio PRIVATE PkgConfig::nbd)
 
 tenure_test(platform_test SOURCES buffer_pool_test.cc deputy_test.cc disks/block_paths_test.cc

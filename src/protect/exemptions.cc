@@ -7,9 +7,11 @@
 
 #include "config/image_map.h"
 #include "images/lvm_labels.h"
+#include "images/open_files.h"
 #include "images/stacks.h"
 #include "images/storage.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/procfs.h"
 #include "platform/small_files.h"
 #include "protocol/layout/header.h"
 
@@ -36,9 +38,10 @@ bool has_name(const Member& member, const std::string& pattern) {
 // on top, so only the name shows what it is. No visible volume may have such a name.
 bool is_inside_a_volume(const Member& member) {
   constexpr size_t kPlainUuidBytes = 4 + 2 * LvmLabel::kUuidBytes;
+  // The group's name may have those words. It ends at the first hyphen that is not doubled.
   static const std::regex kReserved(
-      "_(cdata|cmeta|corig|cpool|cvol|imeta|iorig|mimage|mlog|pmspare|rimage|rmeta|tdata|tmeta|"
-      "vdata|vorigin|wcorig)|[^-]-(lvmlock$|pvmove)");
+      "^([^-]|--)+-(lvmlock$|pvmove|([^-]|--)*_(cdata|cmeta|corig|cpool|cvol|imeta|iorig|mimage|"
+      "mlog|pmspare|rimage|rmeta|tdata|tmeta|vdata|vorigin|wcorig))");
   const std::string uuid = first_line(member.folder / "dm/uuid");
   return uuid.starts_with("LVM-") &&
          (uuid.size() > kPlainUuidBytes ||
@@ -74,18 +77,24 @@ bool is_in(const Family& family, dev_t device) {
                              [&](const Member& each) { return each.device.number == device; });
 }
 
-// The devices that the process has open for writing. Linux shows that in the modes of the links.
-std::set<dev_t> written_by(const fs::path& process) {
-  std::set<dev_t> devices;
-  for (const fs::path& link : entries_of(process / "fd")) {
-    std::error_code closed;
-    struct stat status{};
-    if (read_symlink(link, closed).native().starts_with("/dev/") &&
-        lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0 &&
-        stat(link.c_str(), &status) == 0 && S_ISBLK(status.st_mode))
-      devices.insert(status.st_rdev);
+using Found = std::vector<std::pair<const Member*, std::string>>;
+
+Found writers_among(const Family& family, const std::vector<pid_t>& processes) {
+  Found found;
+  for (const pid_t pid : processes) {
+    for (const OpenImage& open : open_files::writable_in(pid)) {
+      for (const Member& member : family) {
+        if (open.is_among({member.device.number}))
+          found.emplace_back(&member,
+                             fmt::format("process {} has {} open for writing", pid, member.node()));
+      }
+    }
   }
-  return devices;
+  return found;
+}
+
+bool overlaps_any(const Member& member, const std::vector<const Member*>& others) {
+  return std::ranges::any_of(others, [&](const Member* other) { return other->overlaps(member); });
 }
 
 }  // namespace
@@ -118,36 +127,45 @@ Result<std::optional<std::string>> exemption_of(const Family& family, const Rule
 }
 
 Permits::Permits(const Family& family, const Notes& notes) {
-  for (const Permit& permit : notes.permits()) {
-    const auto member = std::ranges::find(family, permit.device, &Member::device);
-    if (member == family.end()) continue;
-    can_lapse_ |= permit.kind == Permit::Kind::kOpening;
-    if (permit.kind == Permit::Kind::kWaiting) {
-      waiting_.insert(permit.process);
-    } else {
-      written_.push_back(&*member);
+  const std::vector<Permit> all = notes.permits();
+  for (const Member& member : all.empty() ? std::span<const Member>() : family) {
+    const std::string identity = identity_of(member.device);
+    for (const Permit& permit : all) {
+      if (permit.device != member.device && (identity.empty() || permit.identity != identity))
+        continue;
+      can_lapse_ |= permit.kind == Permit::Kind::kOpening;
+      if (permit.kind == Permit::Kind::kWaiting) {
+        waiting_.insert(permit.process);
+      } else {
+        (permit.kind == Permit::Kind::kClosing ? closing_ : written_).push_back(&member);
+      }
     }
   }
 }
 
-bool Permits::cover(const Member& member) const {
-  return std::ranges::any_of(written_,
-                             [&](const Member* other) { return other->overlaps(member); });
+bool Permits::cover(const Member& member) const { return overlaps_any(member, written_); }
+
+bool Permits::close(const Member& member) const { return overlaps_any(member, closing_); }
+
+bool has_system_files(const Member& member) {
+  return std::ranges::any_of(
+      std::array{"/", "/boot", "/home", "/tmp", "/usr", "/var", "/var/lib", "/var/log"},
+      [&](const char* folder) {
+        return device_at(mount_of(folder, "/").source) == member.device.number;
+      });
 }
 
-bool is_the_systems(const Member& member) {
-  std::vector<std::string> sources;
-  for (const char* const folder :
-       {"/", "/boot", "/home", "/tmp", "/usr", "/var", "/var/lib", "/var/log"})
-    sources.push_back(mount_of(folder, "/").source);
+bool is_swap(const Member& member) {
   std::ifstream swaps("/proc/swaps");
-  for (std::string line; std::getline(swaps, line);)
-    sources.push_back(line.substr(0, line.find(' ')));
-  return std::ranges::count(sources, member.device.number, device_at) != 0;
+  for (std::string line; std::getline(swaps, line);) {
+    if (device_at(line.substr(0, line.find(' '))) == member.device.number) return true;
+  }
+  return false;
 }
 
 // A device that has maps on it is always claimed, and so is a disk whose partition is.
-Writers::Writers(const Family& family, const std::set<pid_t>& idle) {
+Writers::Writers(const Family& family, const Permits& permits) : permits_(permits) {
+  if (std::ranges::all_of(family, std::bind_front(&Permits::close, &permits))) return;
   const auto is_claimed = [](const Member& member) {
     return entries_of(member.folder / "holders").empty() && !is_unclaimed(member.node().c_str());
   };
@@ -160,21 +178,17 @@ Writers::Writers(const Family& family, const std::set<pid_t>& idle) {
         device_at(first_line(folder_of_number(over, "/") / "loop/backing_file")) != 0)
       found_.emplace_back(&family.front(), device_path_of(over) + " is built on it");
   }
-  for (const fs::path& process : entries_of("/proc")) {
-    const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
-    if (pid == 0 || idle.contains(pid)) continue;
-    const std::set<dev_t> written = written_by(process);
-    for (const Member& member : family) {
-      if (written.contains(member.device.number))
-        found_.emplace_back(&member,
-                            fmt::format("process {} has {} open for writing", pid, member.node()));
-    }
-  }
+  std::vector<pid_t> processes = procfs::other_processes();
+  std::erase_if(processes, [&](pid_t pid) { return permits.waiting().contains(pid); });
+  const auto look = std::bind_front(writers_among, std::cref(family));
+  for (const Found& some : procfs::look_side_by_side(processes, look))
+    std::ranges::copy(some, std::back_inserter(found_));
 }
 
 std::optional<std::string> Writers::of(const Member& member) const {
   for (const auto& [written, why] : found_) {
-    if (written->overlaps(member)) return why;
+    if (written->overlaps(member) && !(permits_.close(member) && permits_.close(*written)))
+      return why;
   }
   return std::nullopt;
 }

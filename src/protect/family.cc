@@ -41,6 +41,11 @@ dev_t leader_of(const fs::path& folder) {
   return 0;
 }
 
+dev_t first_of_family(dev_t device) {
+  while (const dev_t leader = leader_of(folder_of(device))) device = leader;
+  return device;
+}
+
 // The map of /dev/my-group/vm is called "my--group-vm". That link may not have been made yet.
 std::string link_of_volume(const std::string& map) {
   static const std::regex kParts("((?:[^-]|--)+)-((?:[^-]|--)+)");
@@ -59,7 +64,10 @@ Member member_for(dev_t device, bool is_part) {
   std::ifstream database(fmt::format("/run/udev/data/b{}:{}", major(device), minor(device)));
   for (std::string line; std::getline(database, line);) {
     if (line.starts_with("S:")) member.names.push_back("/dev/" + line.substr(2));
+    member.is_being_made |= line == "E:TENURE_LEFT_TO_LVM=1";
   }
+  member.is_being_made |= !database.is_open() && is_map(member.folder, "LVM-") &&
+                          access("/run/udev/control", F_OK) == 0;
   return member;
 }
 
@@ -67,8 +75,7 @@ Member member_for(dev_t device, bool is_part) {
 
 Family family_of(dev_t device) {
   if (folder_of(device).empty()) return {};
-  while (const dev_t leader = leader_of(folder_of(device))) device = leader;
-  Family family{member_for(device, false)};
+  Family family{member_for(first_of_family(device), false)};
   if (is_map(family[0].folder, "mpath-")) {
     for (const fs::path& path : entries_of(family[0].folder / "slaves"))
       family.push_back(member_for(number_of(path), false));
@@ -82,6 +89,16 @@ Family family_of(dev_t device) {
     }
   }
   return family;
+}
+
+std::string identity_of(const BlockDevice& device) {
+  const fs::path folder = folder_of(device.number);
+  if (folder.empty()) return "";
+  const dev_t first = first_of_family(device.number);
+  const NamedDrives stand_in{
+      {folder_of(first), std::to_string(BlockDevice::with_number(first).serial)}};
+  const std::string identity = storage_of_device(folder, stand_in).identity;
+  return device.is_still_there() ? identity : "";
 }
 
 std::vector<dev_t> all_families() {

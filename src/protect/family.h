@@ -16,6 +16,8 @@ struct Member {
   bool is_part = false;          // A partition, or the map that kpartx has made of one.
   // Its node, and the links to that.
   std::vector<std::string> names;
+  // A volume that udev has yet to see, or that its rule has passed over since LVM may write it.
+  bool is_being_made = false;
 
   const std::string& node() const { return names.front(); }
   // A write to one can change the other's bytes.
@@ -32,6 +34,10 @@ Family family_of(dev_t device);
 inline bool is_path(const Member& member, const Family& family) {
   return !member.is_part && member.device != family.front().device;
 }
+
+// What a lease of the device stands for. It outlasts the device, as when a table of partitions is
+// read again. A drive that shows no identity has one only for as long as it is there.
+std::string identity_of(const BlockDevice& device);
 
 // The first device of each family on this host.
 std::vector<dev_t> all_families();

@@ -13,6 +13,7 @@
 #include "config/option.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/small_files.h"
 #include "protect/exemptions.h"
 #include "protect/settle.h"
 
@@ -32,6 +33,14 @@ Rules rules_in_force(const Config& config, const Notes& notes) {
   return {config.protected_devices, config.disks};
 }
 
+// udev has another event for such a volume once LVM has wiped it.
+Result<> settle_unless_new(const Family& family, const Rules& rules, const Notes& notes) {
+  if (!family.empty() && family.front().is_being_made &&
+      !notes.has(Notes::Set::kProtected, family.front().device))
+    return notes.put(Notes::Set::kUnsettled, family.front().device, false);
+  return settle(family, rules, notes).map([](bool) {});
+}
+
 // Each gets a process, so that one which has stalled holds up the others only for a moment.
 int settle_each(const std::vector<dev_t>& devices, const Rules& rules, const Notes& notes) {
   std::map<pid_t, dev_t> running;
@@ -45,7 +54,7 @@ int settle_each(const std::vector<dev_t>& devices, const Rules& rules, const Not
   };
   for (const dev_t device : devices) {
     const pid_t child = fork();
-    if (child == 0) _exit(report(settle(family_of(device), rules, notes).map([](bool) {})));
+    if (child == 0) _exit(report(settle_unless_new(family_of(device), rules, notes)));
     if (child < 0) return report(failure("cannot start a process: {}", std::strerror(errno)));
     running[child] = device;
     await(1s, [&] { return !running.contains(child); });
@@ -56,13 +65,22 @@ int settle_each(const std::vector<dev_t>& devices, const Rules& rules, const Not
   return result;
 }
 
+// udev's rule has judged the device of its event, and another may have that number by now.
+bool is_of_this_event(const Member& member) {
+  const char* const of_event = std::getenv("DISKSEQ");
+  const std::string own = first_line(member.folder / "diskseq");
+  return of_event == nullptr || own.empty() || own == of_event;
+}
+
 // udev has not yet made the links of the device that it asks about.
 int settle_for_udev(dev_t device, const Rules& rules, const Notes& notes) {
   if (rules.patterns.empty() && !notes.exist()) return 1;
   Family family = family_of(device);
   for (Member& member : family) {
+    if (member.device.number != device) continue;
+    if (!is_of_this_event(member)) return 1;
     const char* const variable = std::getenv("DEVLINKS");
-    std::istringstream links(variable != nullptr && member.device.number == device ? variable : "");
+    std::istringstream links(variable != nullptr ? variable : "");
     for (std::string link; links >> link;) member.names.push_back(link);
   }
   const Result<bool> is_protected = settle(family, rules, notes);
@@ -74,7 +92,7 @@ int check_for_initramfs(const Rules& rules) {
   for (const dev_t device : all_families()) {
     const Family family = family_of(device);
     for (const Member& member : family) {
-      if (is_listed(member, family, rules) && is_the_systems(member))
+      if (is_listed(member, family, rules) && (has_system_files(member) || is_swap(member)))
         return report(failure("protected_devices lists {}, which the system is on", member.node()));
     }
   }
@@ -92,7 +110,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TENURE_VERSION);
   Config config;
   std::vector<std::string> paths;
-  add_config_option(app, config, BadKeys::kSkip);
+  add_config_option(app, config, BadKeys::kSkipBadLinesToo);
   add_socket_option(app, config, "The daemon's socket");
   app.add_option("device", paths, "Those to look at (default: all)");
   const auto* const udev = app.add_flag("--udev")->group("");
@@ -123,7 +141,7 @@ int main(int argc, char** argv) {
   if (*opens && devices.size() == 1) {
     const Family family = family_of(devices[0]);
     if (report(open_up(family, notes)) != 0) return 1;
-    // The daemon leaves the flag on after the release only if the notes have the device.
+    // A grant should not wait for a read of a device that is known.
     if (notes.has(Notes::Set::kProtected, BlockDevice::with_number(devices[0]))) return 0;
   }
   return settle_each(devices.empty() ? all_families() : devices, rules, notes);

@@ -10,6 +10,7 @@
 
 #include "images/renames.h"
 #include "platform/small_files.h"
+#include "protect/family.h"
 
 namespace tenure::protect {
 namespace {
@@ -33,7 +34,7 @@ Notes::Notes(const std::string& socket) : folder_(beside_socket(socket, ".protec
 bool Notes::exist() const { return access(folder_.c_str(), F_OK) == 0; }
 
 Result<> Notes::create() const {
-  for (const char* const name : {"devices", "locks", "permits", "unsettled"}) {
+  for (const char* const name : {"closings", "devices", "locks", "permits", "unsettled"}) {
     if (std::error_code error; !create_directories(folder_ / name, error) && error)
       return failure("cannot make {}: {}", folder_.native(), error.message());
   }
@@ -58,16 +59,19 @@ Result<> Notes::set_rules(const Rules& rules) const {
   return failure("cannot write {}: {}", draft.native(), std::strerror(errno));
 }
 
+// A program of 0.5.0 would take a closing for a right to write.
 fs::path Notes::file_of(const Permit& permit) const {
-  return folder_ / "permits" /
+  return folder_ / (permit.kind == Permit::Kind::kClosing ? "closings" : "permits") /
          fmt::format("{} {} {}", name_of(permit.device), static_cast<char>(permit.kind),
                      permit.process);
 }
 
 std::vector<Permit> Notes::permits() const {
   std::vector<Permit> permits;
-  for (const fs::path& file : entries_of(folder_ / "permits")) {
-    Permit permit;
+  std::vector<fs::path> files = entries_of(folder_ / "permits");
+  std::ranges::copy(entries_of(folder_ / "closings"), std::back_inserter(files));
+  for (const fs::path& file : files) {
+    Permit permit{.identity = first_line(file)};
     char kind = 0;
     std::istringstream(file.filename()) >> permit.device.number >> permit.device.serial >> kind >>
         permit.process;
@@ -78,8 +82,19 @@ std::vector<Permit> Notes::permits() const {
   return permits;
 }
 
+// A device that has gone keeps the identity that was noted earlier.
 Result<> Notes::add(const Permit& permit) const {
-  return open_or_make(file_of(permit)).map([](const auto&) {});
+  const std::string identity = identity_of(permit.device);
+  if (permit.kind == Permit::Kind::kLease)
+    rename(file_of({permit.device, Permit::Kind::kClosing}).c_str(), file_of(permit).c_str());
+  return open_or_make(file_of(permit)).and_then([&](const FileDescriptor& file) -> Result<> {
+    if (write(file.get(), identity.data(), identity.size()) == std::ssize(identity)) return {};
+    return failure("cannot write {}: {}", file_of(permit).native(), std::strerror(errno));
+  });
+}
+
+void Notes::begin_closing(const BlockDevice& device) const {
+  rename(file_of({device}).c_str(), file_of({device, Permit::Kind::kClosing}).c_str());
 }
 
 void Notes::remove(const Permit& permit) const { unlink(file_of(permit).c_str()); }

@@ -28,11 +28,13 @@ struct Permit {
     kLease = 'l',    // This host holds a lease under which it may be written.
     kOpening = 'o',  // That process must open it for writing before it has the lease.
     kWaiting = 'w',  // It has, and writes nothing until it has the lease. The flag may be set.
+    kClosing = 'c',  // Its lease is ending. Whoever has it open by now is to be refused.
   };
 
   BlockDevice device;
   Kind kind = Kind::kLease;
   pid_t process = 0;
+  std::string identity;  // As in identity_of. The notes fill it in.
 };
 
 class Notes {
@@ -51,6 +53,8 @@ class Notes {
   std::vector<Permit> permits() const;
   Result<> add(const Permit& permit) const;
   void remove(const Permit& permit) const;
+  // Turns the permit of that device's lease into a kClosing.
+  void begin_closing(const BlockDevice& device) const;
 
   enum class Set {
     kProtected,  // Their flags are Tenure's to change.

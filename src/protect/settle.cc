@@ -47,10 +47,34 @@ Result<> for_each(const Family& family, const std::function<Result<>(const Membe
   return all;
 }
 
+// A partition's `ro` in sysfs also shows its disk's flag, which may be about to go.
+bool may_lack_own_flag(const Member& member) {
+  return !first_line(member.folder / "partition").empty() &&
+         first_line(member.folder.parent_path() / "ro") == "1";
+}
+
+// A path that is offline cannot be opened, so it stays unsettled until it is back.
+Result<> clear_for_permits(const Family& family, const Permits& permits, const Notes& notes) {
+  const auto is_noted = [&](const Member& member) { return notes.has(kProtected, member.device); };
+  const auto is_due = [&](const Member& member) {
+    return is_noted(member) && permits.cover(member) && is_read_only(member.device.number);
+  };
+  if (std::ranges::none_of(family, is_due)) return {};
+  for (const Member& member : family) {
+    if (is_noted(member) && !permits.cover(member) && may_lack_own_flag(member))
+      std::ignore = set_flag(member, true);
+  }
+  return for_each(family, [&](const Member& member) {
+    Result<> changed = is_due(member) ? set_flag(member, false) : Result<>();
+    if (changed || !is_path(member, family)) return changed;
+    return notes.put(kUnsettled, family.front().device, true);
+  });
+}
+
 }  // namespace
 
 // The note comes before the flag and goes after it, so that a crash leaves no flag without one.
-Result<bool> settle(const Family& family, const Rules& rules, const Notes& notes) {
+Result<bool> settle(const Family& family, const Rules& rules, const Notes& notes) try {
   const auto is_wanted = [&](const Member& member) { return is_listed(member, family, rules); };
   const auto is_noted = [&](const Member& member) { return notes.has(kProtected, member.device); };
   const bool is_any_wanted = std::ranges::any_of(family, is_wanted);
@@ -83,20 +107,23 @@ Result<bool> settle(const Family& family, const Rules& rules, const Notes& notes
       });
     }
     if (Result<> noted = notes.put(kProtected, member.device, true); !noted) return noted;
-    const bool has_flag = is_read_only(member.device.number);
-    if (has_flag && is_path(member, family) && permits.cover(member) &&
-        !is_read_only(family.front().device.number))
-      return set_flag(member, false);  // It was offline at the grant.
-    if (has_flag || permits.cover(member)) return {};
-    if (!writers) writers.emplace(family, permits.waiting());
+    if (permits.cover(member)) return {};
+    if (is_read_only(member.device.number))
+      return may_lack_own_flag(member) ? set_flag(member, true) : Result<>();
+    if (!writers) writers.emplace(family, permits);
     if (!writers->of(member)) return set_flag(member, true);
     has_writer = true;
     return {};
   });
+  if (Result<> cleared = clear_for_permits(family, permits, notes); changed) changed = cleared;
   if (has_cleared) reload_if_read_only(family.front());
-  return notes.put(kUnsettled, family.front().device, has_writer || permits.can_lapse() || !changed)
+  const bool is_settled = changed && !has_writer && !permits.can_lapse();
+  return (is_settled ? Result<>() : notes.put(kUnsettled, family.front().device, true))
       .and_then([&] { return changed; })
       .map([&] { return is_any_wanted && !*exemption && !has_writer; });
+} catch (const std::system_error& error) {
+  std::ignore = notes.put(kUnsettled, family.front().device, true);
+  return failure("cannot search for writers: {}", error.what());
 }
 
 Result<> open_up(const Family& family, const Notes& notes) {
@@ -105,21 +132,9 @@ Result<> open_up(const Family& family, const Notes& notes) {
   if (!lock) return failure("{}", lock.error());
   const Permits permits(family, notes);
   if (permits.can_lapse()) std::ignore = notes.put(kUnsettled, family.front().device, true);
-  const auto is_ours = [&](const Member& member) {
-    return notes.has(kProtected, member.device) && permits.cover(member);
-  };
-  // Another partition may have been read-only by its disk's flag alone.
-  for (const Member& member : family) {
-    if (member.is_part && notes.has(kProtected, member.device) && !permits.cover(member) &&
-        is_read_only(member.device.number))
-      std::ignore = set_flag(member, true);
-  }
-  const Result<> cleared = for_each(family, [&](const Member& member) {
-    Result<> changed = is_ours(member) ? set_flag(member, false) : Result<>();
-    if (changed || !is_path(member, family)) return changed;
-    return notes.put(kUnsettled, family.front().device, true);
-  });
-  if (is_ours(family.front()) && reload_if_read_only(family.front())) {
+  const Result<> cleared = clear_for_permits(family, permits, notes);
+  const Member& first = family.front();
+  if (notes.has(kProtected, first.device) && permits.cover(first) && reload_if_read_only(first)) {
     // udev takes the map's links away until it has seen the new table, and needs the lock for that.
     lock->reset();
     shell_output("udevadm settle");

@@ -20,9 +20,8 @@ namespace tenure::protect {
 // Returns whether the family is protected. It blocks if the device has stalled.
 Result<bool> settle(const Family& family, const Rules& rules, const Notes& notes);
 
-// Clears the flags that the family's permits need cleared. It reads nothing from the device.
-//
-// `settle` leaves those alone, since a release sets the flag before its permit goes.
+// Only the part of that which clears flags for the family's permits. It reads nothing from the
+// device, and also mends a multipath map that was loaded read-only.
 Result<> open_up(const Family& family, const Notes& notes);
 
 }  // namespace tenure::protect

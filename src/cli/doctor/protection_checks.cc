@@ -75,13 +75,19 @@ bool check_family(Check& check, const Family& family, const protect::Rules& rule
   if (!exemption || *exemption) return false;
   const protect::Permits permits(family, notes);
   for (const Member& member : listed) {
-    if (is_the_systems(member)) {
+    if (is_swap(member)) {
+      check.fail("this host swaps to " + member.node() + ", which no flag can stop",
+                 "If it is a guest's, run swapoff on it, and take it out of /etc/fstab. Otherwise "
+                 "take it out of protected_devices");
+      return false;
+    }
+    if (has_system_files(member)) {
       check.fail(member.node() + " has this system's own files, and would be read-only at a boot",
                  kTakeItOut);
       return false;
     }
     if (permits.cover(member) || is_read_only(member.device.number)) continue;
-    const auto writer = protect::Writers(family, permits.waiting()).of(member);
+    const auto writer = protect::Writers(family, permits).of(member);
     check.fail(fmt::format("{} is writable, though this host lacks its lease{}", member.node(),
                            writer ? ": " + *writer : ""),
                writer ? "Stop that writer, or adopt it if it is a guest"

@@ -73,10 +73,10 @@ void Keeper::detach(int kept) {
   setsid();
   std::signal(SIGPIPE, SIG_IGN);
   dup2(messages_.release(), STDERR_FILENO);
-  for (const std::filesystem::path& link : entries_of("/proc/self/fd")) {
-    const int descriptor = std::stoi(link.filename());
-    if (descriptor != kept && descriptor != STDERR_FILENO) close(descriptor);
-  }
+  const auto [low, high] = std::minmax({kept, STDERR_FILENO});
+  if (low > 0) close_range(0, low - 1, 0);
+  close_range(low + 1, high - 1, 0);
+  close_range(high + 1, ~0U, 0);
   messages_.reset(STDERR_FILENO);
 }
 

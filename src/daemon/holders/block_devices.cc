@@ -20,9 +20,9 @@
 #include "base/time.h"
 #include "daemon/holders/device_calls.h"
 #include "daemon/holders/flag_notes.h"
-#include "daemon/holders/procfs.h"
 #include "images/read_only.h"
 #include "platform/disks/block_paths.h"
+#include "platform/procfs.h"
 #include "platform/small_files.h"
 
 namespace tenure::block_devices {

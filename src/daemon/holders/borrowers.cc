@@ -12,7 +12,7 @@
 #include "base/on_exit.h"
 #include "base/printable.h"
 #include "base/time.h"
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 #include "platform/small_files.h"
 
 namespace tenure::borrowers {

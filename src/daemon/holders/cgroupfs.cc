@@ -17,10 +17,10 @@
 
 #include "base/on_exit.h"
 #include "daemon/holders/own_mounts.h"
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/storage_sockets.h"
 #include "platform/clock.h"
 #include "platform/file_descriptor.h"
+#include "platform/procfs.h"
 
 namespace tenure::cgroupfs {
 namespace {

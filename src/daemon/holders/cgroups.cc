@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/storage_ports.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 

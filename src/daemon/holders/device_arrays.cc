@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "daemon/holders/block_devices.h"
-#include "daemon/holders/procfs.h"
 #include "platform/disks/block_paths.h"
 #include "platform/disks/local_devices.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

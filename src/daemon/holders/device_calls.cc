@@ -15,9 +15,9 @@
 #include <thread>
 
 #include "base/on_exit.h"
-#include "daemon/holders/procfs.h"
 #include "platform/clock.h"
 #include "platform/deputy.h"
+#include "platform/procfs.h"
 
 namespace tenure::device_calls {
 namespace {

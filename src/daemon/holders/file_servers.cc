@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

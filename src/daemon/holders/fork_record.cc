@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "daemon/holders/bpf.h"
-#include "daemon/holders/procfs.h"
 #include "platform/processes.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

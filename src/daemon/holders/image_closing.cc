@@ -10,12 +10,12 @@
 #include "daemon/holders/image_devices.h"
 #include "daemon/holders/off_loop.h"
 #include "daemon/holders/open_count.h"
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/unsent_bytes.h"
 #include "images/read_only.h"
 #include "images/stacks.h"
 #include "platform/clock.h"
 #include "platform/disks/block_paths.h"
+#include "platform/procfs.h"
 #include "platform/small_files.h"
 
 namespace tenure {
@@ -40,11 +40,12 @@ bool is_a_path(const BlockDevice& image) {
                              is_multipath);
 }
 
-Result<bool> write_back(const BlockDevice& image, bool has_count) {
+// No other wait writes back the `family` that has been flagged with it.
+Result<bool> write_back(const BlockDevice& image, std::set<dev_t> family, bool has_count) {
   std::vector<block_devices::Node> nodes;
   if (!image.is_still_there()) return true;
-  for (const dev_t device : devices_over(image.number))
-    nodes.push_back({device_path_of(device), device});
+  family.merge(devices_over(image.number));
+  for (const dev_t device : family) nodes.push_back({device_path_of(device), device});
   return block_devices::write_back_flagged(nodes, untold).map([&] {
     for (size_t place = 0; place < nodes.size() && !has_count; ++place)
       block_devices::await_writes_in_flight(nodes[place], untold);
@@ -64,7 +65,7 @@ ImageClosing::ImageClosing(const Tools& tools, ImageFlags::Use use, Plan plan)
       scheduler_(tools.loop.scheduler()),
       use_(std::move(use)),
       plan_(std::move(plan)) {
-  ++use_->closings;
+  use_->stage = ImageFlags::Stage::kLetGo;
 }
 
 // Runs `work` off the loop until it succeeds. A lack of descriptors or memory is no answer.
@@ -95,30 +96,33 @@ Task<typename std::invoke_result_t<Work>::value_type> ImageClosing::insist(std::
 Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   const BlockDevice image = use_->image;
   // Of many shares that end in one call, only the last gets past this.
-  const bool is_last = !tools_.flags.is_in_use(image.number);
+  pass_on();
   co_await tools_.flags.await_writable(use_);
-  Survey seen = is_last ? co_await look() : Survey();
+  Survey seen = is_last() ? co_await look() : Survey();
   const bool has_count = seen.has_count;
   std::vector<BlockDevice> idle;
-  if (seen.is_ours && has_count) idle = co_await await_count(seen.around);
+  if (seen.is_ours && has_count) idle = co_await await_count();
 
   Outcome outcome{.is_counted = !idle.empty() && seen.is_only_way && !plan_.writes_elsewhere};
   if (!outcome.is_counted) {
     co_await plan_.search();
     // That can have taken days. With no count, nothing shows that a share has no writer left.
-    seen = is_last && (has_count || !plan_.shared) ? co_await look() : Survey();
+    seen = is_last() && (has_count || !plan_.shared) ? co_await look() : Survey();
   }
+  // One that has been removed may be back under another number.
+  std::set<dev_t> family;
+  if (is_last() && (seen.is_ours || !image.is_still_there()))
+    family = co_await tools_.flags.shut(use_);
   if (seen.is_ours)
     outcome.flag = co_await tools_.flags.set(idle.empty() ? seen.to_flag : idle, seen.around);
-  if (outcome.flag && has_count) co_await await_count(seen.around);
-  // A multipath map's count leaves out whoever has opened one of its paths.
-  if (outcome.flag && (!has_count || seen.has_paths) && plan_.search_again)
+  if (outcome.flag && has_count) co_await await_count();
+  if (outcome.flag && (!has_count || seen.has_other_ways) && plan_.search_again)
     co_await plan_.search_again();
   // The last to close a device writes it back, but an idle map never closes it.
   if (outcome.flag || !idle.empty()) {
     co_await insist(
         fmt::format("the page cache of {} to be written back", device_path_of(image.number)),
-        [image, has_count] { return write_back(image, has_count); });
+        [image, family, has_count] { return write_back(image, family, has_count); });
   }
 
   outcome.may_have_failed = co_await have_counts_moved();
@@ -133,6 +137,11 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   // A loop device keeps its flag when it is detached, for whoever gets that number next.
   if (major(image.number) == LOOP_MAJOR) co_await tools_.flags.clear(std::move(outcome.flag));
   co_return outcome;
+}
+
+bool ImageClosing::pass_on() {
+  if (tools_.flags.has_heir(use_->image)) use_->stage = ImageFlags::Stage::kPassedOn;
+  return !is_last();
 }
 
 Task<ImageClosing::Survey> ImageClosing::look() {
@@ -164,15 +173,14 @@ ImageClosing::Survey ImageClosing::survey(const ImageFlags::Writer& writer,
   const bool has_count = open_count::ask(image.number).has_value();
   return {.is_ours = has_count || !(is_mounted(over) || is_a_path(image)),
           .has_count = has_count,
-          .has_paths = is_multipath(block_devices::folder_of(image.number)),
+          .has_other_ways = ImageDevices::has_other_ways(image.number),
           .is_only_way = devices->are_counted(),
           .around = devices->all(),
           .to_flag = with_partition_maps(image)};
 }
 
-// Returns the image and the idle maps on it. Empty if it has been removed, or another grant uses
-// it.
-Task<std::vector<BlockDevice>> ImageClosing::await_count(const std::set<dev_t>& around) {
+// Returns the image and the idle maps on it. Empty if it has been removed, or is passed on.
+Task<std::vector<BlockDevice>> ImageClosing::await_count() {
   using Idle = std::optional<std::vector<BlockDevice>>;
   const auto count = [image = use_->image]() -> Result<Idle> {
     std::vector<BlockDevice> idle;
@@ -185,8 +193,7 @@ Task<std::vector<BlockDevice>> ImageClosing::await_count(const std::set<dev_t>& 
   Time next_search = began + kExplainAfter;
   image_openers::Opener opener{.pid = plan_.holder};
   for (Duration pause = 1ms;; pause = std::min(2 * pause, kLongestPause)) {
-    const auto is_in_use = std::bind_front(&ImageFlags::is_in_use, &tools_.flags);
-    if (std::ranges::any_of(around, is_in_use)) co_return {};
+    if (pass_on()) co_return {};
     if (const Idle idle = co_await insist("", count)) co_return *idle;
     co_await scheduler_.sleep(pause);
     if (scheduler_.now() < next_search) continue;

@@ -10,7 +10,8 @@
 //  5. See whether a write may have failed since the grant. Such a write can still land.
 //
 // The count comes before the flag, so that a child or a mount finishes its work under the lease.
-// While another grant on this host uses the device, the count and the flag are left to that one.
+// The count and the flag are left only to another grant of that very device which will take these
+// steps itself. A grant of a part of it, or of what it is a part of, would count other openers.
 //
 // It keeps nothing that a restart could lose: the next daemon repeats the steps, and drains.
 
@@ -61,15 +62,12 @@ class ImageClosing {
 
   static Task<Outcome> run(const Tools& tools, ImageFlags::Use use, Plan plan);
 
-  ImageClosing(const ImageClosing&) = delete;
-  ~ImageClosing() { --use_->closings; }
-
  private:
   struct Survey {
     bool is_ours = false;  // To wait for and to flag.
     bool has_count = false;
-    bool has_paths = false;
-    bool is_only_way = false;  // For the holder's writes.
+    bool has_other_ways = false;  // See ImageDevices.
+    bool is_only_way = false;     // For the holder's writes.
     std::set<dev_t> around;
     std::vector<BlockDevice> to_flag;
   };
@@ -80,8 +78,11 @@ class ImageClosing {
                        pid_t goes_on, const std::vector<dev_t>& lock_disks);
 
   Task<Outcome> take_steps();
+  // Returns whether the count and the flag are another grant's by now.
+  bool pass_on();
+  bool is_last() const { return use_->stage != ImageFlags::Stage::kPassedOn; }
   Task<Survey> look();
-  Task<std::vector<BlockDevice>> await_count(const std::set<dev_t>& around);
+  Task<std::vector<BlockDevice>> await_count();
   Task<bool> have_counts_moved();
   template <typename Work>
   Task<typename std::invoke_result_t<Work>::value_type> insist(std::string cause, Work work);

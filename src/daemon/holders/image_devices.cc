@@ -6,11 +6,11 @@
 #include <algorithm>
 
 #include "daemon/holders/block_devices.h"
-#include "daemon/holders/files_by_path.h"
 #include "daemon/holders/open_count.h"
-#include "daemon/holders/procfs.h"
+#include "images/files_by_path.h"
 #include "images/stacks.h"
 #include "platform/disks/block_paths.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {
@@ -73,6 +73,11 @@ std::set<dev_t> ImageDevices::opened_in(const ledger::Entries& ledger) {
   std::set<dev_t> opened;
   for (const auto& [device, when] : ledger.opened) opened.insert(device);
   return opened;
+}
+
+bool ImageDevices::has_other_ways(dev_t device) {
+  const std::filesystem::path folder = block_devices::folder_of(device);
+  return is_multipath(folder) || procfs::text_of(folder / "dm/uuid").starts_with("part");
 }
 
 bool ImageDevices::are_closed() const {

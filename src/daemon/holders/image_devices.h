@@ -25,6 +25,9 @@ class ImageDevices {
   static std::optional<ImageDevices> of(const std::vector<BlockDevice>& images,
                                         const std::set<dev_t>& opened = {});
   static std::set<dev_t> opened_in(const ledger::Entries& ledger);
+  // Whether its count leaves out some of its openers: those of a multipath map's paths, or of the
+  // whole device that a partition's map lies on.
+  static bool has_other_ways(dev_t device);
 
   const std::set<dev_t>& all() const { return all_; }
   // Whether all of the holder's writes pass through the images' own devices, which have counts.

@@ -17,20 +17,18 @@ bool overlap(const std::set<dev_t>& some, const std::set<dev_t>& others) {
   return std::ranges::any_of(some, [&](dev_t device) { return others.contains(device); });
 }
 
-Result<> make_writable(const BlockDevice& image, bool is_protected) {
+// A device that has become protected meanwhile is no longer ours to change.
+Result<> clear_own(std::vector<BlockDevice> devices, const ImageFlags::Protection& protection) {
+  const auto protected_ones = std::ranges::partition(devices, std::not_fn(protection.is_protected));
+  flag_notes::forget({protected_ones.begin(), protected_ones.end()});
+  return flag_notes::clear({devices.begin(), protected_ones.begin()});
+}
+
+Result<> make_writable(const BlockDevice& image, const ImageFlags::Protection& protection) {
   std::vector<BlockDevice> noted = flag_notes::all();
   const std::set<dev_t> around = noted.empty() ? std::set<dev_t>() : devices_around(image.number);
   std::erase_if(noted, [&](const BlockDevice& other) { return !around.contains(other.number); });
-  return flag_notes::clear(noted).and_then([&] {
-    return is_protected ? flag_notes::change(with_partition_maps(image), false) : Result<>();
-  });
-}
-
-// A flag that is to stay gets no note.
-Result<> make_read_only(const std::vector<BlockDevice>& devices, bool is_protected) {
-  const auto lasting = is_protected ? with_partition_maps(devices.front()) : decltype(devices){};
-  flag_notes::forget(lasting);
-  return flag_notes::change(lasting, true).and_then([&] { return flag_notes::set(devices); });
+  return clear_own(std::move(noted), protection);
 }
 
 ImageFlags::Start start_of(const BlockDevice& image, bool is_new) try {
@@ -63,9 +61,7 @@ ImageFlags::Use ImageFlags::use(const BlockDevice& image, bool is_new) {
   const auto place = writers_.emplace(image.number, writer.get());
   const auto forget = lifetime_.guard([this, place, image] {
     writers_.erase(place);
-    const auto [first, end] = writers_.equal_range(image.number);
-    if (std::none_of(first, end, [&](const auto& other) { return other.second->image == image; }))
-      protection_.closed(image);
+    close_if_unneeded(image);
   });
   Use use(writer.get(), [writer, forget = forget](Writer*) mutable { forget(); });
   tasks_.spawn(prepare(use, is_new));
@@ -82,7 +78,7 @@ Task<> ImageFlags::prepare(Use use, bool is_new) {
   const auto work = [start, is_new, image = use->image, protection = protection_] {
     *start = start_of(image, is_new);
     Result<> opened = protection.open(image);
-    return make_writable(image, protection.is_protected(image)).and_then([&] { return opened; });
+    return make_writable(image, protection).and_then([&] { return opened; });
   };
   co_await change(devices, work);
   std::exchange(use, {})->start = std::move(*start);
@@ -95,7 +91,43 @@ Task<> ImageFlags::await_writable(Use use) {
 
 bool ImageFlags::is_in_use(dev_t device) const {
   const auto [first, end] = writers_.equal_range(device);
-  return std::any_of(first, end, [](const auto& writer) { return writer.second->closings == 0; });
+  return std::any_of(first, end,
+                     [](const auto& writer) { return writer.second->stage == Stage::kInUse; });
+}
+
+template <typename Test>
+bool ImageFlags::has_writer(const BlockDevice& image, Test test) const {
+  const auto [first, end] = writers_.equal_range(image.number);
+  return std::any_of(first, end, [&](const auto& each) {
+    return each.second->image == image && test(*each.second);
+  });
+}
+
+bool ImageFlags::has_heir(const BlockDevice& image) const {
+  return has_writer(image, [](const Writer& other) {
+    return other.stage == Stage::kInUse && other.is_closed_at_end;
+  });
+}
+
+void ImageFlags::close_if_unneeded(const BlockDevice& image) {
+  if (!has_writer(image, [](const Writer& other) { return other.stage != Stage::kPassedOn; }))
+    protection_.closed(image);
+}
+
+// A grant that comes after the check queues its change behind this one.
+Task<std::set<dev_t>> ImageFlags::shut(Use use) {
+  use->stage = Stage::kShut;
+  const BlockDevice image = use->image;
+  const auto family = std::make_shared<std::set<dev_t>>();
+  if (!protects_any() ||
+      has_writer(image, [](const Writer& other) { return other.stage < Stage::kShut; }))
+    co_return *family;
+  const std::set<dev_t> devices{image.number};
+  tasks_.spawn(change(devices, [family, image, shut = protection_.shut] {
+    return shut(image).map([&](std::set<dev_t> flagged) { *family = std::move(flagged); });
+  }));
+  co_await await_changes(devices);
+  co_return *family;
 }
 
 std::set<BlockDevice> ImageFlags::devices_of_grants() const {
@@ -113,18 +145,27 @@ Task<ImageFlags::Flag> ImageFlags::set(std::vector<BlockDevice> devices, std::se
     const auto kept = std::make_shared<Flagged>();
     const auto drop = lifetime_.guard([this, kept, image] {
       flags_.erase(image);
-      tasks_.spawn(change(kept->around, std::bind_front(flag_notes::clear, kept->devices)));
+      tasks_.spawn(drop_flag(kept));
     });
     flagged.reset(kept.get(), [drop = drop](Flagged*) mutable { drop(); });
     flags_[image] = flagged;
   }
   flagged->devices.insert(flagged->devices.end(), devices.begin(), devices.end());
   flagged->around.insert(around.begin(), around.end());
-  tasks_.spawn(change(around, [devices, is_protected = protection_.is_protected] {
-    return make_read_only(devices, is_protected(devices.front()));
-  }));
+  tasks_.spawn(change(around, std::bind_front(flag_notes::set, devices)));
   co_await await_changes(around);
   co_return flagged;
+}
+
+// The device may have become protected just as this flag went, so it is looked at again.
+Task<> ImageFlags::drop_flag(std::shared_ptr<Flagged> flagged) {
+  const auto was_set = std::make_shared<bool>();
+  const auto work = [was_set, devices = flagged->devices, protection = protection_] {
+    *was_set = std::ranges::any_of(devices, flag_notes::has);
+    return clear_own(devices, protection);
+  };
+  co_await change(flagged->around, work);
+  if (*was_set) protection_.look_again(flagged->devices.front());
 }
 
 Task<> ImageFlags::clear(Flag flag) {

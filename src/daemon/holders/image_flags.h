@@ -31,28 +31,40 @@ class ImageFlags {
     std::string medium;  // A loop device keeps its serial number when it is given another file.
     std::optional<FailureCounts> failures;  // Unset if they are not known.
   };
+  enum class Stage {
+    kInUse,
+    kLetGo,     // Its holder's children and mounts may still write.
+    kShut,      // Nobody may.
+    kPassedOn,  // Its holder has let go, and another grant of that device will close it.
+  };
   // A grant under which the device may be written.
   struct Writer {
     BlockDevice image;
     Time granted;
     std::optional<Start> start;  // Set once the flag is off.
-    size_t closings = 0;         // While it has any, its holder has let go.
+    Stage stage = Stage::kInUse;
+    bool is_closed_at_end = true;  // By an ImageClosing.
 
     bool has_count() const { return start && start->has_count; }
   };
   using Use = std::shared_ptr<Writer>;
-  // It is cleared once all copies have gone, unless the device is protected.
+  // A flag for the moment. It is cleared once all copies have gone.
   using Flag = std::shared_ptr<void>;
-  // For devices that are to stay read-only while no grant uses them.
+  // For devices that are to stay read-only while no grant uses them. Their flags are changed only
+  // through this.
   struct Protection {
     // Saves the grants so far. A successor that knew of none would free the lease with no wait for
     // whoever has written since the flag went.
     std::function<void()> commit;
-    // These two run off the loop. A grant is answered only after its `open`.
+    // These three run off the loop. A grant is answered only after its `open`.
     std::function<bool(const BlockDevice&)> is_protected = [](const auto&) { return false; };
     std::function<Result<>(const BlockDevice&)> open = [](const auto&) { return Result<>(); };
-    // The device's last grant has ended.
+    // Flags the device's whole family, whoever has it open. Returns that family, if it is
+    // protected.
+    std::function<Result<std::set<dev_t>>(const BlockDevice&)> shut;
+    // No grant needs the device now.
     std::function<void(const BlockDevice&)> closed = [](const auto&) {};
+    std::function<void(const BlockDevice&)> look_again = [](const auto&) {};
   };
 
   // It clears the flags that an earlier daemon left. A release that was cut short sets them again.
@@ -66,9 +78,13 @@ class ImageFlags {
   Task<> await_writable(Use use);
   // Whether a grant whose holder has not let go may write it.
   bool is_in_use(dev_t device) const;
+  // Whether one of those is of that very device, and will close it at its end.
+  bool has_heir(const BlockDevice& image) const;
   // Those of every grant, whether or not its holder has let go.
   std::set<BlockDevice> devices_of_grants() const;
 
+  // As in Protection, unless another grant still needs the device. A failure is only logged.
+  Task<std::set<dev_t>> shut(Use use);
   // Flags the image, which is the first of `devices`. The result is null if one of those `around`
   // it is in use. A failure is only logged.
   Task<Flag> set(std::vector<BlockDevice> devices, std::set<dev_t> around);
@@ -85,6 +101,10 @@ class ImageFlags {
     std::set<dev_t> around;
   };
 
+  template <typename Test>
+  bool has_writer(const BlockDevice& image, Test test) const;
+  void close_if_unneeded(const BlockDevice& image);
+  Task<> drop_flag(std::shared_ptr<Flagged> flagged);
   Task<> prepare(Use use, bool is_new);
   Task<> change(std::set<dev_t> devices, std::function<Result<>()> work);
   Task<> await_changes(std::set<dev_t> devices);

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "daemon/holders/open_count.h"
-#include "daemon/holders/open_files.h"
-#include "daemon/holders/procfs.h"
+#include "images/open_files.h"
 #include "images/stacks.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/procfs.h"
 #include "protocol/kept_by_mount.h"
 
 namespace tenure::image_openers {

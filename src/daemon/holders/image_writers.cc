@@ -5,12 +5,10 @@
 
 #include <algorithm>
 
-#include "daemon/holders/block_devices.h"
 #include "daemon/holders/image_devices.h"
-#include "daemon/holders/open_files.h"
-#include "daemon/holders/procfs.h"
+#include "images/open_files.h"
 #include "platform/clock.h"
-#include "platform/disks/block_paths.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {
@@ -38,23 +36,12 @@ bool is_same_file(const OpenImage& open, const ImageWriters::File& file) {
   return false;
 }
 
-// By the names of its nodes in /dev and /dev/mapper.
-bool is_called(const fs::path& name, dev_t device) {
-  const fs::path folder = block_devices::folder_of(device);
-  std::error_code gone;
-  return name == read_symlink(folder, gone).filename() ||
-         name.native() + "\n" == procfs::text_of(folder / "dm/name");
-}
-
 // One query's part in a walk of /proc.
 struct Search {
   bool is_open() const { return writer.empty() && (devices || file.with_name != 0); }
 
   bool is_for(const OpenImage& open) const {
-    if (!devices) return open.is_unanswered || is_same_file(open, file);
-    if (open.inode != 0) return devices->all().contains(open.device);
-    return std::ranges::any_of(devices->all(),
-                               std::bind_front(is_called, fs::path(open.path).filename()));
+    return devices ? open.is_among(devices->all()) : open.is_unanswered || is_same_file(open, file);
   }
 
   ImageWriters::File file;
@@ -107,8 +94,7 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
   std::vector<Search> searches;
   for (const ImageWriters::Query& query : queries) {
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
-    if (devices && devices->are_closed() &&
-        !is_multipath(block_devices::folder_of(query.device.number)))
+    if (devices && devices->are_closed() && !ImageDevices::has_other_ways(query.device.number))
       devices.reset();
     searches.push_back({query.file, std::move(devices)});
   }

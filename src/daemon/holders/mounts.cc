@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "daemon/holders/file_servers.h"
-#include "daemon/holders/procfs.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

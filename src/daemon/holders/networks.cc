@@ -11,7 +11,7 @@
 #include <set>
 #include <vector>
 
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 namespace tenure::networks {
 namespace {

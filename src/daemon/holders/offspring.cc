@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 

@@ -10,7 +10,7 @@
 #include <string_view>
 
 #include "daemon/holders/block_devices.h"
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 namespace tenure::open_count {
 namespace {

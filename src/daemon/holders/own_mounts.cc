@@ -6,8 +6,8 @@
 #include "daemon/holders/cgroupfs.h"
 #include "daemon/holders/image_devices.h"
 #include "daemon/holders/mount_ids.h"
-#include "daemon/holders/procfs.h"
 #include "platform/clock.h"
+#include "platform/procfs.h"
 
 namespace tenure::own_mounts {
 namespace {

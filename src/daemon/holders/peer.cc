@@ -1,10 +1,10 @@
 #include "daemon/holders/peer.h"
 
 #include "daemon/holders/off_loop.h"
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/storage_ports.h"
 #include "libvirt/pid_files.h"
 #include "platform/clock.h"
+#include "platform/procfs.h"
 #include "platform/small_files.h"
 #include "wire/keeper_names.h"
 

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <cstring>
 
-#include "daemon/holders/procfs.h"
 #include "platform/processes.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

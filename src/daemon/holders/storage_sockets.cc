@@ -8,8 +8,8 @@
 #include <set>
 #include <sstream>
 
-#include "daemon/holders/procfs.h"
 #include "daemon/holders/storage_ports.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

@@ -12,9 +12,9 @@
 #include <set>
 
 #include "base/unescaped.h"
-#include "daemon/holders/procfs.h"
 #include "platform/deputy.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

@@ -2,9 +2,11 @@
 
 #include <sys/auxv.h>
 
+#include "images/read_only.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
 #include "platform/programs.h"
+#include "protect/exemptions.h"
 
 namespace tenure {
 namespace {
@@ -30,6 +32,27 @@ Result<> run_helper(const std::string& socket, const std::vector<BlockDevice>& d
   return output_of(std::move(words), 1h).map([](const auto&) {});
 }
 
+// Returns the members that have the flag for it. Most devices are not listed, and need no helper.
+Result<std::set<dev_t>> shut(const std::string& socket, const Notes& notes,
+                             const BlockDevice& device) {
+  notes.begin_closing(device);
+  const protect::Rules rules = notes.rules().value_or(protect::Rules());
+  std::vector<BlockDevice> firsts;
+  std::set<dev_t> members;
+  for (const dev_t number :
+       device.is_still_there() ? std::vector<dev_t>{device.number} : protect::all_families()) {
+    const protect::Family family = protect::family_of(number);
+    const protect::Permits permits(family, notes);
+    const size_t before = members.size();
+    for (const protect::Member& member : family) {
+      if (is_listed(member, family, rules) && permits.close(member))
+        members.insert(member.device.number);
+    }
+    if (members.size() > before) firsts.push_back(family.front().device);
+  }
+  return (firsts.empty() ? Result<>() : run_helper(socket, firsts)).map([&] { return members; });
+}
+
 }  // namespace
 
 Protector::Protector(EventLoop& loop, ImageFlags& flags, Notebook& notebook,
@@ -46,7 +69,9 @@ Protector::Protector(EventLoop& loop, ImageFlags& flags, Notebook& notebook,
                return device.is_still_there() ? run_helper(socket, {device}, true) : Result<>();
              });
            },
-       .closed = lifetime_.guard([this](const BlockDevice& device) { close(device); })});
+       .shut = std::bind_front(shut, socket, notes_),
+       .closed = lifetime_.guard([this](const BlockDevice& device) { close(device); }),
+       .look_again = lifetime_.guard([this](const BlockDevice& device) { settle_soon(device); })});
 }
 
 void Protector::start() {
@@ -61,6 +86,18 @@ void Protector::set_lock_disks(std::vector<std::string> addresses) {
   if (!rules_.patterns.empty() && notes_.set_rules(rules_)) settle({});
 }
 
+// Another host has made it a lock disk, and udev hears nothing of that. A flag that the operator
+// has lifted for that purpose stays off.
+std::function<void(const std::string&)> Protector::opener_of_lock_disks() const {
+  return [socket = socket_, notes = notes_](const std::string& address) {
+    if (!notes.exist()) return;
+    const Location found = locate(address, "/");
+    if (found.kind == Location::Kind::kDevice && is_read_only(found.device.number) &&
+        notes.has(Notes::Set::kProtected, found.device))
+      std::ignore = run_helper(socket, {found.device});  // The open reports a flag that stays.
+  };
+}
+
 // The permits come first: a new rule may list the device of a guest that runs.
 Result<> Protector::take_over() {
   const std::set<BlockDevice> in_use = flags_.devices_of_grants();
@@ -68,15 +105,21 @@ Result<> Protector::take_over() {
   for (const BlockDevice& device : in_use)
     noted = noted.and_then([&] { return notes_.add({device}); });
   for (const Permit& permit : notes_.permits()) {
-    if (permit.kind == Permit::Kind::kLease && !in_use.contains(permit.device))
-      notes_.remove(permit);
+    if (permit.process == 0 && !in_use.contains(permit.device)) notes_.remove(permit);
   }
   return noted.and_then([&] { return notes_.set_rules(rules_); });
 }
 
-// Settling reads the device. So that a dead array's devices hold up no grant, one thread does it.
 void Protector::close(const BlockDevice& device) {
   notes_.remove({device});
+  notes_.remove({device, Permit::Kind::kClosing});
+  settle_soon(device);
+}
+
+// Settling reads the device. So that a dead array's devices hold up no grant, one thread does it.
+// One that has been removed may be back under any number.
+void Protector::settle_soon(const BlockDevice& device) {
+  are_all_due_ |= !device.is_still_there();
   std::ignore = notes_.put(Notes::Set::kUnsettled, device, true);
   is_due_ = true;
   if (!is_settling_) look_again_.set(host_now());
@@ -98,6 +141,7 @@ void Protector::settle(std::vector<BlockDevice> devices) {
 void Protector::settle_the_unsettled() {
   if (is_settling_) return;
   is_due_ = false;
+  if (std::exchange(are_all_due_, false)) return settle({});
   std::vector<BlockDevice> devices = notes_.all_in(Notes::Set::kUnsettled);
   devices.empty() ? look_again_.set(host_now() + kLookEvery) : settle(std::move(devices));
 }

@@ -135,7 +135,7 @@ void Session::on_holder_gone() {
   std::vector<Numbered> devices;
   for (const auto& [lease, grant] : held_) {
     if (grant.closes_device) {
-      if (grant.use->closings == 0) devices.emplace_back(lease, grant.number);
+      if (grant.use->stage == ImageFlags::Stage::kInUse) devices.emplace_back(lease, grant.number);
     } else if (grant.claim) {
       after_other_writers(
           lease, grant, [] {},

@@ -254,6 +254,7 @@ void Session::grant(wire::Id id, uint32_t index, const Won& won, const std::stri
   // too.
   made.closes_device =
       made.names_a_device() || (made.use && bundles_.has(lease) && !won.was_mounted);
+  if (made.use) made.use->is_closed_at_end = made.closes_device;
   claim_mounts(lease, made, read_clock(CLOCK_MONOTONIC), device);
   // The client hears of it later, so one look serves all the grants of a reply.
   if (acquires_[id].unsent.empty()) acquires_[id].granted = Birth::now();
@@ -410,7 +411,8 @@ void Session::handle(wire::Abandon& request) {
   for (const auto& [lease, number] : unseen) {
     host_.lost().note_taker(bundles_.first_of(lease), Taker::kUnanswered);
     Grant& grant = find_grant(lease, number)->second;
-    if (grant.closes_device && peer_->image_flags().protects_any()) {
+    // Another share may have left its count to this one.
+    if (grant.closes_device && (grant.shared || peer_->image_flags().protects_any())) {
       end_after_writers(lease, grant, {}, ImageWrites::kEnded, std::make_shared<wire::Done>(),
                         [] {});
     } else {

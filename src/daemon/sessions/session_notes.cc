@@ -115,6 +115,7 @@ void Session::restore(const std::string& key, Notebook::Note client, const Noteb
     if (grant.claim && device.serial != 0 && (has_noted_use || peer_->privileged()))
       grant.use = peer_->image_flags().use(device, false);
     grant.closes_device = grant.use && (grant.closes_device || grant.names_a_device());
+    if (grant.use) grant.use->is_closed_at_end = grant.closes_device;
     grants_made_ = grant.number;
     host_.claim({bundles_.first_of(lease), grant.generation});
     host_.monitor().leases().began(

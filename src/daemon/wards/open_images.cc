@@ -5,7 +5,7 @@
 #include <optional>
 #include <sstream>
 
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {

@@ -9,7 +9,7 @@
 
 #include <vector>
 
-#include "daemon/holders/open_files.h"
+#include "images/open_files.h"
 
 namespace tenure {
 

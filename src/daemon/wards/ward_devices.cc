@@ -61,7 +61,10 @@ std::shared_ptr<Ward::Device> Ward::begin_closing(const BlockDevice& image) {
   const auto is_ending = [this](const std::string& name) {
     return leases_.at(name).closing && !reservations_.keeps(name);
   };
-  const auto is_held = [this](const std::string& name) { return !leases_.at(name).offered; };
+  // Another share may have left its count to one that is on offer.
+  const auto is_held = [this](const std::string& name) {
+    return !leases_.at(name).offered || leases_.at(name).shared;
+  };
   if (!found->second->is_closing) {
     if (!std::ranges::all_of(names, is_ending) || std::ranges::none_of(names, is_held))
       return nullptr;

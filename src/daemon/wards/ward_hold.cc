@@ -224,9 +224,11 @@ void Ward::fail_hold(const std::string& lease, AcquireResult refusal) {
   hold_->error->lease = lease.substr(0, kMaxLeaseNameBytes);
 }
 
-// The ward has written nothing under it, but a protected device's flag has gone for everybody.
+// The ward has written nothing under it, but a protected device's flag has gone for everybody, and
+// another share may have left its count to this one.
 void Ward::give_back(const std::string& name) {
-  if (writes_device(name, leases_.at(name)) && peer_->image_flags().protects_any())
+  const Lease& lease = leases_.at(name);
+  if (writes_device(name, lease) && (lease.shared || peer_->image_flags().protects_any()))
     return give_up(name, [] {});
   release_held(name, ImageWrites::kEnded, [] {});
 }

@@ -10,7 +10,7 @@
 
 #include <string>
 
-#include "daemon/holders/open_files.h"
+#include "images/open_files.h"
 
 namespace tenure::files_by_path {
 

@@ -1,4 +1,4 @@
-#include "daemon/holders/files_by_path.h"
+#include "images/files_by_path.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

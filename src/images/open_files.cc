@@ -1,4 +1,4 @@
-#include "daemon/holders/open_files.h"
+#include "images/open_files.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -16,8 +16,9 @@
 
 #include "base/time.h"
 #include "base/unescaped.h"
-#include "daemon/holders/files_by_path.h"
-#include "daemon/holders/procfs.h"
+#include "images/files_by_path.h"
+#include "images/storage.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 
@@ -25,6 +26,17 @@ namespace tenure {
 bool OpenImage::is_at(const Location& image) const {
   if (image.kind == Location::Kind::kDevice) return device == image.device.number;
   return device == 0 && inode == image.inode && path == image.file;
+}
+
+bool OpenImage::is_among(const std::set<dev_t>& devices) const {
+  if (inode != 0) return devices.contains(device);
+  const std::filesystem::path name = std::filesystem::path(path).filename();
+  return std::ranges::any_of(devices, [&](dev_t each) {
+    const std::filesystem::path folder = folder_of_number(each, "/");
+    std::error_code gone;
+    return name == read_symlink(folder, gone).filename() ||
+           name.native() + "\n" == procfs::text_of(folder / "dm/name");
+  });
 }
 
 namespace open_files {

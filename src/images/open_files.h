@@ -12,6 +12,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct OpenImage {
   bool is_unanswered = false;  // Its server does not say which file it is, so it may be any.
 
   bool is_at(const Location& image) const;
+  // If only its name is known, it goes by the names of their nodes in /dev and /dev/mapper.
+  bool is_among(const std::set<dev_t>& devices) const;
 };
 
 namespace open_files {

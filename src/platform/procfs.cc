@@ -1,4 +1,4 @@
-#include "daemon/holders/procfs.h"
+#include "platform/procfs.h"
 
 #include <dirent.h>
 #include <fcntl.h>
