@@ -7,12 +7,12 @@ import subprocess
 
 import pytest
 from shared_luns import ARRAY, join_lun_hosts
-from small_cluster import PATIENCE, Host, eventually
+from small_cluster import PATIENCE, eventually
 from test_differing_names import POOL, join
 from test_image_paths import pool
 from test_images import BUSY, REFUSED
 from test_libvirt_library import library_path
-from test_protected_devices import (DD, WAIT, add_host, alpha, backing, can_write, expect_kept_for,
+from test_protected_devices import (WAIT, add_host, alpha, backing, can_write, expect_kept_for,
                                     is_flagged, join_protected)
 from test_users import ALICE, GROUP, User, needs_root
 

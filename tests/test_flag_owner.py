@@ -1,13 +1,11 @@
 """A protected device's flags follow its host's leases, for its whole family, and nothing else."""
 
-import fcntl
 import os
 import stat
 import subprocess
 import sys
 
 import pytest
-from loop_devices import loop_device
 from small_cluster import PATIENCE, eventually
 from test_lvm_labels import PLAIN, write_label
 from test_protected_devices import (WAIT, add_host, alpha, backing, can_write, is_flagged,
@@ -160,3 +158,10 @@ def test_a_luns_flag_goes_on_every_host_once_it_is_a_lock_disk(add_host, backing
     command = alpha.start_tenure("disk", "replace", "2", f"{cluster.folder}/new-{{name}}")
     eventually(lambda: not is_flagged(beta.lun), 3 * PATIENCE)
     assert command.wait(4 * PATIENCE) == 0, command.stderr.read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A102: nothing reads the label again")
+def test_and_once_it_is_a_physical_volume(alpha, backing):
+    join_protected(alpha)
+    write_label(backing, PLAIN)
+    eventually(lambda: not is_flagged(alpha.lun), 7)

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py`
+- **Test:** `test_a_name_is_refused_if_its_image_is_missing` in `tests/test_image_paths.py`
 - **Found by:** its author, by the test for R107. It was in no release.
 
 ## How it showed
@@ -15,7 +15,7 @@ The fix of [T626](T626.md) compared the path as it was given with the absolute o
 
 ## Fix
 
-A path that still leads nowhere has not moved.
+A path that still leads nowhere has not moved. Since [K724](K724.md), such a request is refused at once.
 
 ## Cost
 

@@ -361,9 +361,26 @@ def open_multipath_map(san: San) -> str:
     return "no flag stayed, and no lease moved early"
 
 
+def shares_of_a_lun_and_its_partition(san: San) -> str:
+    """K721. The partition's share counts only the partition's openers."""
+    pair = boot(san)
+    pair.holder.run(f"echo , | sfdisk -q --no-reread --no-tell-kernel {IMAGE}\n"
+                    f"kpartx -asp -part {ISCSI.device('image')}; udevadm settle")
+    with pair.opened(f"3<>{IMAGE}") as writer:
+        pair.hold("--shared-image")
+        pair.end()
+        pair.expect_kept(writer)
+        pair.holder.run(f"tenure run --shared-image {PARTITION} --wait 60 -- sleep 1")
+        expect(not pair.moves(2 * DRAIN), "the LUN moved under its opener")
+        expect(not pair.is_flagged(), "the flag came before the count")
+    pair.expect_free()
+    return "the LUN's share did its own count"
+
+
 def failed_write_on_nvme(san: San) -> str:
     check_a_failed_write(boot(san, NVME))
     return "a release drained only after a failed write"
 
 
-STORIES = [open_volume, open_multipath_map, failed_write_on_nvme]
+STORIES = [open_volume, open_multipath_map, shares_of_a_lun_and_its_partition,
+           failed_write_on_nvme]

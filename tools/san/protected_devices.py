@@ -182,6 +182,61 @@ def protected_volumes(san: San) -> str:
     return "plain and thin volumes are made, grown and copied, and only their holder writes them"
 
 
+def boot_with_a_group(san: San, group: str) -> Host:
+    [alpha] = san.boot(ISCSI, hosts=1)
+    san.stop_watching()
+    protect(alpha, f"/dev/{group}/*")
+    alpha.run(f"vgcreate {group} {LUN}; lvcreate -qy -L 8M -n vm {group}")
+    alpha.join()
+    await_flags(alpha, f"/dev/{group}/vm", "1")
+    return alpha
+
+
+def protected_group_makes_thin_pools(san: San) -> str:
+    """K761, and K763: LVM reserves that word only in a volume's name."""
+    alpha = boot_with_a_group(san, "vg_vdata")
+    for _ in range(12):
+        alpha.run("lvcreate -qy -L 8M --thinpool pool vg_vdata; lvremove -qy vg_vdata/pool\n"
+                  "udevadm settle", 400)
+    return "its volume is protected, and each first thin pool was made"
+
+
+def protected_volume_is_added_again(san: San) -> str:
+    """K726."""
+    alpha = boot_with_a_group(san, "guests")
+    volume = "/dev/guests/vm"
+    under_lease(alpha, volume, f"{DD.replace('60000', '1')}{volume}; lvchange -an {volume}; "
+                               f"lvchange -ay {volume}; {DD.replace('60000', '1')}{volume}")
+    await_flags(alpha, volume, "1")
+    return "its holder writes it"
+
+
+def boot_with_a_guests_swap(san: San) -> Host:
+    alpha = boot_with_a_group(san, "guests")
+    under_lease(alpha, "/dev/guests/vm", "mkswap -L swap /dev/guests/vm")
+    alpha.run("udevadm settle; lvchange -an guests/vm; lvchange -ay guests/vm")
+    return alpha
+
+
+def protected_swap_in_fstab(san: San) -> str:
+    """K728."""
+    alpha = boot_with_a_guests_swap(san)
+    alpha.run("echo 'LABEL=swap none swap x-systemd.device-timeout=5 0 0' >> /etc/fstab\n"
+              "systemctl daemon-reload")
+    alpha.attempt("systemctl start 'dev-disk-by\\x2dlabel-swap.swap'")
+    expect("/dev/dm-" not in alpha.run("cat /proc/swaps"), "systemd has turned a guest's swap on")
+    alpha.run("swapon /dev/guests/vm")
+    expect_text("problem: this host swaps to /dev/dm-", alpha.findings("protected-devices"))
+    return "systemd does not turn it on, and the doctor fails if somebody has"
+
+
+@open_bug("swaps to it")
+def protected_swap_by_hand(san: San) -> str:
+    alpha = boot_with_a_guests_swap(san)
+    expect(alpha.attempt("swapon /dev/guests/vm").status != 0, "a host with no lease swaps to it")
+    return "swapon is refused"
+
+
 def protected_in_the_initramfs(san: San) -> str:
     """A host that has only the initramfs of one with the package must have the flag."""
     def drive(name: str) -> list[str]:
@@ -207,4 +262,5 @@ def protected_in_the_initramfs(san: San) -> str:
 
 
 STORIES = [protected_lun, protected_lun_under_its_holder, read_only_map_with_an_offline_path,
-           protected_volumes, protected_in_the_initramfs]
+           protected_volumes, protected_group_makes_thin_pools, protected_volume_is_added_again,
+           protected_swap_in_fstab, protected_swap_by_hand, protected_in_the_initramfs]
