@@ -45,6 +45,7 @@ Result<bool> write_back(const BlockDevice& image, std::set<dev_t> family, bool h
   std::vector<block_devices::Node> nodes;
   if (!image.is_still_there()) return true;
   family.merge(devices_over(image.number));
+  nodes.reserve(family.size());
   for (const dev_t device : family) nodes.push_back({device_path_of(device), device});
   return block_devices::write_back_flagged(nodes, untold).map([&] {
     for (size_t place = 0; place < nodes.size() && !has_count; ++place)

@@ -9,8 +9,12 @@
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
 
+#include <array>
 #include <fstream>
+#include <memory>
+#include <optional>
 #include <set>
+#include <span>
 #include <sstream>
 
 #include "platform/file_descriptor.h"

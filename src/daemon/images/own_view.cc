@@ -1,5 +1,7 @@
 #include "daemon/images/own_view.h"
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 #include <sstream>
 
