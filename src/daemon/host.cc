@@ -19,11 +19,11 @@ Host::Host(EventLoop& loop, LockDisks addresses, Watchdog& watchdog, const NodeC
       succeeds_(config.succeeds),
       notebook_(*config.notebook),
       places_(*config.places),
-      node_(loop.scheduler(), config.places->pointers(), watchdog, config, node_events()),
+      node_(loop.scheduler(), config.places->pointers(), watchdog, config, node_events(addresses)),
       monitor_(loop.scheduler(), node_, *config.places),
       image_finder_(loop.io(), std::move(addresses)) {}
 
-NodeEvents Host::node_events() {
+NodeEvents Host::node_events(LockDisks disks) {
   const auto expire = [this] {
     expired_ = true;
     handlers_.expired();
@@ -34,7 +34,8 @@ NodeEvents Host::node_events() {
           .failed = [this](const std::string& why) { handlers_.ended(failure("{}", why)); },
           .renewed = [this](const Renewal& renewal) { monitor_.renewed(renewal); },
           .resumed = [this](HostId id) { events_.write("resumed", id); },
-          .voting = [this] { events_.write("voting"); }};
+          .voting = [this] { events_.write("voting"); },
+          .stepped = [disks](const ImageArrays& arrays) mutable { disks.set_arrays(arrays); }};
 }
 
 // No client was ever told of these grants, so nothing has been written under them.

@@ -167,7 +167,7 @@ class Host {
  private:
   Task<> add_disks(std::vector<std::string> addresses, Wanted wanted,
                    std::function<void(Chore<>)> done);
-  NodeEvents node_events();
+  NodeEvents node_events(LockDisks disks);
   const char* state() const;
   Result<> open_report();
   void read_status(std::vector<std::string> leases, StatusScope scope,

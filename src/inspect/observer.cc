@@ -96,7 +96,7 @@ Result<std::vector<LeaseStatus>> list_leases(const Group& group, const std::vect
     if (std::ranges::any_of(strays_of(group, id), may_hold))
       return failure("{}: ask a host that has joined", describe_stray(id));
   }
-  Directory directory;
+  Directory directory({group.places(), group.step()});
   for (const HostId id : ids) {
     const std::optional<Record> record = group.record(id);
     if (!record) return failure("{}", describe_unknown_record(id));

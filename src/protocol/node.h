@@ -14,6 +14,7 @@
 #include "protocol/disk.h"
 #include "protocol/events/event_page.h"
 #include "protocol/io/cluster_memory.h"
+#include "protocol/layout/image_arrays.h"
 #include "protocol/notebook.h"
 #include "protocol/trust/head_start.h"
 #include "protocol/vitals.h"
@@ -63,6 +64,8 @@ struct NodeEvents {
   std::function<void(HostId)> resumed = [](HostId) {};
   // After `joined`, once the host's probation is over: see trust/probation.h.
   std::function<void()> voting = [] {};
+  // As it joins or resumes, and at each step of a vote or a change of disks.
+  std::function<void(const ImageArrays&)> stepped = [](const ImageArrays&) {};
 };
 
 // One host's part in the protocol. When constructed it starts to join, or has resumed.

@@ -48,9 +48,9 @@ std::optional<DiskSet> disks_beside(const fs::path& device,
   return disks.any() ? std::optional(disks) : std::nullopt;
 }
 
-DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const ImageMap& map)
-    : named_(named_drives(map.names, "/")) {
-  for (const std::string& address : lock_disks) {
+DeviceArrays::DeviceArrays(const LockDisks& lock_disks, const ImageMap& map)
+    : arrays_(lock_disks.arrays()), named_(named_drives(map.names, "/")) {
+  for (const std::string& address : lock_disks.addresses()) {
     const std::optional<dev_t> number = block_devices::number_at(address);
     lock_disks_.push_back(number ? block_devices::folder_of(*number) : "");
     looks_deceive_ |= looks_local(address);
@@ -73,7 +73,7 @@ DeviceArrays::DeviceArrays(const std::vector<std::string>& lock_disks, const Ima
 bool DeviceArrays::is_on_none_of(DiskSet disks, dev_t device) const {
   DiskSet known = disks_beside(block_devices::folder_of(device), lock_disks_).value_or(DiskSet());
   if (const auto mapped = mapped_.find(device); mapped != mapped_.end()) known |= mapped->second;
-  return known.any() && (known & disks).none();
+  return arrays_.knows(disks) && known.any() && (known & disks).none();
 }
 
 bool DeviceArrays::is_local(dev_t device) const {

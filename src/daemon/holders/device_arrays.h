@@ -10,6 +10,7 @@
 
 #include "config/image_map.h"
 #include "images/storage.h"
+#include "platform/disks/lock_disks.h"
 
 namespace tenure {
 
@@ -18,15 +19,16 @@ namespace tenure {
 class DeviceArrays {
  public:
   // It lists all of /dev, and throws std::system_error if it cannot.
-  DeviceArrays(const std::vector<std::string>& lock_disks, const ImageMap& map);
+  DeviceArrays(const LockDisks& lock_disks, const ImageMap& map);
 
-  // False if nothing shows the device's array.
+  // False if nothing shows the device's array, or if one of a lease's `disks` has left.
   bool is_on_none_of(DiskSet disks, dev_t device) const;
   // Whether no other host can reach it. If a lock disk looks local, the hosts share such things,
   // and only [image_names] can say so.
   bool is_local(dev_t device) const;
 
  private:
+  ImageArrays arrays_;
   bool looks_deceive_ = false;
   std::map<dev_t, DiskSet> mapped_;
   NamedDrives named_;

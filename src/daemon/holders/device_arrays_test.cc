@@ -65,5 +65,17 @@ TEST(DeviceArrays, TakeADriveForLocalIfItsHostCallsItSo) {
   EXPECT_TRUE(DeviceArrays(lock_disks, map).is_local(*drive));
 }
 
+// K712.
+TEST(DeviceArrays, RuleOutNoDeviceForALeaseWhoseDiskHasLeft) {
+  const std::optional<dev_t> drive = block_devices::number_at("/dev/loop0");
+  if (!drive) GTEST_SKIP() << "it needs a block device";
+  LockDisks lock_disks;
+  const ImageMap map{.patterns = {{"/dev/loop0", DiskSet("01000")}}};
+  EXPECT_TRUE(DeviceArrays(lock_disks, map).is_on_none_of(DiskSet("00001"), *drive));
+  lock_disks.set_arrays({DiskSet("11100"), {}});
+  EXPECT_FALSE(DeviceArrays(lock_disks, map).is_on_none_of(DiskSet("00001"), *drive));
+  EXPECT_TRUE(DeviceArrays(lock_disks, map).is_on_none_of(DiskSet("00100"), *drive));
+}
+
 }  // namespace
 }  // namespace tenure

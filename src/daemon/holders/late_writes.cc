@@ -136,7 +136,7 @@ std::optional<DiskSet> LateWrites::arrays_within_reach(ledger::Id ledger) const 
       devices.insert(block_devices::number_at(mount.source).value_or(0));
   }
   if (devices.empty()) return std::nullopt;
-  const DeviceArrays arrays(lock_disks_.addresses(), image_map_);
+  const DeviceArrays arrays(lock_disks_, image_map_);
   std::erase_if(devices, std::bind_front(&DeviceArrays::is_local, &arrays));
   DiskSet disks;
   for (size_t disk = 0; disk < disks.size(); ++disk) {
@@ -180,7 +180,7 @@ LateWrites::Reach LateWrites::reach_of(const Scope& scope) {
 Result<> LateWrites::write_back(const Reach& reach, DiskSet image_disks, const Delay& delay) const {
   std::optional<DeviceArrays> arrays;  // Only a stall makes it worth finding out.
   const auto is_elsewhere = [&](dev_t device) {
-    if (!arrays) arrays.emplace(lock_disks_.addresses(), image_map_);
+    if (!arrays) arrays.emplace(lock_disks_, image_map_);
     return (!image_disks.all() && arrays->is_on_none_of(image_disks, device)) ||
            (reach.by_others.contains(device) && arrays->is_local(device));
   };

@@ -93,7 +93,7 @@ own_mounts::Judge MountWaits::make_judge() const {
   auto is_elsewhere = [lock_disks = lock_disks_, map = image_map_,
                        arrays = std::optional<DeviceArrays>()](DiskSet disks,
                                                                dev_t device) mutable {
-    if (!arrays) arrays.emplace(lock_disks.addresses(), map);
+    if (!arrays) arrays.emplace(lock_disks, map);
     return arrays->is_on_none_of(disks, device) || arrays->is_local(device);
   };
   return {{claims_.begin(), claims_.end()}, std::move(is_elsewhere)};

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/layout/image_arrays.h"
+
 namespace tenure {
 
 // The addresses of the daemon's own disks, by place. They change as disks are added and replaced,
@@ -25,6 +27,15 @@ class LockDisks {
     const std::scoped_lock lock(shared_->mutex);
     return shared_->devices;
   }
+  // A disk that has left keeps its address for a while, so ask this which of them count.
+  ImageArrays arrays() const {
+    const std::scoped_lock lock(shared_->mutex);
+    return shared_->arrays;
+  }
+  void set_arrays(const ImageArrays& arrays) {
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->arrays = arrays;
+  }
   void set(std::vector<std::string> addresses) {
     std::vector<dev_t> devices;
     for (const std::string& path : addresses) {
@@ -42,6 +53,7 @@ class LockDisks {
     std::mutex mutex;
     std::vector<std::string> addresses;
     std::vector<dev_t> devices;
+    ImageArrays arrays;
   };
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
 };

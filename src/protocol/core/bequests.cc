@@ -21,7 +21,7 @@ Task<std::optional<Bequests>> read_bequests(Disks& disks, const Roster& roster, 
   Bequests bequests{{"", NamedDisks()}};
   for (const Entry& entry : entries) {
     if (entry.is_bequest() || entry.unended_writes().any())
-      bequests[std::string(entry.lease)] |= entry.named_disks().within(disks.all());
+      bequests[std::string(entry.lease)] |= disks.image_arrays().of(entry.named_disks());
   }
   co_return bequests;
 }

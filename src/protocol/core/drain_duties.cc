@@ -29,12 +29,13 @@ Task<> DrainDuties::note_dead(Bid& bid, HostId id) {
     if (record.stamp == last && area->as_of == last && shows_every_grant(*area) &&
         !covers_others(record, *area)) {
       note_predecessors(bid, id, bequeathed(area->entries, bid.lease));
-      const Entry* entry = area->find(bid.lease);
-      if (entry == nullptr) co_return;
-      writer.image_disks = entry->named_disks().within(disks_.all());
-      writer.undrained &= entry->unended_writes();
+      const Entry* written = area->find(bid.lease);
+      if (written == nullptr) co_return;
+      const Entry entry = disks_.image_arrays().of(*written);
+      writer.image_disks = entry.named_disks();
+      writer.undrained &= entry.unended_writes();
       // Disks that only the bid names matter too, if the two disagree.
-      if (entry->unended_writes().any()) writer.undrained |= disks_.all() & ~entry->image_disks;
+      if (entry.unended_writes().any()) writer.undrained |= disks_.all() & ~entry.image_disks;
     } else {
       scheduler_.reached("drains: a dead host's area does not say where it wrote");
     }
@@ -53,11 +54,12 @@ Task<> DrainDuties::note_predecessors(Bid& bid, HostId id) {
 void DrainDuties::note_predecessors(Bid& bid, HostId id, const NamedDisks& image_disks) const {
   if (image_disks.all.none()) return;
   bid.writers.push_back(on_every_disk(id));
-  bid.writers.back().image_disks = image_disks.within(disks_.all());
+  bid.writers.back().image_disks = disks_.image_arrays().of(image_disks);
 }
 
 std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,
-                                                   const Entry& entry) const {
+                                                   const Entry& written) const {
+  const Entry entry = disks_.image_arrays().of(written);
   host.kind = Kind::kAbandoned;
   // A share that is about to be abandoned does not yet say what is left.
   const DiskSet undrained = entry.is_abandoned() ? entry.undrained : entry.image_disks;
@@ -68,8 +70,7 @@ std::optional<Outcome> DrainDuties::note_abandoned(Bid& bid, Outcome host,
   std::erase_if(bid.writers, [&](const EarlierWriter& known) {
     return known.shown.kind == Kind::kAbandoned && known.shown.host.id == host.host.id;
   });
-  bid.writers.push_back({std::move(host), entry.named_disks().within(disks_.all()),
-                         undrained & disks_.all(), connected & disks_.all()});
+  bid.writers.push_back({std::move(host), entry.named_disks(), undrained, connected});
   return std::nullopt;
 }
 

@@ -52,7 +52,7 @@ class DrainDuties {
   void note_predecessors(Bid& bid, HostId id, const NamedDisks& image_disks) const;
   // For a live host's entry, which has just been read. Returns a kAbandoned if the bid must wait
   // for that host.
-  std::optional<Outcome> note_abandoned(Bid& bid, Outcome host, const Entry& entry) const;
+  std::optional<Outcome> note_abandoned(Bid& bid, Outcome host, const Entry& written) const;
 
   // Says what the bid must still wait for, if anything, and starts the checks that only this host
   // can make.

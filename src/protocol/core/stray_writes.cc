@@ -40,7 +40,16 @@ void StrayWrites::add(const std::string& lease, Holder holder, NamedDisks image_
                 {std::move(done)}});
 }
 
+// Its disks cease to be known if one of them leaves.
+void StrayWrites::follow_the_places(Ending& ending) const {
+  const ImageArrays arrays = disks_.image_arrays();
+  ending.undrained |= arrays.unnamed(ending.image_disks.all);
+  ending.connected |= arrays.unnamed(ending.image_disks.all);
+  ending.image_disks = arrays.of(ending.image_disks);
+}
+
 void StrayWrites::begin(const std::string& name, Ending ending) {
+  follow_the_places(ending);
   Lease& lease = leases_[name];
   lease.count_in(ending);
   disks_.drain_since(ending.gone, ending.undrained);
@@ -84,6 +93,7 @@ bool StrayWrites::update(const std::string& name, Lease& lease, std::vector<Done
   DiskSet undrained;
   DiskSet connected;
   const size_t over = std::erase_if(lease.endings, [&](Ending& ending) {
+    follow_the_places(ending);
     ending.undrained = disks_.drain_since(ending.gone, ending.undrained);
     ending.connected &= ending.undrained;
     ending.connected &= disks_.where([&](size_t d) { return dropped_[d] <= ending.gone; });

@@ -55,6 +55,7 @@ class StrayWrites {
     std::string logged;  // What the log last said that it waits for.
   };
 
+  void follow_the_places(Ending& ending) const;
   void begin(const std::string& name, Ending ending);
   bool update(const std::string& name, Lease& lease, std::vector<Done>& ended);
   void note(const std::string& name);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/io/link.h"
+#include "protocol/layout/image_arrays.h"
 #include "protocol/layout/step.h"
 #include "protocol/layout/timer_setting.h"
 
@@ -87,6 +88,8 @@ class Disks {
   }
   // Every place. Each is also an array that may have images, so drains go by this.
   DiskSet all() const { return all_; }
+  // Ask it before going by the disks that a lease names.
+  ImageArrays image_arrays() const { return {all_, step_}; }
   DiskSet by_turns(size_t turn) const {
     return DiskSet().set(places_in(all_)[turn % all_.count()]);
   }

@@ -19,7 +19,6 @@ struct NamedDisks {
     return *this;
   }
   friend NamedDisks operator|(NamedDisks some, const NamedDisks& more) { return some |= more; }
-  NamedDisks within(DiskSet disks) const { return {all & disks, disputed & disks}; }
 };
 
 }  // namespace tenure

@@ -124,10 +124,11 @@ void Directory::add(HostId id, const Record& record, const Area& area, bool dead
                           : !record.inherited || lists_bequests(area.entries);
   if (!exact) add_unknown(record.filter, named, undrained);
   for (const Entry& entry : area.entries) {
-    if (entry.is_bequest() && (entry.image_disks & undrained).any())
-      remains_of(entry.lease).undrained |= entry.image_disks & undrained;
+    const DiskSet awaited = arrays_.of(entry.image_disks) & undrained;
+    if (entry.is_bequest() && awaited.any()) remains_of(entry.lease).undrained |= awaited;
   }
-  const std::vector<Entry> entries = current_entries(area, record.filter);
+  std::vector<Entry> entries = current_entries(area, record.filter);
+  for (Entry& entry : entries) entry = arrays_.of(entry);
   dead ? add_dead(host, entries, undrained, exact) : add(host, entries);
 }
 
@@ -288,7 +289,7 @@ Task<Result<Directory>> read_directory(Disks& disks, Roster& roster, Areas& area
   });
   std::erase_if(ids, is_past);
   const auto only = leases.size() == 1 ? std::optional(LeaseKey::of(leases[0])) : std::nullopt;
-  Directory directory(leases);
+  Directory directory(disks.image_arrays(), leases);
   for (size_t i = 0; i < ids.size(); ++i) {
     const HostId id = ids[i];
     for (size_t next = i; next < std::min(ids.size(), i + kReadAhead); ++next)

@@ -31,7 +31,8 @@ class Directory {
  public:
   Directory() = default;
   // It keeps nothing of other leases, unless there are no names.
-  explicit Directory(const std::vector<std::string>& only) : only_(only.begin(), only.end()) {}
+  explicit Directory(ImageArrays arrays, const std::vector<std::string>& only = {})
+      : arrays_(arrays), only_(only.begin(), only.end()) {}
 
   // Add hosts in the order of their IDs, with their entries sorted by name. The generation in
   // `host` is not used.
@@ -68,6 +69,7 @@ class Directory {
   Remains& add_strays(std::string_view lease, const Holder& holder, DiskSet undrained);
   LeaseStatus conclude(LeaseStatus status) const;
 
+  ImageArrays arrays_;
   std::set<std::string, std::less<>> only_;
   std::map<std::string, LeaseStatus, std::less<>> known_;
   std::map<std::string, Remains, std::less<>> remains_;

@@ -178,8 +178,12 @@ class Leases {
   Task<Outcome> refuse_afresh(AcquireRequest asked, Refusal old);
   std::function<void(AcquireResult)> withdraw(RequestId id);
   void refuse(Lease& lease, const Outcome& refusal);
-  DiskSet image_disks_of(RequestId id) const {
-    return requests_.at(id).asked.image_disks.value_or(disks_.all()) & disks_.all();
+  DiskSet image_disks_of(const AcquireRequest& request) const {
+    return disks_.image_arrays().of(request.image_disks.value_or(disks_.all()));
+  }
+  DiskSet image_disks_of(RequestId id) const { return image_disks_of(requests_.at(id).asked); }
+  bool is_mapped(const AcquireRequest& request) const {
+    return request.image_disks && disks_.image_arrays().knows(*request.image_disks);
   }
 
   Need need_of(RequestId id) const {

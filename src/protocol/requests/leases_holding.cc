@@ -13,7 +13,7 @@ void Leases::hold(Lease& lease, RequestId id, const Bid& bid) {
   lease.holder = member_->as_holder(bid.generation);
   lease.holder.pid = bid.pid;
   lease.image_disks = bid.image_disks;
-  lease.is_mapped = requests_.at(id).asked.image_disks.has_value();
+  lease.is_mapped = is_mapped(requests_.at(id).asked);
   lease.user = requests_.at(id).asked.user;
   lease.is_alias = requests_.at(id).asked.is_alias;
   lease.reserved_as = 0;
@@ -61,26 +61,35 @@ void Leases::grant_share(Lease& lease, RequestId winner, const Bid& bid) {
 }
 
 // An unmapped holder may write to any array that has a lock disk, so also to one that gets its
-// first during the holding. A takeover would otherwise not wait for that array.
+// first during the holding. A takeover would otherwise not wait for that array. A holder whose disk
+// has left becomes unmapped, and its entry must say so before another disk gets that number.
 void Leases::follow_the_places() {
   const Step& step = disks_.step();
   if (step.places.none()) return;
+  const auto has_lost_a_disk = [&](DiskSet named) {
+    return (named & ~step.places).any() && scheduler_.defends("a-holder-outlives-its-disk");
+  };
   const auto names_the_rest = [&](DiskSet named) {
-    return step.moving.any() && !step.leaving && (disks_.all() & ~step.moving & ~named).none() &&
-           (step.moving & ~named).any() && scheduler_.defends("unmapped-leases-cover-new-disks");
+    return step.moving.any() && !step.leaving && (step.places & ~step.moving & ~named).none() &&
+           scheduler_.defends("unmapped-leases-cover-new-disks");
+  };
+  const auto must_widen = [&](DiskSet named, bool mapped) {
+    return (step.places & ~named).any() &&
+           (has_lost_a_disk(named) || (!mapped && names_the_rest(named)));
   };
   for (auto& [name, lease] : leases_) {
     lease.changed.notify();  // A bid may have to begin again.
-    if (lease.is_held() && !lease.is_mapped && names_the_rest(lease.image_disks)) {
-      lease.image_disks |= step.moving;
+    if (lease.is_held() && must_widen(lease.image_disks, lease.is_mapped)) {
+      lease.image_disks |= step.places;
+      lease.is_mapped = false;
       note(name, lease);
-    } else if (lease.state == State::kShared && names_the_rest(shares_->image_disks(name).all)) {
-      shares_->add_image_disks(name, step.moving);
+    } else if (lease.state == State::kShared && must_widen(shares_->image_disks(name).all, false)) {
+      shares_->add_image_disks(name, step.places);
     } else {
       continue;
     }
     Entry entry = *member_->ledger().find(name);
-    entry.image_disks |= step.moving;
+    entry.image_disks |= step.places;
     member_->write(entry);
   }
 }
@@ -115,7 +124,7 @@ void Leases::keep_until(const std::string& name, Generation generation, std::str
 // Multipath acknowledges a write that it has sent again, and the first copy ends only with a drain.
 bool Leases::may_have_strays(const Lease& lease, DiskSet image_disks, ImageWrites writes) const {
   if (writes == ImageWrites::kAborted) return image_disks.any();
-  return std::ranges::any_of(places_in(image_disks & disks_.all()), [&](size_t place) {
+  return std::ranges::any_of(places_in(disks_.image_arrays().of(image_disks)), [&](size_t place) {
     const Time broke = disks_[place].disk().last_path_break();
     return broke > lease.holder_began && !disks_[place].drained_since(broke);
   });
@@ -181,7 +190,7 @@ void Leases::on_strays_changed(const std::string& name, std::vector<std::functio
 DiskSet Leases::drain_for_clean_offer(Time watched, DiskSet image_disks) {
   if (!scheduler_.defends("clean-offer-drains-first")) watched = kLongAgo;
   DiskSet undrained;
-  for (const size_t place : places_in(image_disks & disks_.all())) {
+  for (const size_t place : places_in(disks_.image_arrays().of(image_disks))) {
     Time since = watched;
     if (scheduler_.defends("clean-offer-minds-broken-paths"))
       since = std::max(since, disks_[place].disk().last_path_break());

@@ -55,15 +55,6 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
   if (request.lease.starts_with(kNodeLeasePrefix) && request.image_disks == disks_.all() &&
       scheduler_.defends("a-node-lease-covers-new-disks"))
     request.image_disks.reset();
-  // A guest that was defined or offered before a disk left still names it. Its image may now be on
-  // any array, so it counts as unmapped. A refusal would keep it down for good.
-  const Step& step = disks_.step();
-  const DiskSet left =
-      step.places.none() ? DiskSet() : ~step.places | (step.leaving ? step.moving : 0);
-  if ((request.if_lost != 0 || request.presents != 0) &&
-      (request.image_disks.value_or(0) & left).any() &&
-      scheduler_.defends("a-guest-outlives-its-disk"))
-    request.image_disks.reset();
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
   const bool is_a_step = request.gives_up_at.has_value();
@@ -85,9 +76,13 @@ Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(Acq
 Result<> Leases::check_image_disks(const AcquireRequest& request) const {
   const DiskSet named = request.image_disks.value_or(DiskSet());
   const Step& step = disks_.step();
-  if ((named & ~disks_.all()).any() && disks_.identified())
+  // A guest that was defined before a disk left still names it, in each of its leases. A refusal
+  // would keep it down for good, so those count as unmapped: see ImageArrays.
+  const bool may_have_left = step.places.any() && scheduler_.defends("a-guest-outlives-its-disk");
+  if ((named & ~disks_.all()).any() && disks_.identified() && !may_have_left)
     return failure("no such image disk: the disks are numbered {}", describe_places(disks_.all()));
-  if (step.leaving && (named & step.moving).any() &&
+  const bool is_new = request.if_lost == 0 && request.presents == 0;
+  if (is_new && step.leaving && !step.vacated && (named & step.moving).any() &&
       scheduler_.defends("no-image-on-a-leaving-disk"))
     return failure("disk {} is being removed", places_in(named & step.moving).front());
   return {};
@@ -450,7 +445,7 @@ bool Leases::is_behind_a_waiter(const Lease& lease, RequestId id) const {
 
 // The holder may have released before this request came.
 Task<Outcome> Leases::refuse_afresh(AcquireRequest asked, Refusal old) {
-  Bid bid(asked.lease, asked, asked.image_disks.value_or(disks_.all()), 0);
+  Bid bid(asked.lease, asked, image_disks_of(asked), 0);
   const HostId likely = old.may_be_old ? 0 : old.outcome.host.id;
   const Time end = end_of_last_step(scheduler_.now(), kPatienceWithRivals, *asked.gives_up_at);
   const auto holder =

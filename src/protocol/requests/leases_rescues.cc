@@ -214,7 +214,7 @@ void Leases::pass_on(const std::string& name, Lease& lease, RequestId id) {
   const AcquireRequest& asked = requests_.at(id).asked;
   const Result<> published = asked.value.empty() ? Result<>() : publish(name, asked.value, [] {});
   if (!published) return withdraw(id)(refused(published.error()));
-  lease.is_mapped = asked.image_disks.has_value();
+  lease.is_mapped = is_mapped(asked);
   if (lost_) lost_->note_taken(name, lease.image_disks);
   scheduler_.reached("lost: passed a rescue on");
   lease.is_reserved = lease.is_for_the_invited = false;

@@ -271,8 +271,10 @@ TEST(Resizing, RemovesNoDiskWhoseArrayMayHaveAnImage) {
   EXPECT_THAT(cluster.await(cluster.ask(kLeader, {.lease = "vm", .more_disks = 1 << kE})).reason,
               HasSubstr("disk 4 is being removed"));
   EXPECT_EQ(cluster.await_outcome(), "");
-  EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "vm", .more_disks = 1 << kE})).reason,
-              HasSubstr("no such image disk"));
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, {.lease = "vm", .more_disks = 1 << kE})),
+              granted());
+  cluster.wait(1s);
+  EXPECT_EQ(cluster.view(kWitness, {"vm"}).leases.at(0).image_disks, kAToC);
 }
 
 TEST(Resizing, IsTakenBackForAnImageThatCameAsItBegan) {

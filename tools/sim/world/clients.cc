@@ -56,6 +56,8 @@ AcquireRequest Clients::request_for(const Ask& ask) const {
                          .comes_last = ask.comes_last};
   if (ask.election && !ask.write_every) {
     request.image_disks = DiskSet();
+  } else if (ask.former_disks.any()) {
+    request.image_disks = ask.former_disks;
   } else if (ask.names_disk) {
     request.image_disks = DiskSet(ask.more_disks).set(context_.image_disk(ask.lease));
   }

@@ -20,6 +20,7 @@ struct Ask {
   bool election = false;   // A leader that does not write names no image disk.
   bool names_disk = true;  // Whether it tells the daemon which disk has the image.
   DiskSet more_disks;      // It names these too.
+  DiskSet former_disks;    // If any, it names only these: its image has moved off them.
   Generation presents = 0;
   bool shared = false;
   std::string value;
