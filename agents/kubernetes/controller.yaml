@@ -36,14 +36,17 @@ spec:
   matchConditions:
     - name: is-the-controller
       expression: request.userInfo.username == "system:serviceaccount:tenure:tenure"
+  variables:
+    - {name: sides, expression: "[[object, oldObject], [oldObject, object]]"}
   validations:
+    # It names what may change, so a field that Kubernetes adds later is covered too.
     - message: Tenure's controller may change only the out-of-service taint
       expression: >-
-        object.metadata.?labels == oldObject.metadata.?labels &&
-        object.metadata.?annotations == oldObject.metadata.?annotations &&
-        object.metadata.?finalizers == oldObject.metadata.?finalizers &&
-        object.metadata.?ownerReferences == oldObject.metadata.?ownerReferences &&
-        object.spec.?unschedulable == oldObject.spec.?unschedulable &&
+        variables.sides.all(pair,
+          dyn(pair[0].metadata).all(key, key == "managedFields" ||
+            dyn(pair[0].metadata)[?key] == dyn(pair[1].metadata)[?key]) &&
+          dyn(pair[0].spec).all(key, key == "taints" ||
+            dyn(pair[0].spec)[?key] == dyn(pair[1].spec)[?key])) &&
         object.spec.?taints.orValue([]).filter(t, t.key != "node.kubernetes.io/out-of-service") ==
         oldObject.spec.?taints.orValue([]).filter(t, t.key != "node.kubernetes.io/out-of-service")
 ---

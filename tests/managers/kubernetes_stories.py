@@ -233,6 +233,9 @@ def test_the_controller_may_change_nothing_but_its_taint(bin_dir, tmp_path):
     with Kubernetes(bin_dir, tmp_path) as cluster:
         cluster.writer()
         for words in ["label node host-0 a=b", "cordon host-0", "taint node host-0 a=b:NoExecute",
-                      "delete node host-0", "delete pod writer-0", "get secrets"]:
+                      "delete node host-0", "delete pod writer-0", "get secrets",
+                      'patch node host-0 -p {"spec":{"providerID":"x://y"}}',
+                      'patch node host-0 -p {"spec":{"podCIDR":"10.9.0.0/24"}}',
+                      "annotate node host-0 a=b", "label node host-0 tenure/generation-"]:
             done = cluster.try_kubectl(*words.split(), user="tenure")
             assert "may change only" in done.stderr or "Forbidden" in done.stderr, words
