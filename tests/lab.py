@@ -134,14 +134,15 @@ def replay_generated(bin_dir, folder, *arguments):
 class LiveCluster:
     """`tenure-lab up`, for a `with` block. Leaving the block checks the promises."""
 
-    def __init__(self, bin_dir, folder, *options, **cluster):
+    def __init__(self, bin_dir, folder, *options, keeps_state=False, **cluster):
         self.out = folder / "out"
         self._lab = bin_dir / "tenure-lab"
         self._environment = {**os.environ, "PATH": f"{bin_dir}:{os.environ['PATH']}"}
         self._guests = []
         self.process = subprocess.Popen(
             [self._lab, "up", json.dumps(cluster_line(**cluster)), "--out", self.out, *options],
-            stdout=subprocess.PIPE, text=True)
+            stdout=subprocess.PIPE, text=True,
+            env={**os.environ, "TENURE_LAB_KEEP_STATE": "1"} if keeps_state else None)
         assert any(line.startswith("ready") for line in self.process.stdout), "it did not start"
 
     def __enter__(self):

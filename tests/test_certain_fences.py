@@ -4,11 +4,15 @@ tools/sim/stories/certain_fences_test.cc has the rules, and tests/managers the r
 """
 
 import os
+import signal
 import subprocess
 from xml.etree import ElementTree
 
+import pytest
+
 from conftest import ROOT
-from lab import LiveCluster
+from lab import LiveCluster, wait_until
+from small_cluster import Host
 
 AGENT = ROOT / "agents/fence_tenure"
 
@@ -80,3 +84,68 @@ def test_the_agent_describes_itself_and_fails_without_a_daemon(bin_dir, tmp_path
     for action in ("monitor", "status", "off", "reboot"):
         done = agent(f"action={action}\nplug=alpha\nsocket={tmp_path}/none\n")
         assert done.returncode == 1 and f"{tmp_path}/none" in done.stderr
+
+
+def test_a_node_keeps_its_name_until_it_has_left_cleanly(bin_dir, tmp_path):
+    """K741. Otherwise its old lease would stay lost, and prove a fence of a host that runs."""
+    with LiveCluster(bin_dir, tmp_path, hosts=3, keeps_state=True) as lab:
+        def name_after_a_boot():
+            lab.do("start_host", hosts=[1])
+            node = lab.spawn(1, "sh", "-c", "echo $$; exec tenure node --trial-watchdog")
+            return int(node.stdout.readline()), node.stdout.readline().split('"')[1]
+
+        enlist(lab, 1)
+        lab.do("kill_host", hosts=[1])
+        lab.wait_for("down", host=1)
+        (lab.out / "cluster/host1/state/hostname").write_text("renamed\n")
+        node, name = name_after_a_boot()
+        assert name == "host-1"
+        assert lab.run(0, "tenure", "fence", "host-1", "--certain", "--no-order").returncode == 75
+
+        os.kill(node, signal.SIGTERM)
+        wait_until(lambda: lab.run(0, "tenure", "who", "tenure-node/host-1").returncode, "a release")
+        lab.do("stop_host", hosts=[1])
+        wait_until(lambda: len(lab.history().all("down", host=1)) == 2, "its leave")
+        assert name_after_a_boot()[1] == "renamed"
+        assert lab.run(0, "tenure", "fence", "host-1", "--certain", "--no-order").returncode == 2
+
+
+def test_a_node_that_waits_outlasts_its_daemon(cluster):
+    """K792. systemd would drop the manager's start with it."""
+    cluster.format()
+    host = Host(cluster, "alpha")
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGSTOP)
+    host.start_daemon()
+    node = host.start_tenure("node", "--trial-watchdog")
+    while "majority" not in (line := node.stderr.readline()):
+        assert line
+    host.daemon.terminate()
+    host.daemon.wait()
+    host.start_daemon()
+    for server in cluster.servers.values():
+        server.send_signal(signal.SIGCONT)
+    assert "has its node lease" in node.stdout.readline()
+
+
+def test_the_agent_lists_the_nodes_through_a_stall(bin_dir, tmp_path):
+    """K802. Pacemaker takes a failure for "cannot fence"."""
+    with LiveCluster(bin_dir, tmp_path, hosts=2, timers="default") as lab:
+        lab.do("stall", disks=[0, 1], for_=14)
+        assert lab.run(0, AGENT, "--action=list").stdout.split() == ["host-0,", "host-1,"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A602")
+def test_a_renamed_node_with_no_state_folder_does_not_pass_for_fenced(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=2) as lab:
+        enlist(lab, 1)
+        lab.do("kill_host", hosts=[1])
+        lab.wait_for("down", host=1)
+        (lab.out / "cluster/host1/state/hostname").write_text("renamed\n")
+        lab.do("start_host", hosts=[1])
+        runs = "has its node lease" in lab.spawn(
+            1, "tenure", "node", "--trial-watchdog").stdout.readline()
+        wait_until(lambda: "host-1" in lab.run(0, "tenure", "lost").stdout, "the old lease's loss")
+        fence = lab.run(0, "tenure", "fence", "host-1", "--certain", "--no-order")
+    if runs and fence.returncode == 0:
+        pytest.fail("the fence of a running node succeeded")

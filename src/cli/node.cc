@@ -2,12 +2,12 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <thread>
 
 #include "base/in_quotes.h"
 #include "cli/ask_daemon.h"
 #include "cli/command.h"
 #include "cli/connect.h"
-#include "cli/status/status_facts.h"
 #include "config/option.h"
 #include "platform/ready.h"
 #include "protocol/node_lease.h"
@@ -15,16 +15,39 @@
 namespace tenure::cli {
 namespace {
 
-// Returns the grant's generation, once the host's death would list the lease as lost.
-Expected<uint64_t> take(Client& client, const LeaseRequest& lease) {
-  Expected<uint64_t> generation = client.acquire(lease);
+struct Enlisted {
+  Client client;
+  std::string host;
+  uint64_t generation = 0;
+};
+
+// Returns once the host's death would list the lease as lost.
+Expected<Enlisted> enlist(const std::string& socket, bool is_a_trial) {
+  Expected<Client> client = connect_by(socket, Deadline(kWaitForever));
+  if (!client) return tl::unexpected(client.error());
+  const Expected<Status> status = ask_for_hosts(socket);
+  if (!status) return tl::unexpected(status.error());
+  const LeaseRequest lease{.name = node_lease_of(status->host_name),
+                           .value = std::string(is_a_trial ? kOnATrialWatchdog : "")};
+  Expected<uint64_t> generation = client->acquire(lease);
   if (!generation && generation.error().code != ErrorCode::kRefused) {
     say_waiting(generation.error());
-    generation = client.acquire(lease, kWaitForever);
+    generation = client->acquire(lease, kWaitForever);
   }
-  if (!generation) return generation;
+  if (!generation) return tl::unexpected(generation.error());
   // A grant is listed a moment later, but a change of its definition returns only once it is.
-  return client.undefine(lease.name, *generation).map([&] { return *generation; });
+  return client->undefine(lease.name, *generation).map([&] {
+    return Enlisted{std::move(*client), status->host_name, *generation};
+  });
+}
+
+// If this ended before its line, systemd would drop the start of the manager too, for good.
+Expected<Enlisted> enlist_unless_refused(const std::string& socket, bool is_a_trial) {
+  for (;; std::this_thread::sleep_for(1s)) {
+    Expected<Enlisted> enlisted = enlist(socket, is_a_trial);
+    if (enlisted || enlisted.error().code == ErrorCode::kRefused) return enlisted;
+    say_waiting(enlisted.error());
+  }
 }
 
 int hold_node_lease(const Config& config, bool is_a_trial) {
@@ -33,40 +56,22 @@ int hold_node_lease(const Config& config, bool is_a_trial) {
                    "this host may use softdog, which a hung kernel never fires, so nothing could "
                    "be certain of its reset: unset watchdog.allow_softdog"});
   }
-  Expected<Client> client = connect_by(config.socket, Deadline(kWaitForever));
-  if (!client) return report(client.error());
-  const Expected<Status> status = ask_for_hosts(config.socket);
-  if (!status) return report(status.error());
-
-  // It would let this host leave with the lease still on the disks.
-  if (std::ranges::any_of(status->hosts, [&](const Status::Host& host) {
-        return host.id == status->host_id && host.release.starts_with("0.4.");
-      }))
-    return report({ErrorCode::kUnavailable, "the daemon is of release 0.4: run `tenure restart`"});
-
-  // The map of images must not narrow the disks.
-  std::vector<uint32_t> every_disk;
-  for (uint32_t place = 0; place < status->disks.size(); ++place) {
-    if (is_present(status->disks[place])) every_disk.push_back(place);
-  }
-  const LeaseRequest lease{.name = node_lease_of(status->host_name),
-                           .image_disks = every_disk,
-                           .value = std::string(is_a_trial ? kOnATrialWatchdog : "")};
-  const Expected<uint64_t> generation = take(*client, lease);
-  if (!generation) return report(generation.error());
+  Expected<Enlisted> enlisted = enlist_unless_refused(config.socket, is_a_trial);
+  if (!enlisted) return report(enlisted.error());
+  auto& [client, host, generation] = *enlisted;
 
   sigset_t stops;
   sigemptyset(&stops);
   sigaddset(&stops, SIGTERM);
   sigaddset(&stops, SIGINT);
   sigprocmask(SIG_BLOCK, &stops, nullptr);
-  conclude(fmt::format("Host {} has its node lease, at generation {}.",
-                       in_quotes(status->host_name), *generation));
+  conclude(
+      fmt::format("Host {} has its node lease, at generation {}.", in_quotes(host), generation));
   asio::io_context io;
   notify_ready(io);
   int signal = 0;
   sigwait(&stops, &signal);
-  const Expected<> released = client->release({lease.name});
+  const Expected<> released = client.release({node_lease_of(host)});
   return released ? kOk : report(released.error());
 }
 

@@ -1,4 +1,5 @@
-add_library(config STATIC config.cc image_map.cc misread_words.cc moved_disks.cc)
+add_library(config STATIC config.cc image_map.cc misread_words.cc moved_disks.cc
+  replace_file.cc)
 target_link_libraries(config PUBLIC base CLI11::CLI11 PRIVATE tomlplusplus::tomlplusplus)
 target_compile_definitions(config PUBLIC TENURE_CONFIG_FILE="/etc/tenure/tenure.toml")
 

@@ -1,11 +1,8 @@
 #include "config/moved_disks.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <cstring>
 #include <fstream>
 
+#include "config/replace_file.h"
 #include "protocol/types.h"
 
 namespace tenure {
@@ -19,26 +16,15 @@ List padded(List list) {
   return list;
 }
 
-bool sync(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const bool synced = file >= 0 && fsync(file) == 0;
-  if (file >= 0) close(file);
-  return synced;
-}
-
 // For each place, a line with the listed address, and one with the present address.
-Result<> write_note(const fs::path& path, const List& listed, const List& present, bool durable) {
+Result<> write_note(const fs::path& path, const List& listed, const List& present,
+                    Outlasts outlasts) {
   std::error_code ignored;
   if (listed == present && !exists(path, ignored)) return {};
-  const fs::path draft = fs::path(path) += ".new";
-  std::ofstream file(draft);
+  std::string text;
   for (size_t place = 0; place < kMaxDisks; ++place)
-    file << padded(listed)[place] << '\n' << padded(present)[place] << '\n';
-  permissions(draft, fs::perms::others_read, fs::perm_options::add, ignored);
-  if (file.flush() && (!durable || sync(draft)) && std::rename(draft.c_str(), path.c_str()) == 0 &&
-      (!durable || sync(path.parent_path())))
-    return {};
-  return failure("cannot write {}: {}", path.string(), std::strerror(errno));
+    text += padded(listed)[place] + '\n' + padded(present)[place] + '\n';
+  return replace_file(path, text, outlasts);
 }
 
 }  // namespace
@@ -62,11 +48,12 @@ List MovedDisks::apply_to(List listed) const {
 }
 
 Result<> MovedDisks::note_for_this_boot(const List& listed, const List& present) const {
-  return write_note(for_this_boot_, listed, present, /*durable=*/false);
+  return write_note(for_this_boot_, listed, present, Outlasts::kThisBoot);
 }
 
 Result<> MovedDisks::note_for_good(const List& listed, const List& present) const {
-  return for_good_.empty() ? Result<>() : write_note(for_good_, listed, present, /*durable=*/true);
+  return for_good_.empty() ? Result<>()
+                           : write_note(for_good_, listed, present, Outlasts::kAPowerLoss);
 }
 
 }  // namespace tenure

@@ -24,7 +24,7 @@ add_executable(tenured daemon.cc event_file.cc host.cc images/bundle_plan.cc
   images/bundle_taker.cc images/bundles.cc images/image_finder.cc
   images/device_rights.cc images/hidden_aliases.cc images/own_view.cc images/protector.cc
   images/relays.cc
-  main.cc opening.cc own_disks.cc rescuers.cc restart/kept_routes.cc
+  main.cc node_name.cc opening.cc own_disks.cc rescuers.cc restart/kept_routes.cc
   restart/kept_settings.cc restart/moves.cc restart/successor.cc restart/unapplied_settings.cc
   restart/vetting.cc sessions/lost_requests.cc sessions/places.cc sessions/request_checks.cc
   sessions/server.cc sessions/session.cc sessions/session_acquire.cc sessions/session_elections.cc

@@ -9,6 +9,7 @@
 #include "base/in_quotes.h"
 #include "config/option.h"
 #include "daemon/daemon.h"
+#include "daemon/node_name.h"
 #include "daemon/restart/kept_routes.h"
 #include "daemon/restart/kept_settings.h"
 #include "daemon/restart/unapplied_settings.h"
@@ -188,6 +189,7 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
   Notebook notebook(**notes, std::string((*notes)->log()));
   node.notebook = &notebook;
   node.demands_identities = !(*watchdog)->is_stand_in();
+  keep_to_the_node_name(loop, options.state_dir, !(*watchdog)->is_stand_in(), node);
   if (Result<> fits = Node::check_succession(notebook, options.disks.size()); !fits) return fits;
 
   const auto routes =

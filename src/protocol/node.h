@@ -38,6 +38,11 @@ struct NodeConfig {
   // These three may block, and are asked only before the watchdog is armed.
   ClusterMemory newest_seen = std::identity();
   LastRenewal last_renewal = never_renewed;
+  // Saves the name under which this host's node lease may come to be lost, for the next boot to
+  // join under. It gets an empty one once the host has given the lease up and left. It may block.
+  std::function<Result<>(const std::string&)> keep_node_name = [](const std::string&) {
+    return Result<>();
+  };
   // Without it, a dead holder's lease always waits for this host's own drain check.
   SessionCheck check_sessions;
   // Whether it reads the list of cordons. Every daemon does.

@@ -41,7 +41,8 @@ class Nodes:
         with self._ends:
             self._wire()
             self.lab = self._ends.enter_context(
-                LiveCluster(self._bin_dir, self.folder, hosts=len(self.hosts), timers="fast"))
+                LiveCluster(self._bin_dir, self.folder, hosts=len(self.hosts), timers="fast",
+                            keeps_state=True))
             self.start()
             self._ends = self._ends.pop_all()
         return self

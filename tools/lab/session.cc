@@ -20,6 +20,7 @@ Ending run_cluster(const judge::Cluster& description, const Session& session) {
   Bench bench;
   bench.storage = session.storage;
   if (const char* folder = getenv("TENURE_LAB_FIRST_PROGRAMS")) bench.first_programs = folder;
+  bench.keeps_state = getenv("TENURE_LAB_KEEP_STATE") != nullptr;
   asio::signal_set signals(bench.io, SIGINT, SIGTERM, SIGHUP);
   Cluster cluster(bench, description, session.options);
   const std::unique_ptr<Driver> driver = session.make_driver(bench, cluster);

@@ -5,6 +5,7 @@ import time
 from qemu.cluster import I6300ESB, Cluster, Host, expect, expect_text
 from qemu.fencing import signal
 from qemu.guest import wait_for
+from qemu.open_bugs import open_bug
 
 # It stands for a cluster manager, and knows nothing of Tenure.
 MANAGER = """
@@ -35,7 +36,10 @@ def life_of_a_node(cluster: Cluster) -> str:
     node.run(f"cp {cluster.share('manager', MANAGER)} /etc/systemd/system/corosync.service\n"
              "systemctl enable --now tenure-node corosync; sync")
     await_write(cluster)
-    expect(node.attempt("systemctl stop tenure-node").status != 0, "its unit could be stopped")
+    node.run("systemctl stop tenure-node")
+    expect(node.attempt("systemctl is-active corosync").status != 0, "it ran without its lease")
+    node.run("systemctl start corosync")
+    await_write(cluster)
     obeyed = fence(node, fencer)
     await_write(cluster)
 
@@ -64,4 +68,19 @@ def life_of_a_node(cluster: Cluster) -> str:
             f"shut down in {shut_down:.1f} s")
 
 
-STORIES = [life_of_a_node]
+@open_bug("the manager's start was dropped")
+def node_killed_as_it_waits(cluster: Cluster) -> str:
+    (node,) = cluster.boot(I6300ESB)
+    node.run(f"cp {cluster.share('manager', MANAGER)} /etc/systemd/system/corosync.service\n"
+             "systemctl mask --now tenured; systemctl enable tenure-node\n"
+             "systemctl start --no-block corosync")
+    wait_for("its wait", lambda: "waiting" in node.run("journalctl -b -u tenure-node"))
+    node.run("systemctl kill --signal=KILL tenure-node; systemctl unmask tenured")
+    node.join()
+    wait_for("its lease", lambda: node.attempt("systemctl is-active tenure-node").status == 0)
+    expect("corosync" in node.run("systemctl list-jobs; systemctl list-units --state=active"),
+           "the manager's start was dropped")
+    return "the manager started"
+
+
+STORIES = [life_of_a_node, node_killed_as_it_waits]

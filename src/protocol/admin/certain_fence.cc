@@ -119,7 +119,8 @@ class Fencer : CertainFence {
     while (target.epoch == holder.epoch && !roster.retired(holder.id, holder.epoch) &&
            !roster.record(holder.id).left) {
       std::ignore = co_await while_wanted(
-          scheduler_, wanted, order_reset_of(disks, roster, chronicle, holder.id, target, host));
+          scheduler_, wanted,
+          order_reset_of(disks, roster, chronicle, own_id, holder.id, target, host));
       if (!wanted() || !scheduler_.defends("a-certain-fence-orders-again")) co_return;
       co_await scheduler_.sleep(kOrderAgainAfter);
     }
@@ -138,6 +139,13 @@ class Fencer : CertainFence {
     const bool is_lost = !list.leases.empty() && list.leases.front().host_name == host;
     if (!is_lost && scheduler_.defends("a-certain-fence-needs-a-loss"))
       co_return never_lost(status);
+    // A maintenance may have been run on a backup, from before the host gave its lease up.
+    if (is_lost && list.leases.front().generation <= disks.cluster().floor &&
+        scheduler_.defends("a-loss-before-a-maintenance-is-no-proof")) {
+      co_return say(Setback::kRefused,
+                    "has not had its node lease since the last maintenance, so nothing shows that "
+                    "it is down");
+    }
 
     // A boot that never took the lease may not be waiting for it, and no drain check was for it.
     for (const HostStatus& other : status.hosts) {
@@ -190,17 +198,13 @@ Task<Chore<>> fence_for_certain(CertainFence fence) {
 
 Result<> check_node_lease(const AcquireRequest& request, const Disks& disks,
                           std::string_view own_name, bool has_a_real_watchdog) {
-  if (!request.lease.starts_with(kNodeLeasePrefix)) return {};
+  if (!is_node_lease(request.lease)) return {};
   Scheduler& scheduler = disks.scheduler();
   if (request.user != 0 && scheduler.defends("a-node-lease-is-roots"))
     return failure("names that start with \"{}\" are for `tenure node`, as root", kNodeLeasePrefix);
-  const bool only_forgets = request.if_lost == kAnyGeneration;
-  if (request.shared || only_forgets) return {};
+  if (!takes_a_node_lease(request)) return {};
   if (request.lease != node_lease_of(own_name) && scheduler.defends("a-node-lease-is-its-hosts"))
     return failure("this host's node lease is {}", in_quotes(node_lease_of(own_name)));
-  if (request.image_disks.value_or(disks.all()) != disks.all() &&
-      scheduler.defends("a-node-lease-has-every-disk"))
-    return failure("a node lease has every disk as an image disk");
   if (!has_a_real_watchdog && request.value != kOnATrialWatchdog &&
       scheduler.defends("a-node-lease-needs-a-watchdog"))
     return failure("this host has a stand-in watchdog, so nothing could be certain of its reset");

@@ -13,7 +13,7 @@
 // 1. This host is granted a share of that lease. So no boot holds it or can take it, and the writes
 //    of the last holder have drained.
 // 2. The lease is listed as lost. So that holder was reset with it. One that gave it up, and whose
-//    work may be running still, is not listed.
+//    work may be running still, is not listed. A listing from before a maintenance does not count.
 //
 // A share changes nothing on the list, so any number of hosts can ask, and die as they do.
 
@@ -25,6 +25,7 @@ struct CertainFence {
   Areas& areas;
   Leases& leases;
   events::Chronicle& chronicle;
+  HostId own_id = 0;
   std::string host;
   bool gives_order = true;  // To a holder that has no verdict yet.
   Wanted wanted;

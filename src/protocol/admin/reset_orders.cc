@@ -67,10 +67,17 @@ bool has_taken(const Roster& roster, ResetOrder order) {
 }
 
 // The marks have room for one order, so this waits until the last has been taken or has lapsed.
-Task<ResetOrder> post_order(Disks& disks, Roster& roster, HostId id, Incarnation host) {
+// A host that is under an order gives none, or two that fence each other would both be reset.
+Task<Chore<ResetOrder>> post_order(Disks& disks, Roster& roster, HostId own_id, HostId id,
+                                   Incarnation host) {
   for (;;) {
     const ResetOrder last = roster.board().marks().order;
     const Generation now = roster.clock().at(disks.scheduler().now());
+    const bool is_ordered =
+        roster.record(own_id).ordered ||
+        (last.id == own_id && last.host == roster.incarnation(own_id) && now < last.lapses);
+    if (is_ordered && disks.scheduler().defends("an-ordered-host-gives-no-order"))
+      co_return setback(Setback::kBusy, "no order was given: this host is itself to be reset");
     const bool is_done = last.id < 1 || last.id > roster.size() ||
                          roster.retired(last.id, last.host.epoch) || has_taken(roster, last);
     if (now >= last.lapses || is_done) {
@@ -239,23 +246,26 @@ Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chron
   const Chore<HostId> id = find_host(roster, host);
   if (!id) co_return tl::unexpected(id.error());
   if (*id == own_id) co_return setback(Setback::kRefused, "that is this host: run it on another");
-  co_return co_await order_reset_of(disks, roster, chronicle, *id, roster.incarnation(*id), host);
+  co_return co_await order_reset_of(disks, roster, chronicle, own_id, *id, roster.incarnation(*id),
+                                    host);
 }
 
-Task<Chore<>> order_reset_of(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId id,
-                             Incarnation target, std::string host) {
+Task<Chore<>> order_reset_of(Disks& disks, Roster& roster, events::Chronicle& chronicle,
+                             HostId own_id, HostId id, Incarnation target, std::string host) {
   Scheduler& scheduler = disks.scheduler();
   const Duration patience = patience_with_disks(disks);
   for (bool is_repeated = false;;) {
     const ResetOrder ahead = roster.board().marks().order;
-    const auto order = co_await within(scheduler, patience, post_order(disks, roster, id, target));
+    const auto order =
+        co_await within(scheduler, patience, post_order(disks, roster, own_id, id, target));
     if (!order && roster.board().marks().order != ahead) continue;  // The queue is moving.
     if (!order) co_return not_given();
+    if (!*order) co_return tl::unexpected(order->error());
     scheduler.log(LogLevel::kWarning, "ordered host {} (ID {}) to reset itself", in_quotes(host),
                   id);
     chronicle.record({"order", roster.record(id).host_name, "ordered to reset itself"});
 
-    OrderWatch watch(disks, roster, *order);
+    OrderWatch watch(disks, roster, **order);
     const auto outcome =
         co_await within(scheduler, life_of_an_order(disks) + kTimeToObey + disks.time_to_settle(),
                         watch.await_outcome());

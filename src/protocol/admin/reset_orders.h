@@ -17,8 +17,8 @@ namespace tenure {
 Task<Chore<>> order_reset(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId own_id,
                           std::string host);
 // The same for that incarnation alone. `host` is only for messages.
-Task<Chore<>> order_reset_of(Disks& disks, Roster& roster, events::Chronicle& chronicle, HostId id,
-                             Incarnation target, std::string host);
+Task<Chore<>> order_reset_of(Disks& disks, Roster& roster, events::Chronicle& chronicle,
+                             HostId own_id, HostId id, Incarnation target, std::string host);
 
 Task<> obey_reset_orders(Disks& disks, Roster& roster, Membership& member);
 

@@ -1,5 +1,7 @@
 #include "protocol/lost/will.h"
 
+#include "protocol/node_lease.h"
+
 #include "base/backoff.h"
 
 namespace tenure::wills {
@@ -510,6 +512,8 @@ std::shared_ptr<Will::Part> Will::make_part(const Blob& blob, std::string_view p
 
 // Null if there is no room.
 Will::Own* Will::admit(const std::string& lease, Room room) {
+  // A fence rests on this item, so it has the room that is kept back. A host has only one.
+  if (is_node_lease(lease) && scheduler_.defends("a-node-lease-has-room")) room = Room::kPromised;
   const Waiting& holding = waiting_.at(lease);
   Own item{{.lease = lease, .holder = self_.host_name, .label = holding.label}};
   if (auto copy = holding.is_deferred ? aside_.extract(lease) : decltype(aside_)::node_type()) {
@@ -617,7 +621,8 @@ Task<Result<bool>> Will::change(std::string lease, Generation generation, Change
   const auto waiting = waiting_.find(lease);
   if (waiting != waiting_.end() && waiting->second.generation == generation) {
     item = admit(lease);
-    if (item == nullptr && change.defined == Defined::kReady) co_return failure(kNoRoom);
+    if (item == nullptr && (change.defined == Defined::kReady || is_node_lease(lease)))
+      co_return failure(kNoRoom);
     if (item == nullptr) co_return true;
   }
   if (item == nullptr || item->generation != generation) co_return false;

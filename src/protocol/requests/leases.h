@@ -76,6 +76,7 @@ class Leases {
 
   // Call it with each step.
   void follow_the_places();
+  bool holds_alone(const std::string& name) { return held_alone(name) != nullptr; }
 
   Result<> publish(const std::string& name, const std::string& value, std::function<void()> done);
   Watches& watches() { return watches_; }

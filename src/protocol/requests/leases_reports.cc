@@ -26,7 +26,7 @@ size_t Leases::held() const {
     const auto& [name, lease] = named;
     // A host that is cut off could otherwise release this, leave, and run on with no watchdog. The
     // disks would show it to have died with the lease, and a certain fence would succeed.
-    if (name.starts_with(kNodeLeasePrefix) && !lease.when_written.empty() &&
+    if (is_node_lease(name) && !lease.when_written.empty() &&
         scheduler_.defends("a-node-leaves-only-once-its-release-shows"))
       return true;
     if (lease.state == State::kNone || is_at_rest(name)) return false;

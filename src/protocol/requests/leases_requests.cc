@@ -51,9 +51,8 @@ bool awaits_its_host(const Outcome& refusal) {
 
 Leases::RequestId Leases::acquire(AcquireRequest request, std::function<void(AcquireResult)> done) {
   const RequestId id = ++requests_made_;
-  // A node lease names every disk only to override the map of images, so it covers later ones too.
-  if (request.lease.starts_with(kNodeLeasePrefix) && request.image_disks == disks_.all() &&
-      scheduler_.defends("a-node-lease-covers-new-disks"))
+  // A node's work may be on any array, even a later one, whatever the map or its caller says.
+  if (takes_a_node_lease(request) && scheduler_.defends("a-node-lease-has-every-disk"))
     request.image_disks.reset();
   const Result<> admitted = admit(request);
   const Time deadline = scheduler_.now() + std::clamp<Duration>(request.wait, 0s, kLongestWait);
@@ -112,7 +111,7 @@ Result<> Leases::check_queues_for(const AcquireRequest& request) const {
 Result<> Leases::check_cordon_for(const AcquireRequest& request) const {
   const std::string& name = request.lease;
   if (cordoned_ != true || request.is_admitted || name.starts_with(kOwnLeasePrefix)) return {};
-  if (name.starts_with(kNodeLeasePrefix)) return {};
+  if (is_node_lease(name)) return {};
   const bool joins = leases_.at(name).state == LeaseState::kShared &&
                      (request.shared || !scheduler_.defends("cordon-lets-only-readers-join"));
   if (joins || (request.presents != 0 && request.presents == offered(name))) return {};

@@ -22,6 +22,8 @@ struct Bench {
   // The folder of the release that formats the disks, and that each host runs until it is upgraded.
   // Empty for this build.
   std::filesystem::path first_programs;
+  // Whether each daemon has a state folder, as on a real host. It costs two threads a host.
+  bool keeps_state = false;
   asio::io_context io;
   Launcher launcher{io};
   RecordFile records{record_folder / "lab.jsonl"};

@@ -151,6 +151,7 @@ void Host::start_daemon() {
       .channel = copy_of(daemon_output_)};
   auto& arguments = command.arguments;
   if (options_.host_id) arguments.push_back(fmt::format("--host-id={}", *options_.host_id));
+  if (bench_.keeps_state) arguments.push_back("--state-dir=" + file("state").string());
   if (options_.log_renewals) arguments.emplace_back("--log-level=debug");
   for (const Array& array : arrays_.each()) {
     arguments.push_back(array.address(disk::lock_export(options_.number)));

@@ -2,6 +2,7 @@
 
 #include "protocol/node_lease.h"
 #include "sim/stories/lost_stage.h"
+#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
@@ -344,7 +345,6 @@ TEST(NodeLeases, AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk) {
   };
   EXPECT_THAT(refused(kRival, [](Ask&) {}), HasSubstr("this host's node lease is"));
   EXPECT_THAT(refused(kNode, [](Ask& ask) { ask.value.clear(); }), HasSubstr("stand-in"));
-  EXPECT_THAT(refused(kNode, [](Ask& ask) { ask.names_disk = true; }), HasSubstr("every disk"));
 
   std::string reason;
   fleet.world.boot(kNode)->daemon().process().after({}, [&] {
@@ -353,6 +353,63 @@ TEST(NodeLeases, AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk) {
   });
   fleet.wait(1s);
   EXPECT_THAT(reason, HasSubstr("as root"));
+
+  // K793. Its caller's list of disks may be out of date.
+  EXPECT_EQ(refused(kNode, [](Ask& ask) { ask.names_disk = true; }), "");
+  fleet.wait(1s);
+  EXPECT_EQ(fleet.view(kWitness, {kLease}).leases.at(0).image_disks, first_places(3));
+}
+
+// K794.
+TEST(NodeLeases, AreListedThoughTheWillIsFull) {
+  Fleet fleet;
+  const HostId id = *fleet.id_of(kNode);
+  for (int number = 0; number < 3000; ++number)
+    fleet.ask(kNode, fmt::format("job-{:040}", number), 1min);
+  fleet.wait(1min);
+  fleet.bury(kNode);
+  ASSERT_LT(fleet.list(kFencer).size(), 3000U);
+  fleet.boot(kNode, id);
+  fleet.enlist();
+  EXPECT_EQ(fleet.fence(), kCertain);
+}
+
+// K743.
+TEST(CertainFences, TakeNoRestoredListingForProof) {
+  Fleet fleet;
+  fleet.enlist();
+  fleet.wait(5s);
+  const std::vector backup{fleet.contents(kA), fleet.contents(kB), fleet.contents(kC)};
+  fleet.release(kNode, kLease);
+  for (const HostNumber host : fleet.world.all_hosts()) fleet.leave(host);
+  for (const DiskNumber disk : fleet.world.all_disks()) fleet.contents(disk) = backup[disk];
+  ASSERT_TRUE(Maintainer(fleet.world, kFencer, {.keep_lost = true}).await());
+  fleet.world.start(kFencer);
+  ASSERT_TRUE(fleet.joins(kFencer));
+  EXPECT_THAT(fleet.fence(), HasSubstr("since the last maintenance"));
+
+  fleet.world.start(kNode, {.name = kName, .follows_cordons = true});
+  ASSERT_TRUE(fleet.joins(kNode));
+  fleet.enlist();
+  EXPECT_EQ(fleet.fence(), kCertain);
+}
+
+// K803.
+TEST(CertainFences, OfEachOtherResetOnlyOneHost) {
+  for (const Duration gap : {0ms, 5ms, 300ms, 1000ms, 2000ms, 3000ms}) {
+    Fleet fleet({.hosts = 3});
+    const std::string other = fleet.world.boot(kFencer)->options().name;
+    fleet.enlist();
+    Ask others_lease = Fleet::as_a_node();
+    others_lease.lease = node_lease_of(other);
+    ASSERT_THAT(fleet.await(fleet.ask(kFencer, others_lease)), granted());
+    fleet.wait(5s);
+    fleet.begin();
+    fleet.wait(gap);
+    fleet.begin(kNode, true, other);
+    fleet.wait(2min);
+    EXPECT_EQ(fleet.resets(), 1) << gap.count();
+  }
 }
 
 // A node dies, leaves and boots at random, amid faults of the disks and the fencers. Its manager

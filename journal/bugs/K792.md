@@ -1,0 +1,18 @@
+# K792. If `tenure node` ends once while it waits, the manager never starts
+
+- **Status:** fixed
+- **Rank:** 3
+- **Test:** `test_a_node_that_waits_outlasts_its_daemon` in `tests/test_certain_fences.py`
+- **Found by:** a tester of 0.5.0, on real processes
+
+## How it showed
+
+`tenured` was stopped and started while `tenure node` waited for the disks. That exited, and systemd's next one got the lease, but corosync stayed inactive.
+
+## Cause
+
+A failed start fails the jobs of the units that require it, and a restart does not bring those back.
+
+## Fix
+
+Before its line, `tenure node` ends only if it is refused. A kill still drops the manager's start: [A601](A601.md).
