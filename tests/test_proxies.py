@@ -7,7 +7,7 @@ import sys
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, RawClient, eventually
-from test_libvirt_library import HOLD, TokenClient
+from test_libvirt_library import HOLD, OFFER_ALL, TokenClient
 from test_uncovered_writers import expect_kept
 from test_users import ALICE, needs_root
 
@@ -94,3 +94,52 @@ def test_an_adopted_guests_child_keeps_its_lease(cluster, hosts):
     expect_kept(hosts[1])
     os.kill(child, signal.SIGKILL)
     assert hosts[1].gets("vm", wait=PATIENCE)
+
+
+class Manager:
+    """Acts for a process of its own on that host."""
+
+    def __init__(self, cluster, host):
+        self.host = host
+        self.guest = cluster.start("sleep", "600")
+
+    def begin(self, action, lease=None, presents=0, wait=0):
+        client = RawClient(self.host.socket)
+        leases = [[lease, [], presents]] if lease else []
+        client.send("for process", 1, os.getpid(), self.guest.pid, action, leases, wait * 10**6)
+        return client
+
+    def call(self, *words, **options):
+        return self.begin(*words, **options).receive()[2]
+
+    def offer(self):
+        assert self.call(OFFER_ALL) is None
+        return self.call(LIST)[0][1]
+
+
+def test_a_process_takes_a_lease_back_from_the_one_that_took_its_offer(cluster, hosts):
+    """A605."""
+    here, there = (Manager(cluster, host) for host in hosts)
+    assert here.call(HOLD, "vm") is None
+    assert there.call(HOLD, "vm", presents=here.offer(), wait=PATIENCE) is None
+    newer = there.offer()
+    assert here.call(HOLD, "vm", presents=newer, wait=PATIENCE) is None
+    [[_, generation, _, offered]] = here.call(LIST)
+    assert generation > newer and not offered
+
+
+def test_a_change_whose_sender_gave_up_before_its_turn_has_no_effect(cluster, hosts):
+    """A606."""
+    manager = Manager(cluster, hosts[0])
+    assert manager.call(HOLD, "own") is None
+    rival = hosts[1].hold("busy")
+    waiting = manager.begin(HOLD, "busy", wait=60)
+    waiting.sync()
+    for late in (manager.begin(OFFER_ALL), manager.begin(HOLD, "free")):
+        late.sync()
+        late.close()
+    rival.stdin.close()
+    assert waiting.receive()[2] is None
+    assert manager.call(HOLD, "last") is None
+    assert [(name, offered) for name, _, _, offered in manager.call(LIST)] == [
+        ("busy", False), ("last", False), ("own", False)]

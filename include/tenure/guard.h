@@ -16,7 +16,8 @@ class Guard {
   Guard(Client& client, std::string lease, uint64_t generation);
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
-  // It does nothing if the grant has been released, and closes it if it is on offer.
+  // It does nothing if the grant has been released, and closes it if it is on offer. Of several
+  // shares of one lease, a thread releases or offers that of its innermost Guard.
   ~Guard();
 
   // Says that every write has been acknowledged, and that none follows. It spares the drain, unless

@@ -17,6 +17,8 @@ namespace tenure {
 // holder, and needs no connection. The caller must be root or the daemon's user, in the daemon's
 // PID namespace, and may exit at any time.
 //
+// Changes for one process take turns, so an open hold() delays the next. One that times out before
+// its turn has no effect.
 // Each call blocks on a connection of its own, and repeating any but add() is harmless. The leases
 // are released, after a drain, once the process and its descendants have exited. That goes for its
 // offers too, which first stay open for 2 s: a process may still be writing when they are made.
@@ -43,7 +45,8 @@ class Proxy {
   // In the order of their names.
   Expected<std::vector<Holding>> list() const;
   // Succeeds once the process holds every lease. One that it has offered is taken back, and fails
-  // as kOutdated if somebody took it. After a failure it has taken nothing new, except that an
+  // as kOutdated if somebody took it, unless a newer generation is presented.
+  // After a failure it has taken nothing new, except that an
   // offer which it won is its own offer now. A lease that it holds cannot gain image disks.
   // If the daemon's answer was lost, as after kDisconnected, list() tells whether it succeeded.
   // If it presents a generation that it has itself released, the lease is taken afresh.

@@ -98,6 +98,13 @@ Expected<> offer(Client& client, Picks picks, const Canceller* canceller) {
   });
 }
 
+void add_guard(Client& client, std::string_view name, uint64_t generation, const void* guard) {
+  std::ignore = SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
+    turn.core().holdings.add_guard(name, generation, guard);
+    return Expected<>();
+  });
+}
+
 void forget_writes(Client& client) {
   std::ignore = SharedConnection::of(client).use(nullptr, [](Turn& turn) {
     turn.core().holdings.forget_writes();

@@ -18,5 +18,7 @@ Expected<> release(Client& client, Picks picks, Writes writes, Ends ends,
 Expected<> offer(Client& client, Picks picks, const Canceller* canceller);
 // As in Holdings.
 void forget_writes(Client& client);
+// See ShareGuards.
+void add_guard(Client& client, std::string_view name, uint64_t generation, const void* guard);
 
 }  // namespace tenure::batches

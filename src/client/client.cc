@@ -22,6 +22,7 @@ Expected<std::vector<Status::Lease>> leases_in(Status status) {
 }  // namespace
 
 Expected<Client> Client::connect(const std::string& socket_path) {
+  const NoThreadCancel whole;
   return AsyncClient::connect(socket_path).map([](AsyncClient&& connection) {
     return Client(std::move(connection));
   });
@@ -30,9 +31,15 @@ Expected<Client> Client::connect(const std::string& socket_path) {
 Client::Client(AsyncClient connection)
     : connection_(std::make_shared<SharedConnection>(std::move(connection))) {}
 Client::Client(Client&&) noexcept = default;
-Client& Client::operator=(Client&&) noexcept = default;
+Client& Client::operator=(Client&& other) noexcept {
+  const NoThreadCancel whole;
+  connection_ = std::move(other.connection_);
+  return *this;
+}
 Client::~Client() {
+  const NoThreadCancel whole;
   if (connection_) connection_->linger();
+  connection_.reset();
 }
 
 Expected<uint64_t> Client::acquire(const LeaseRequest& lease, Wait wait,

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "platform/file_descriptor.h"
+#include "tenure/guard.h"
 #include "wire/codec.h"
 
 namespace tenure {
@@ -208,6 +209,26 @@ TEST_F(ClientTest, AsksAgainForALeaderWhileAClaimIsUndecided) {
        {Status::Lease{.name = "boss", .claimants = {host}}, Status::Lease{"boss", host}})
     answer(wire::StatusReply{expect<wire::AskStatus>().id, Status{.leases = {lease}}});
   EXPECT_EQ(leader.get().value().value().generation, 7);
+}
+
+// A604.
+TEST_F(ClientTest, ACancelledThreadEndsOnlyAfterItsCalls) {
+  uint64_t generation = 0;
+  bool went_on = false;
+  std::jthread thread([&] {
+    pthread_cancel(pthread_self());
+    generation = client->acquire({"vm"}).value_or(0);
+    {
+      const Guard guard(*client, "vm", generation);
+    }
+    pthread_testcancel();
+    went_on = true;
+  });
+  answer(wire::Decisions{expect<wire::Acquire>().id, kHour, {{0, 7}}});
+  answer(wire::Done{expect<wire::Release>().id});
+  thread.join();
+  EXPECT_EQ(generation, 7);
+  EXPECT_FALSE(went_on);
 }
 
 }  // namespace

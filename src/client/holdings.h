@@ -8,6 +8,7 @@
 
 #include "client/lapsed_offers.h"
 #include "client/picks.h"
+#include "client/share_guards.h"
 #include "client/write_tally.h"
 #include "tenure/types.h"
 #include "wire/messages.h"
@@ -39,6 +40,8 @@ class Holdings {
   Expected<wire::Release> release(const Picks& picks, Writes writes, Ends ends = Ends::kOfferFirst);
   Expected<wire::Offer> offer(const Picks& picks);
   Expected<> check_held(std::string_view name, uint64_t generation);
+  // A release with that `guard` in its picks must follow.
+  void add_guard(std::string_view name, uint64_t generation, const void* guard);
 
   // For the grant of a rescue. Its mark lasts until it is given up, or the guests have ended.
   void mark_as_running(std::string_view name, uint64_t generation, const std::string& socket,
@@ -86,6 +89,7 @@ class Holdings {
   Place find(std::string_view name, Wanted generation, bool offered);
   Expected<Place> pick_to_release(std::string_view name, Wanted generation, Caller caller,
                                   Ends ends);
+  Place pick_for_guard(std::string_view name, uint64_t generation, ShareGuards::Share share);
   Expected<Place> pick_to_offer(std::string_view name, Wanted generation);
   template <typename Pick>
   Expected<std::vector<Place>> pick_all(const Picks& picks, Pick pick);
@@ -101,6 +105,7 @@ class Holdings {
   std::shared_ptr<Arrival> arrival_;  // The latest.
   size_t offers_ = 0;
   LapsedOffers lapsed_;
+  ShareGuards guards_;
   std::map<std::string, wire::RunningMark> running_;
   std::chrono::microseconds sure_until_{};
 };

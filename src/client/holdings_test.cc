@@ -142,5 +142,73 @@ TEST_F(LateCalls, ABadCallChangesNothing) {
   EXPECT_EQ(end(kGiver, Ends::kOfferOnly), "close");
 }
 
+// A603. Each has a share of one generation, and a Guard.
+class GuardedShares : public testing::Test {
+ protected:
+  static constexpr uint64_t kGeneration = 7;
+
+  void take(const void* guard) {
+    holdings.add("base", {.generation = kGeneration, .shared = true});
+    if (guard != nullptr) holdings.add_guard("base", kGeneration, guard);
+  }
+  static Picks by(Caller caller, const void* guard = nullptr) {
+    return {{"base"}, std::span(&kGeneration, 1), caller, guard != nullptr, guard};
+  }
+  // Returns how many offers that closes.
+  size_t end(const void* guard) {
+    return holdings.release(by(this_caller(), guard), Writes::kEnded, Ends::kGrantFirst)
+        .value()
+        .offers.size();
+  }
+  size_t shares() const { return holdings.held().size(); }
+
+  Holdings holdings;
+  const int outer = 0;
+  const int inner = 0;
+};
+
+TEST_F(GuardedShares, OutlastAGuardWhoseOwnWasReleased) {
+  for (const void* other : {static_cast<const void*>(nullptr), static_cast<const void*>(&outer)}) {
+    const size_t before = shares();
+    take(other);
+    take(&inner);
+    ASSERT_TRUE(holdings.release(by(this_caller()), Writes::kEnded));
+    end(&inner);
+    EXPECT_EQ(shares(), before + 1);
+  }
+  end(&outer);
+  EXPECT_EQ(shares(), 1);
+}
+
+TEST_F(GuardedShares, OutlastAGuardWhoseOwnWasReleasedByAnotherThread) {
+  take(&outer);
+  take(&inner);
+  ASSERT_TRUE(holdings.release(by(this_caller() + 1), Writes::kEnded));
+  end(&inner);
+  EXPECT_EQ(shares(), 1);
+  end(&outer);
+  EXPECT_EQ(shares(), 0);
+}
+
+TEST_F(GuardedShares, OutlastAGuardWhoseOwnWasOffered) {
+  for (const bool closes : {false, true}) {
+    take(&outer);
+    take(&inner);
+    ASSERT_TRUE(holdings.offer(by(this_caller())));
+    if (closes) ASSERT_TRUE(holdings.release(by(this_caller()), Writes::kEnded, Ends::kOfferOnly));
+    EXPECT_EQ(end(&inner), closes ? 0 : 1);
+    EXPECT_EQ(shares(), 1);
+    end(&outer);
+  }
+}
+
+TEST_F(GuardedShares, AreReleasedOnceTheyAreTakenBack) {
+  take(&inner);
+  ASSERT_TRUE(holdings.offer(by(this_caller())));
+  holdings.add("base", {.generation = kGeneration, .shared = true, .presented = kGeneration});
+  end(&inner);
+  EXPECT_EQ(shares(), 0);
+}
+
 }  // namespace
 }  // namespace tenure

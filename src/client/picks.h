@@ -28,6 +28,7 @@ struct Picks {
   std::optional<std::span<const uint64_t>> generations;
   Caller caller = kAnyCaller;
   bool ends_a_scope = false;
+  const void* guard = nullptr;  // The Guard whose scope that is.
 };
 
 inline std::vector<std::string_view> views_of(const std::vector<std::string>& names) {

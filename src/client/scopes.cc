@@ -8,6 +8,8 @@
 #include <map>
 #include <mutex>
 
+#include "client/no_thread_cancel.h"
+
 namespace tenure::scopes {
 namespace {
 
@@ -35,6 +37,7 @@ Open& open() {
 thread_local int32_t last_left = 0;
 
 bool this_thread_has_children() {
+  const NoThreadCancel whole;
   siginfo_t child{};
   return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT | __WALL | __WNOTHREAD) == 0;
 }

@@ -11,6 +11,7 @@
 
 #include "client/errors.h"
 #include "client/lease_time.h"
+#include "client/no_thread_cancel.h"
 #include "platform/file_descriptor.h"
 #include "tenure/client.h"
 
@@ -66,6 +67,7 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
   template <typename Action>
   std::invoke_result_t<Action, Turn&> use(const Canceller* canceller, Action action) {
     if (auto usable = check(canceller); !usable) return tl::make_unexpected(usable.error());
+    const NoThreadCancel whole;
     Turn turn(*this, canceller);
     auto result = action(turn);
     see_to_leftovers(turn);

@@ -8,6 +8,7 @@
 #include "client/c_api/arguments.h"
 #include "client/c_api/results.h"
 #include "client/errors.h"
+#include "client/no_thread_cancel.h"
 #include "client/scopes.h"
 #include "tenure/client.h"
 
@@ -52,11 +53,8 @@ int report(Error failure, tenure_error** error) noexcept {
 // Neither an exception nor a thread's cancellation unwinds into C.
 template <typename Call>
 Expected<> shielded(Call call) noexcept {
-  int cancel_state = 0;
-  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-  Expected<> result = without_exceptions(call);
-  pthread_setcancelstate(cancel_state, &cancel_state);
-  return result;
+  const NoThreadCancel whole;
+  return without_exceptions(call);
 }
 
 template <typename Call>

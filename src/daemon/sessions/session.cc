@@ -214,13 +214,15 @@ void Session::handle(wire::Hello& hello) {
 }
 
 void Session::handle(wire::ForProcess& request) {
-  // Its sender has given up, and may since have asked for the opposite on another connection.
-  if (connection_.hung_up()) return;
+  if (connection_.hung_up()) return;  // Its sender has given up.
   const auto send = [this](const wire::Reply& reply) {
     host_.notebook().commit();
     connection_.send(reply);
   };
-  wards_.serve(*peer_, token_, std::move(request), lifetime_.guard(send));
+  const auto awaits = [this, alive = lifetime_.watch()] {
+    return !alive.expired() && !connection_.hung_up();
+  };
+  wards_.serve(*peer_, token_, std::move(request), awaits, lifetime_.guard(send));
 }
 
 bool Session::refuse_if_expired(wire::Id id) {

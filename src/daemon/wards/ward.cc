@@ -71,7 +71,7 @@ void Ward::note_grant(const AcquireRequest& request, Generation generation, bool
   Lease& lease = leases_.try_emplace(request.lease, Lease{.first_use = hold_->token}).first->second;
   if (lease.generation == 0 || lease.image_disks != request.image_disks)
     forget_departure("it has gained an image since it prepared to leave");
-  if (request.presents != 0 && lease.generation == 0 && !(clean && hold_->believes_clean_offers) &&
+  if (request.presents > lease.generation && !(clean && hold_->believes_clean_offers) &&
       !hold_->winners.contains(request.lease))
     note_handover(lease);
   lease.generation = generation;

@@ -152,7 +152,8 @@ Expected<> Ward::plan(const LeaseRequest& lease, Duration wait, OpenHold& hold) 
     if (held) hold.widened.insert(lease.name);
     if (wire::is_guest_lease(lease.name))
       request->image_disks = united(own.image_disks, request->image_disks);
-    request->presents = own.generation;
+    // A newer generation is another holder's, which has taken this offer since.
+    request->presents = held ? own.generation : std::max(own.generation, lease.presents);
   } else if (const auto last = released_.find(lease.name);
              last != released_.end() && last->second == lease.presents) {
     request->presents = 0;
@@ -201,7 +202,8 @@ void Ward::take_presented() {
         note_grant(request, result.generation, result.clean);
       } else {
         if (const auto own = leases_.find(request.lease); own != leases_.end()) {
-          own->second.outdated = result.outcome == AcquireResult::Outcome::kOutdated;
+          if (request.presents == own->second.generation)
+            own->second.outdated = result.outcome == AcquireResult::Outcome::kOutdated;
           note(request.lease);
         }
         fail_hold(request.lease, std::move(result));

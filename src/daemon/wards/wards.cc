@@ -35,9 +35,12 @@ std::vector<Location> images_in(const wire::ForProcess& request) {
   return images;
 }
 
-void change(Ward& ward, const wire::ForProcess& request, uint64_t token,
+// The time for which it was `queued` counts as part of its wait, as it does for its sender.
+void change(Ward& ward, const wire::ForProcess& request, Duration queued, uint64_t token,
             const Ward::Answer& answer) {
-  const Duration wait(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
+  const Duration asked(std::min<uint64_t>(request.wait_us, Duration(Proxy::kLongestWait).count()));
+  // Some steps are taken only by a request that waits at all.
+  const Duration wait = std::max(asked - queued, std::min<Duration>(asked, 1s));
   if (request.account && request.action != Action::kHold)
     return ward.release_now(request.leases, request.action == Action::kGiveBack, answer);
   switch (request.action) {
@@ -79,6 +82,7 @@ bool suits_an_account(const wire::ForProcess& request) {
 }  // namespace
 
 void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
+                  const std::function<bool()>& awaits,
                   const std::function<void(const wire::Reply&)>& reply) {
   const auto answer = [reply, id = request.id](const Expected<>& outcome) {
     reply(outcome ? wire::Done{id} : wire::Done{id, outcome.error()});
@@ -99,12 +103,14 @@ void Wards::serve(const Peer& asker, uint64_t token, wire::ForProcess request,
   };
   // An account's list waits its turn, so that no earlier call can change what it has shown.
   if (request.action == Action::kList && !request.account) return list();
-  const bool queued =
-      (*ward)->in_turn([this, ward = *ward, token, request = std::move(request), answer, list] {
-        if (request.action == Action::kList) return list();
-        host_.expired() ? answer(tl::make_unexpected(expired_error()))
-                        : change(*ward, request, token, answer);
-      });
+  const bool queued = (*ward)->in_turn([this, ward = *ward, token, request = std::move(request),
+                                        answer, list, awaits, came = loop_.now()] {
+    if (request.action == Action::kList) return list();
+    // Its sender has given up, and may since have asked for the opposite on another connection.
+    if (!awaits()) return;
+    host_.expired() ? answer(tl::make_unexpected(expired_error()))
+                    : change(*ward, request, loop_.now() - came, token, answer);
+  });
   if (!queued) answer(refusal("too many requests for that process are open"));
 }
 

@@ -14,8 +14,10 @@ class Wards {
   Wards(EventLoop& loop, Host& host, Turns& turns, Peers& peers)
       : loop_(loop), host_(host), turns_(turns), peers_(peers) {}
 
-  // `asker` sent the request, and `token` is from its hello. `reply` may run at once.
+  // `asker` sent the request, and `token` is from its hello. `reply` may run at once. A change
+  // is dropped if, by its turn, nobody `awaits` it.
   void serve(const Peer& asker, uint64_t token, wire::ForProcess request,
+             const std::function<bool()>& awaits,
              const std::function<void(const wire::Reply&)>& reply);
   // Adopts the last daemon's wards.
   Result<> restore();

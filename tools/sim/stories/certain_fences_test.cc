@@ -364,11 +364,12 @@ TEST(NodeLeases, AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk) {
 TEST(NodeLeases, AreListedThoughTheWillIsFull) {
   Fleet fleet;
   const HostId id = *fleet.id_of(kNode);
-  for (int number = 0; number < 3000; ++number)
-    fleet.ask(kNode, fmt::format("job-{:040}", number), 1min);
+  const uint32_t too_many = fleet.full_layout(kNode).will_sectors * 2 / 3;
+  for (uint32_t number = 0; number < too_many; ++number)
+    fleet.ask(kNode, std::to_string(number), 1min);
   fleet.wait(1min);
   fleet.bury(kNode);
-  ASSERT_LT(fleet.list(kFencer).size(), 3000U);
+  ASSERT_LT(fleet.list(kFencer).size(), too_many);
   fleet.boot(kNode, id);
   fleet.enlist();
   EXPECT_EQ(fleet.fence(), kCertain);
