@@ -42,6 +42,35 @@ def test_and_one_that_lvmlockd_releases_under_it(machines):  # noqa: F811
     eventually(lambda: beta.lock("VGLK", "ex") == 0)
 
 
+def test_and_that_of_a_volume_which_it_has_yet_to_activate(machines):  # noqa: F811
+    """A607."""
+    alpha, beta = machines
+    command = start_command(alpha)
+    alpha.put("run/lock/lvm/V_vg", "")
+    with open(alpha.root / "run/lock/lvm/V_vg") as file:
+        assert alpha.lock("VGLK", "sh") == 0
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert alpha.lock(LV, "ex") == 0
+        assert alpha.unlock("VGLK") == alpha.unlock(LV) == alpha.stop() == 0
+        assert beta.lock(LV, "sh") == -EAGAIN
+    command.kill()
+    eventually(lambda: beta.lock(LV, "ex") == 0)
+
+
+def test_a_drop_turns_no_exclusive_activation_into_a_share(machines):  # noqa: F811
+    """A608."""
+    alpha, beta = machines
+    alpha.activate("sh")
+    assert alpha.unlock(LV) == alpha.stop() == alpha.start() == 0
+    command = start_command(alpha)
+    alpha.put(f"proc/{command.pid}/cmdline", "lvchange\0-aey\0")
+    assert alpha.lock(LV, "ex") == 0
+    command.kill()
+    command.wait()
+    assert alpha.unlock(LV) == alpha.stop() == 0
+    assert beta.lock(LV, "sh") == -EAGAIN
+
+
 def test_an_lvm_shell_keeps_them_only_while_it_runs_a_command(machines):  # noqa: F811
     alpha, beta = machines
     shell = alpha.root / f"proc/{start_command(alpha).pid}"

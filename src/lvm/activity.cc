@@ -74,6 +74,32 @@ bool may_be_named_for(const std::string& group, const fs::path& device) {
   return name.empty() || name.starts_with(group.size() < kSurelyWhole ? start + '-' : start);
 }
 
+// The names of those that may be asking for a volume's lock. A command has its group's lock file
+// open by then. If none is seen to, as with another `locking_dir`, any may be asking.
+std::vector<std::string> commands_at_work(const std::string& group) {
+  constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
+  std::vector<fs::path> commands = entries_of(system_root() / "proc");
+  std::erase_if(commands, std::not_fn(is_a_command));
+  const auto works_here = [&](const fs::path& process) {
+    return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
+      std::error_code gone;
+      return read_symlink(descriptor, gone) == "/run/lock/lvm/V_" + group;
+    });
+  };
+  if (std::ranges::any_of(commands, works_here)) std::erase_if(commands, std::not_fn(works_here));
+  std::vector<std::string> names;
+  for (const fs::path& process : commands) {
+    std::string name = name_of_command(process);
+    if (std::ranges::count(kReports, name) == 0) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+bool only_changes_volumes(const std::string& command) {
+  constexpr std::array kChanges = {"lvextend", "lvreduce", "lvremove", "lvrename", "lvresize"};
+  return std::ranges::count(kChanges, command) != 0;
+}
+
 }  // namespace
 
 // A device's UUID is "LVM-", the group's, the volume's, and perhaps the name of a layer.
@@ -158,28 +184,13 @@ std::vector<fs::path> devices_of_commands() {
   return devices;
 }
 
-// A command has its group's lock file open when it asks for a volume's lock. If none is seen to, as
-// with another `locking_dir`, any may be asking.
 bool commands_only_change_volumes(const std::string& group) {
-  constexpr std::array kChanges = {"lvextend", "lvreduce", "lvremove", "lvrename", "lvresize"};
-  constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
-  std::vector<fs::path> commands = entries_of(system_root() / "proc");
-  std::erase_if(commands, std::not_fn(is_a_command));
-  const auto works_here = [&](const fs::path& process) {
-    return std::ranges::any_of(entries_of(process / "fd"), [&](const fs::path& descriptor) {
-      std::error_code gone;
-      return read_symlink(descriptor, gone) == "/run/lock/lvm/V_" + group;
-    });
-  };
-  if (std::ranges::any_of(commands, works_here)) std::erase_if(commands, std::not_fn(works_here));
-  bool changes = false;
-  for (const fs::path& process : commands) {
-    const std::string name = name_of_command(process);
-    if (std::ranges::count(kReports, name) > 0) continue;
-    if (std::ranges::count(kChanges, name) == 0) return false;
-    changes = true;
-  }
-  return changes;
+  const std::vector<std::string> names = commands_at_work(group);
+  return !names.empty() && std::ranges::all_of(names, only_changes_volumes);
+}
+
+bool commands_may_activate(const std::string& group) {
+  return !std::ranges::all_of(commands_at_work(group), only_changes_volumes);
 }
 
 bool earlier_commands_run() {

@@ -38,7 +38,7 @@ class Commands {
   bool are_unknown_ = false;
 };
 
-// Whether a command on this host is changing that group's metadata.
+// Whether a command on this host is changing that group's metadata, or activating a volume.
 bool is_being_changed(const std::string& group);
 
 // The paths under /dev that commands have open. One keeps each physical volume open from its scan,
@@ -48,6 +48,7 @@ std::vector<std::filesystem::path> devices_of_commands();
 // Whether a command here resizes, renames or removes volumes, and none runs that could activate
 // one in that group.
 bool commands_only_change_volumes(const std::string& group);
+bool commands_may_activate(const std::string& group);
 
 // Whether an LVM command that is older than this process may still run, with locks that an earlier
 // lvmlockd gave it.

@@ -347,8 +347,9 @@ Expected<> Group::lock(const std::string& name, Mode mode) {
   if (converts) {
     wanted_[name] = {mode};
   } else {
-    wanted_[name] = {mode, before,
-                     !before && lock.writes(mode) ? storage_.failures() : std::nullopt};
+    wanted_[name] = {
+        mode, before, !before && lock.writes(mode) ? storage_.failures() : std::nullopt,
+        before == Mode::kShared && mode == Mode::kExclusive && !commands_may_activate(name_)};
   }
   return {};
 }
@@ -391,17 +392,17 @@ Expected<> Group::unlock(const std::string& name) {
     if (std::erase_if(added_, [this](auto& lease) { return !storage_.leases.contains(lease); }) > 0)
       settled_ = false;
     (void)follow_growth(Mode::kShared);
-    // `lvmlockctl --stop-lockspaces` releases it under its command.
-    if (is_being_changed(name_)) {
-      robbed_.add_running();
-      settled_ = false;
-      return {};
-    }
   }
   const bool was_settled = std::exchange(settled_, false);
+  // `lvmlockctl --drop` and `--stop-lockspaces` release a command's locks under it, this one first.
+  if (lock.kind == Kind::kMetadata && is_being_changed(name_)) {
+    robbed_.add_running();
+    return {};
+  }
   if (wanted.as_leftover && may_be_a_commands()) return {};
+  if (lock.kind == Kind::kVolume && robbed_.may_run()) return {};
   if (lock.kind == Kind::kVolume && may_be_active(name))
-    return wanted.as_leftover == Mode::kShared ? become(lock, Mode::kShared) : Expected<>();
+    return wanted.is_passing ? become(lock, Mode::kShared) : Expected<>();
   return (was_settled && lock.kind != Kind::kVolume ? Held() : list())
       .and_then([&](Held held) {
         const auto leases = with_unneeded({lock.lease, lock.gate}, std::move(held));

@@ -52,6 +52,9 @@ class Group {
     Mode mode = Mode::kShared;
     std::optional<Mode> as_leftover;      // If it was one when lvmlockd asked for it.
     std::optional<std::string> failures;  // As in PhysicalVolumes, from before the grant.
+    // It was a leftover share, and the command that has it alone cannot be activating the volume
+    // so.
+    bool is_passing = false;
   };
 
   Expected<Held> list() const;
