@@ -32,6 +32,11 @@ std::vector<Kept> Leases::resume() {
              lease.is_reserved, lease.took_back, lease.is_alias, lease.reserved_as,
              lease.is_for_the_invited, lease.is_mapped);
     kept.push_back({name, lease.holder.generation});
+    // Just after a handover, an entry is stored without its process.
+    if (Entry entry = *member_->ledger().find(name); entry.taken != 0 && entry.pid == 0) {
+      entry.pid = lease.holder.pid;
+      member_->write(entry);
+    }
     // The last daemon's ring may have died with it.
     if (lease.holder.generation > ring_from) watches_.ring(name);
   }

@@ -29,10 +29,11 @@ size_t Leases::held() const {
     if (is_node_lease(name) && !lease.when_written.empty() &&
         scheduler_.defends("a-node-leaves-only-once-its-release-shows"))
       return true;
-    if (lease.state == State::kNone || is_at_rest(name)) return false;
+    if (lease.state == State::kNone) return false;
     const StrayWrites::Strays* strays = strays_->find(name);
-    return lease.is_held() || lease.state == State::kOffered || shares_->in_use(name) ||
-           (strays != nullptr && strays->connected.any());
+    // A parked entry keeps its image disks, so whoever takes it over drains them.
+    return (lease.is_held() && !is_parked(name)) || lease.state == State::kOffered ||
+           shares_->in_use(name) || (strays != nullptr && strays->connected.any());
   });
 }
 

@@ -101,6 +101,22 @@ TEST(Parking, ItStartsOnlyOnceItsLastWritesHaveDrained) {
   EXPECT_TRUE(cluster.reopen());
 }
 
+// A609.
+TEST(Parking, ItsHostCanLeaveWhileItsArrayIsDownAndTheNextStartWaitsForThat) {
+  Parked cluster;
+  const DiskNumber disk = cluster.world.context().image_disk(kVm);
+  cluster.kill_disk(disk);
+  cluster.wait(10s);
+  cluster.clients(kHolder).crash_holder(kVm);
+  cluster.wait(10s);
+  cluster.world.boot(kHolder)->stop();
+  EXPECT_TRUE(cluster.world.run_until([&] { return !cluster.up(kHolder); }, 1min));
+  EXPECT_EQ(cluster.resets(), 0);
+  EXPECT_THAT(cluster.acquire(kRival, kVm, 2min), testing::Not(granted()));
+  cluster.start_disk(disk);
+  EXPECT_THAT(cluster.acquire(kRival, kVm, 2min), granted());
+}
+
 TEST(Parking, ACrashOfTheDaemonOrTheHostAtAnyStepOfTheStopLosesNothing) {
   for (const bool host_dies : {false, true}) {
     for (const Point point : every_step(6)) {

@@ -227,6 +227,16 @@ TEST(Restart, GainsNoTimeAndStopsItsHoldersThoughNoDiskAnswers) {
   EXPECT_THAT(cluster.acquire(kRival, "vm", 1min), granted());
 }
 
+// A610.
+TEST(Restart, JustAfterAHandoverKeepsTheHoldersProcess) {
+  Restarts cluster;
+  const Ask taker{.lease = "vm", .wait = 10s, .presents = cluster.offer(kHolder), .pid = 77};
+  ASSERT_THAT(cluster.await(cluster.ask(kRival, taker)), granted());
+  cluster.restart(kRival);
+  cluster.wait(30s);
+  EXPECT_EQ(cluster.holder_of("vm", kWitness).value().pid, 77);
+}
+
 TEST(Restart, AnOfferStaysOpenAndIsTakenOnlyOnce) {
   Restarts cluster;
   const Generation generation = cluster.offer(kHolder);
