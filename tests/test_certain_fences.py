@@ -6,6 +6,7 @@ tools/sim/stories/certain_fences_test.cc has the rules, and tests/managers the r
 import os
 import signal
 import subprocess
+import time
 from xml.etree import ElementTree
 
 import pytest
@@ -120,6 +121,7 @@ def test_a_node_that_waits_outlasts_its_daemon(cluster):
     node = host.start_tenure("node", "--trial-watchdog")
     while "majority" not in (line := node.stderr.readline()):
         assert line
+    time.sleep(1)  # By then its second request, which waits, is with the daemon.
     host.daemon.terminate()
     host.daemon.wait()
     host.start_daemon()

@@ -6,7 +6,7 @@ set_target_properties(libtenure PROPERTIES OUTPUT_NAME tenure)
 target_link_libraries(libtenure PUBLIC tl::expected PRIVATE wire)
 
 tenure_test(client_test SOURCES async_client_test.cc client_test.cc holdings_test.cc
-  LIBRARIES libtenure wire)
+  unanswered_test.cc  LIBRARIES libtenure wire)
 
 foreach(program proxy_manager scope_client)
   add_executable(${program} ${program}_test.cc)

@@ -38,6 +38,12 @@ void Unanswered::add(const wire::Request& request, std::string_view encoded, Tim
                         std::holds_alternative<wire::Offer>(request) ||
                         std::holds_alternative<wire::Abandon>(request);
   if (std::holds_alternative<wire::Abandon>(request)) close(id);
+  // A daemon may hear of a cancel, and die before it has ended the request. So both are kept.
+  if (const auto meant = by_id_.find(id); meant != by_id_.end() && !meant->second->cancel &&
+                                          std::holds_alternative<wire::Cancel>(request)) {
+    meant->second->cancel = place;
+    return;
+  }
   if (std::holds_alternative<wire::Abandon>(request) ||
       std::holds_alternative<wire::Cancel>(request)) {
     return told_.push_back(place);
@@ -74,7 +80,10 @@ void Unanswered::note(const wire::Reply& reply) {
 bool Unanswered::frees_leases() const { return std::ranges::any_of(open_, &Open::frees_leases); }
 
 void Unanswered::close(wire::Id id) {
-  if (const auto found = by_id_.extract(id)) open_.erase(found.mapped());
+  const auto found = by_id_.extract(id);
+  if (!found) return;
+  if (const auto cancel = found.mapped()->cancel) open_.erase(*cancel);
+  open_.erase(found.mapped());
 }
 
 void Unanswered::encode(Time now, std::string& out) const {

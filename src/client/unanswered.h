@@ -43,6 +43,7 @@ class Unanswered {
     size_t leases = 0;         // Of an Acquire.
     std::vector<uint32_t> decided;
     bool frees_leases = false;
+    std::optional<std::list<Open>::iterator> cancel;
   };
   using Place = std::list<Open>::iterator;
 

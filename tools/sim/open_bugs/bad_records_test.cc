@@ -15,5 +15,19 @@ TEST(BadRecords, HoldUpNoAcquireBeforeTheVerdict) {
   EXPECT_THAT(cluster.acquire(kRival, "vm", 20s), granted());
 }
 
+// A614.
+TEST(BadRecords, OfAFreeIdHoldUpNoAcquireBesideABadDoor) {
+  Stage cluster({.hosts = 4});
+  const HostId id = *cluster.id_of(kHolder);
+  cluster.kill_host(kHolder);
+  cluster.wait(2min);
+
+  cluster.kill_disk(kC);
+  cluster.wait(10s);
+  cluster.contents(kA).spoil(cluster.layout().record(id));
+  cluster.contents(kA).spoil(cluster.layout().doors(id).first);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 1min), granted());
+}
+
 }  // namespace
 }  // namespace tenure::sim

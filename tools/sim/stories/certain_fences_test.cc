@@ -363,16 +363,18 @@ TEST(NodeLeases, AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk) {
 // K794.
 TEST(NodeLeases, AreListedThoughTheWillIsFull) {
   Fleet fleet;
-  const HostId id = *fleet.id_of(kNode);
-  const uint32_t too_many = fleet.full_layout(kNode).will_sectors * 2 / 3;
+  for (const HostNumber host : fleet.world.all_hosts()) fleet.leave(host);
+  ASSERT_TRUE(Maintainer(fleet.world, kFencer, {.will_sectors = 256}).await());
+  fleet.world.start(kFencer);
+  fleet.world.start(kNode, {.name = kName, .follows_cordons = true});
+  ASSERT_TRUE(fleet.joins(kFencer) && fleet.joins(kNode));
+  const uint32_t too_many = 300;
   for (uint32_t number = 0; number < too_many; ++number)
     fleet.ask(kNode, std::to_string(number), 1min);
   fleet.wait(1min);
-  fleet.bury(kNode);
-  ASSERT_LT(fleet.list(kFencer).size(), too_many);
-  fleet.boot(kNode, id);
   fleet.enlist();
   EXPECT_EQ(fleet.fence(), kCertain);
+  EXPECT_LT(fleet.list(kFencer).size(), too_many);
 }
 
 // K743.
