@@ -195,6 +195,28 @@ TEST(Placer, AnEstateThatIsBackAfterAFailedStartIsNoNewDeath) {
 }
 
 // K613.
+// K772.
+TEST(Placer, WhatWasFoundBeforeAMaintenanceHasNotWaitedSince) {
+  Placer placer({3, [](const std::string&) { return true; }});
+  const Time found = Time() + 1h;
+  View view{.self = {1, "alpha"}, .renewing = 1, .uptime = 10min};
+  placer.set_view(view, found);
+  placer.set_estates({{2, 1, 1, 7, "beta"}, {3, 1, 1, 8, "gamma"}}, found);
+  const auto would_try_by = [&](Time now) {
+    placer.plan({.starts = 1}, now);
+    return placer.must_place(now);
+  };
+  EXPECT_FALSE(would_try_by(found));
+  EXPECT_TRUE(would_try_by(found + 1min));
+
+  const Time joined = found + 5min;
+  view.uptime = 0s;
+  placer.set_view(view, joined);
+  EXPECT_FALSE(would_try_by(joined));
+  EXPECT_FALSE(would_try_by(joined + 9s));
+  EXPECT_TRUE(would_try_by(joined + 15s));
+}
+
 TEST(Fleet, TheOnlyHostThatCanStartAGuestTriesAsSoonAsItBoots) {
   for (const HostId able : {1, 2}) {
     for (const Duration down_for : {2min, 9min, 31min}) {

@@ -69,8 +69,15 @@ std::vector<Forecast::Casualty> Forecast::lose(const std::vector<HostId>& hosts)
     dies[id] = true;
     if (holds_leases_[id]) failed.insert(id);
   }
+  // The packing for a host that is silent already would still count on those that die now.
+  const auto is_silent = [&](HostId id) {
+    return std::ranges::binary_search(view_.maybe_failed, id);
+  };
+  bool come_in_turns = false;
   for (const HostId id : view_.maybe_failed) {
-    if (guests_.contains(id)) failed.insert(id);
+    if (!guests_.contains(id)) continue;
+    failed.insert(id);
+    come_in_turns = !std::ranges::all_of(hosts, is_silent);
   }
   std::vector<HostId> survivors;
   for (const View::Peer& host : takers_) {
@@ -85,7 +92,7 @@ std::vector<Forecast::Casualty> Forecast::lose(const std::vector<HostId>& hosts)
     std::vector<Wants> guests;
     // A guest that is starting is in no will that the team reads. And a host starts one suspect at
     // a time, so others take its share, with room that another team's leftovers may have needed.
-    bool is_a_race = false;
+    bool is_a_race = come_in_turns;
     for (const HostId id : team.failed) {
       if (!guests_.contains(id)) continue;
       for (const LostLease* guest : guests_.at(id)) {

@@ -49,7 +49,9 @@ class Hypervisor {
   // What they may add up to. The other hosts are told of each change, so it should be steady.
   virtual uint64_t limit(uint64_t promised) const { return promised + room(promised, 0); }
   // The guest is to take the lease itself, which this host has rescued at that generation.
-  virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) = 0;
+  // It `is_at_home` if this host is known to have run it last.
+  virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition,
+                               bool is_at_home) = 0;
   // Whether a guest whose start has just succeeded is known to hold that lease. It asks no daemon.
   virtual bool holds(const GuestFacts& /*guest*/, uint64_t /*generation*/) const { return false; }
 };

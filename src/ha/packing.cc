@@ -161,8 +161,19 @@ Wants::Wants(const LostLease& guest)
       labels(labels_in(guest.guest.needs)),
       group(group_of(guest.guest)) {}
 
+Berth Berth::of(const HostFacts& host, DiskSet lacks) {
+  return {host.host_id, host.memory_bytes,     host.starts_libvirt, host.starts_commands,
+          lacks,        labels_in(host.labels)};
+}
+
 bool Berth::has_labels_for(const Wants& guest) const {
   return guest.labels.empty() || std::ranges::includes(labels, guest.labels);
+}
+
+void Berth::take(const GuestFacts& guest) {
+  free -= std::min(free, guest.memory_bytes);
+  if (const size_t group = group_of(guest); group != 0)
+    groups.insert(std::ranges::upper_bound(groups, group), group);
 }
 
 std::map<HostId, Berth> berths_of(const View& view, const LostList& fleet) {
@@ -172,25 +183,22 @@ std::map<HostId, Berth> berths_of(const View& view, const LostList& fleet) {
   std::unordered_map<std::string, Berth*> by_name;
   for (const View::Peer& host : view.takers()) {
     if (!offers.contains(host.id)) continue;
-    const HostFacts& facts = *offers.at(host.id);
-    berths[host.id] = {
-        host.id,    facts.memory_bytes,     facts.starts_libvirt, facts.starts_commands,
-        host.lacks, labels_in(facts.labels)};
+    berths[host.id] = Berth::of(*offers.at(host.id), host.lacks);
     by_name[host.name] = &berths[host.id];
   }
   // By name, since a host that has booted again under another ID starts its own guests first.
   for (const LostLease& guest : fleet.leases) {
     const auto found = by_name.find(guest.host_name);
-    // A will does not tell a paused guest from one that was stopped, so the offer allows for those.
-    const bool needs_room = guest.state == GuestState::kLost
-                                ? std::ranges::binary_search(view.maybe_failed, guest.host_id)
-                                : guest.state != GuestState::kPaused;
-    if (found == by_name.end() || !needs_room) continue;
-    Berth& berth = *found->second;
-    berth.free -= std::min(berth.free, guest.guest.memory_bytes);
-    if (!guest.guest.apart.empty()) berth.groups.push_back(group_of(guest.guest));
+    if (found == by_name.end()) continue;
+    // A will does not tell a paused guest from one that was stopped, so the offer allows for its
+    // memory.
+    if (guest.state == GuestState::kPaused) {
+      found->second->take({.apart = guest.guest.apart});
+    } else if (guest.state != GuestState::kLost ||
+               std::ranges::binary_search(view.maybe_failed, guest.host_id)) {
+      found->second->take(guest.guest);
+    }
   }
-  for (auto& [id, berth] : berths) std::ranges::sort(berth.groups);
   return berths;
 }
 
@@ -216,8 +224,7 @@ std::vector<const Berth*> berths_in(const Team& team, const std::map<HostId, Ber
 std::vector<HostId> pack(std::span<const Berth* const> team, std::vector<Wants>& guests) {
   // One that fits nowhere must not move the others. Some hosts may know of it, and some not.
   const auto has_a_chance = [&](const Wants& guest) {
-    return std::ranges::any_of(
-        team, [&](const Berth* host) { return host->free >= guest.memory && host->suits(guest); });
+    return std::ranges::any_of(team, [&](const Berth* host) { return host->fits(guest); });
   };
   const std::span hopeful(guests.begin(), std::ranges::partition(guests, has_a_chance).begin());
   std::ranges::sort(hopeful, {}, [](const Wants& wants) {

@@ -27,6 +27,9 @@ struct Wants {
 
 // A host that runs tenure-ha, with what it has left.
 struct Berth {
+  // With no guests.
+  static Berth of(const HostFacts& host, DiskSet lacks = {});
+
   HostId id = 0;
   uint64_t free = 0;
   bool starts_libvirt = false;
@@ -45,6 +48,8 @@ struct Berth {
     return can_start(guest) && reaches(guest) && has_labels_for(guest) &&
            std::ranges::count(guest.shuns, id) == 0;
   }
+  bool fits(const Wants& guest) const { return free >= guest.memory && suits(guest); }
+  void take(const GuestFacts& guest);
 };
 
 // For those of the view's takers that `fleet` has facts of.

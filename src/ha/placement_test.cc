@@ -164,6 +164,21 @@ TEST(Placement, AGroupThatCannotBeKeptApartComesBackEvenlySpread) {
   EXPECT_EQ(most_of_a_group_on_one_host(fleet), 3);
 }
 
+// K782.
+TEST(Placement, APausedGuestKeepsItsGroupAway) {
+  for (const HostId neighbours : {2U, 3U}) {
+    TestFleet fleet(3);
+    Guest& lost = fleet.add_guest(1);
+    Guest& paused = fleet.add_guest(neighbours);
+    lost.lease.guest.apart = paused.lease.guest.apart = "web";
+    paused.lease.state = GuestState::kPaused;
+    publish(fleet);
+    fleet.kill(1);
+    fleet.run_until_none_is_lost(1min);
+    EXPECT_EQ(lost.host, 5 - neighbours);
+  }
+}
+
 TEST(Placement, RoomIsKeptForAHostThatDiesSecondsLater) {
   for (const bool recovers : {false, true}) {
     TestFleet fleet(6);
@@ -279,6 +294,25 @@ TEST(Forecast, CountsTheRoomOfAPausedGuestAndOfAClaimThatHangs) {
   fleet.kill(2);
   fleet.env.run_for(10s);
   EXPECT_EQ(foresee(fleet, {1}).down, Names{"vm-0"});
+}
+
+// K777.
+TEST(Forecast, DoesNotPackASilentHostWithOneThatDiesLater) {
+  TestFleet fleet(5);
+  for (TestFleet::Host& host : fleet.hosts) host.memory = host.id == 1 ? 0 : kGiB;
+  fleet.host(3).labels = fleet.host(4).labels = "gpu";
+  fleet.add_guest(2);
+  fleet.add_guest(3).lease.guest.needs = "gpu";
+  publish(fleet);
+  EXPECT_EQ(foresee(fleet, {2, 3}).down, Names());
+  fleet.host(2).is_silent = true;
+  EXPECT_EQ(foresee(fleet, {2}).down, Names());
+  EXPECT_EQ(foresee(fleet, {3}).down, Names{"vm-1"});
+  fleet.kill(2);
+  fleet.env.run_for(10s);
+  fleet.kill(3);
+  fleet.env.run_for(1min);
+  EXPECT_EQ(lost_in(fleet), Names{"vm-1"});
 }
 
 TEST(Forecast, NamesWhatKeepsAGuestDown) {

@@ -24,6 +24,7 @@ constexpr Duration kPauseAfterClaim = 1s;
 constexpr Duration kLongestPausePerPlace = 2s;
 constexpr size_t kMostSetbacks = 4;
 constexpr Duration kTimeToJoin = 10s;
+constexpr Duration kErrorOfUptime = 2s;
 // Hosts that fail together were last heard this close, and their estates come as close.
 constexpr Duration kTogether = 10s;
 // An estate goes while its last guest is being started. If it is back this soon, that has failed,
@@ -118,8 +119,23 @@ void Placer::draw_lines() {
   sort_guests();
 }
 
+// A maintenance stops only the daemon. What was found before it must not seem to have waited.
+void Placer::begin_anew(Time now) {
+  for (auto& [id, watched] : estates_)
+    watched = {watched.estate, false, Line({}, watched.estate, false), now, now};
+  hidden_.clear();
+  guests_.clear();
+  packing_ = {};
+  booted_ = wave_began_ = last_death_ = now;
+}
+
 void Placer::set_view(View view, Time now) {
   view_ = std::move(view);
+  const auto was_found_before_the_join = [&](const auto& each) {
+    return view_.uptime && each.second.first_found + kErrorOfUptime < now - *view_.uptime;
+  };
+  if (std::ranges::any_of(estates_, was_found_before_the_join)) begin_anew(now);
+  has_seen_a_mark_lapse_ = false;
   viewed_ = now;
   is_guessing_ = false;
   draw_lines();
@@ -225,6 +241,8 @@ void Placer::learn(const LostQuery& query, std::vector<LostLease> lost, Time now
       guest.checked = query.unchecked ? kLongAgo : now;
       news.erase(found);
       kept.push_back(std::move(guest));
+    } else if (guest.lost.state == GuestState::kParked && found->second.parked_at != 0) {
+      has_seen_a_mark_lapse_ = true;
     }
   }
   guests_ = std::move(kept);

@@ -72,6 +72,8 @@ class Placer {
 
   // Whether its view is from before some host failed.
   bool has_missed_a_death() const;
+  // Whether some guest has ceased to be parked since its view. This host may have joined anew then.
+  bool has_seen_a_mark_lapse() const { return has_seen_a_mark_lapse_; }
   // The hosts whose wills it needs to read for a packing, if one is due. Pass pack() their guests
   // and facts, if those can be had.
   std::vector<HostId> to_survey(Time now);
@@ -183,6 +185,7 @@ class Placer {
   bool may_have_failed_again(const Guest& guest) const;
 
   size_t place_for(const Guest& guest) const;
+  void begin_anew(Time now);
   void sort_guests();
   bool is_an_outage() const;
   void draw_lines();
@@ -201,6 +204,7 @@ class Placer {
   View view_;
   Time viewed_ = kLongAgo;
   bool is_guessing_ = false;
+  bool has_seen_a_mark_lapse_ = false;
   Duration delay_{};
   std::map<HostId, Watched> estates_;
   std::map<HostId, Watched> hidden_;  // Those that went lately, at `found`. They have no token.

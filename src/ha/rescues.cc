@@ -4,6 +4,7 @@
 
 #include "ha/insist.h"
 #include "ha/wording.h"
+#include "protocol/guests.h"
 #include "wire/guest_leases.h"
 
 namespace tenure::ha {
@@ -40,7 +41,9 @@ Rescues::Rescues(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervis
   tasks_.spawn(adopt_open_rescues());
 }
 
-void Rescues::begin(LostLease guest) { tasks_.spawn(rescue(std::move(guest))); }
+void Rescues::begin(LostLease guest, bool has_room) {
+  tasks_.spawn(rescue(std::move(guest), has_room));
+}
 
 void Rescues::record(LostLease guest, bool runs) {
   const auto ignoring = [](Task<Expected<>> call) -> Task<> { std::ignore = co_await call; };
@@ -85,8 +88,8 @@ uint64_t Rescues::hidden_memory(const std::vector<LostLease>& here) const {
   return memory;
 }
 
-Task<> Rescues::rescue(LostLease guest) {
-  Rescue& rescue = rescues_[guest.name] = {guest};
+Task<> Rescues::rescue(LostLease guest, bool has_room) {
+  Rescue& rescue = rescues_[guest.name] = {.guest = guest, .has_room = has_room};
   const std::string title = title_of(guest);
   const Expected<uint64_t> won = co_await win(rescue);
   bool runs = false;
@@ -162,15 +165,15 @@ Task<Result<Success>> Rescues::start(Rescue& rescue, uint64_t generation) {
   const std::string& lease = rescue.guest.name;
   Expected<Definition> definition = co_await daemon_.definition(lease, generation);
   if (!definition) co_return failure("{}", printable(definition.error().message));
-  if (!co_await has_room_for(rescue.guest)) co_return failure("this host has filled up meanwhile");
+  if (!rescue.has_room && !co_await has_room_for(rescue.guest))
+    co_return failure("this host has filled up meanwhile");
   scheduler_.log(LogLevel::kInfo, "starting {}, which {} host {}", title_of(rescue.guest),
-                 rescue.guest.tries > 0         ? "failed to start on"
-                 : rescue.guest.hosts_lost == 0 ? "was parked on"
-                                                : "was lost on",
-                 in_quotes(rescue.guest.host_name));
+                 past_of(rescue.guest), in_quotes(rescue.guest.host_name));
+  const bool is_at_home =
+      rescue.guest.tries == 0 && rescue.guest.host_name == placer_.view().self.name;
   const std::optional<Result<>> started = co_await with_deadline(
       scheduler_, scheduler_.now() + std::chrono::seconds(config_.start_timeout),
-      hypervisor_.start(lease, generation, std::move(*definition)));
+      hypervisor_.start(lease, generation, std::move(*definition), is_at_home));
   if (!started) co_return failure("that took over {} s", config_.start_timeout);
   if (!*started) co_return failure("{}", started->error());
   const Success success{scheduler_.now(), hypervisor_.holds(rescue.guest.guest, generation)};
@@ -235,7 +238,8 @@ Task<bool> Rescues::conclude(std::string lease, uint64_t generation, Result<Succ
   // The guest has ended, or has settled it with a definition of its own.
   const std::vector<LostLease> here = co_await guests_here();
   const auto guest = std::ranges::find(here, lease, &LostLease::name);
-  co_return guest != here.end() && guest->state != GuestState::kParked;
+  co_return guest != here.end() && guest->state != GuestState::kParked &&
+      guest->state != GuestState::kLost;
 }
 
 // An earlier copy of this program was starting these when it ended.

@@ -19,7 +19,8 @@ class Rescues {
   Rescues(Scheduler& scheduler, LocalDaemon& daemon, Hypervisor& hypervisor, Placer& placer,
           const HaConfig& config, std::function<void()> on_change);
 
-  void begin(LostLease guest);
+  // A guest that is parked here `has_room`, as it has never left this host's books.
+  void begin(LostLease guest, bool has_room = false);
   bool has(const std::string& lease) const { return rescues_.contains(lease); }
   // Adds to `tenure events` that it runs here, or is given up. Nothing waits for that.
   void record(LostLease guest, bool runs);
@@ -40,7 +41,7 @@ class Rescues {
     Time started = kNever;
   };
 
-  Task<> rescue(LostLease guest);
+  Task<> rescue(LostLease guest, bool has_room);
   Task<Expected<uint64_t>> win(Rescue& rescue);
   Task<Result<Success>> start(Rescue& rescue, uint64_t generation);
   Task<bool> has_room_for(const LostLease& guest);

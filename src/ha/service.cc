@@ -56,9 +56,10 @@ uint64_t Service::limit(const std::vector<LostLease>& here) const {
 Task<> Service::keep_offering() {
   for (;;) {
     const std::vector<LostLease> here = co_await rescues_.guests_here();
-    // Those that `tenure unpark` has asked for.
+    // Those that `tenure unpark` has asked for, or that have ended in a migration.
     for (const LostLease& guest : here) {
-      if (guest.state == GuestState::kLost && !rescues_.has(guest.name)) rescues_.begin(guest);
+      if (guest.state == GuestState::kLost && !rescues_.has(guest.name))
+        rescues_.begin(guest, true);
     }
     const uint64_t memory = limit(here);
     offered_ = {memory, offered_[0]};
@@ -113,8 +114,9 @@ Task<Time> Service::take_a_step(bool is_needed) {
   const Duration age = scheduler_.now() - viewed_;
   const bool is_placing =
       rescues_.was_refused() || is_needed || placer_.must_place(scheduler_.now());
+  const bool may_have_joined = placer_.has_seen_a_mark_lapse();
   // If it fails, the old view will do.
-  if (age >= view_lasts_ || (is_needed && placer_.has_missed_a_death()) ||
+  if (age >= view_lasts_ || (is_needed && placer_.has_missed_a_death()) || may_have_joined ||
       (is_placing && age >= std::max(kViewForPlacing, 5 * placer_.turn())))
     std::ignore = co_await look_around();
   co_await survey();

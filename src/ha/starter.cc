@@ -67,7 +67,7 @@ std::optional<std::string> find_virsh() {
 }
 
 // libvirtd does not see the environment of virsh. What is no XML is left for it to refuse.
-std::string with_rescue(const std::string& xml, uint64_t generation) {
+std::string with_rescue(const std::string& xml, uint64_t generation, bool is_at_home) {
   pugi::xml_document document;
   if (!document.load_string(xml.c_str(), pugi::parse_default | pugi::parse_ws_pcdata)) return xml;
   pugi::xml_node domain = document.child("domain");
@@ -78,6 +78,7 @@ std::string with_rescue(const std::string& xml, uint64_t generation) {
   pugi::xml_node rescue = metadata.append_child("rescue");
   rescue.append_attribute("xmlns") = uri.c_str();
   rescue.append_attribute("generation") = generation;
+  if (is_at_home) rescue.append_attribute("home") = true;
   std::ostringstream text;
   document.save(text, "", pugi::format_raw | pugi::format_no_declaration);
   return text.str();
@@ -143,13 +144,15 @@ uint64_t Starter::limit(uint64_t promised) const {
   return exact >= most() ? most() : exact - exact % (most() / 100 + 1);
 }
 
-Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition) {
+Task<Result<>> Starter::start(std::string lease, uint64_t generation, Definition definition,
+                              bool is_at_home) {
   const GuestFacts& guest = definition.guest;
   const bool is_ordinary =
       guest.kind == kLibvirt ? !uses_huge_pages(definition.body) : guest.has_ordinary_pages;
   if (is_ordinary && !config_.memory && guest.memory_bytes > meminfo("MemAvailable:"))
     co_return failure("there is no room here outside huge pages, which it does not use");
-  if (guest.kind == kLibvirt) definition.body = with_rescue(definition.body, generation);
+  if (guest.kind == kLibvirt)
+    definition.body = with_rescue(definition.body, generation, is_at_home);
   Program program{.words = command_for(guest.kind),
                   .variables = {{"TENURE_SOCKET", socket_},
                                 {"TENURE_LEASE", lease},

@@ -314,7 +314,7 @@ uint64_t TestFleet::Host::room(uint64_t promised, uint64_t /*unclaimed*/) const 
 }
 
 Task<Result<>> TestFleet::Host::start(std::string lease, uint64_t generation,
-                                      Definition /*definition*/) {
+                                      Definition /*definition*/, bool /*is_at_home*/) {
   Guest& guest = *fleet_.by_name_[lease];
   EXPECT_TRUE(guest.state == Guest::kRescued && guest.host == id &&
               guest.lease.generation == generation)

@@ -46,7 +46,8 @@ class TestFleet {
 
     bool can_start(const std::string& /*kind*/) const override { return true; }
     uint64_t room(uint64_t promised, uint64_t unclaimed) const override;
-    Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) override;
+    Task<Result<>> start(std::string lease, uint64_t generation, Definition definition,
+                         bool is_at_home) override;
 
     uint64_t used() const;
     Status status_now(bool with_hosts) const;

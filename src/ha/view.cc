@@ -23,6 +23,8 @@ View View::of(const Status& status) {
     if (host.id == view.self.id) {
       view.cordoned = host.cordoned;
       view.joined_at = host.joined_at;
+      if (host.renewed_at > host.joined_at)
+        view.uptime = Duration(host.renewed_at - host.joined_at) + from_seconds(host.renewed_ago_s);
       view.said_to_lack = set_of(host.lacks) & ~gone;
     } else if (renews && !host.cordoned) {
       view.others.push_back({host.id, host.name, set_of(host.lacks) & ~gone});

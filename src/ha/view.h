@@ -31,7 +31,8 @@ struct View {
   Duration drain{};
   Duration fence{};
   wills::Lifetimes lifetimes;
-  Generation joined_at = 0;  // This host's.
+  Generation joined_at = 0;        // This host's.
+  std::optional<Duration> uptime;  // Since then, if that is known.
 
   // The host must have joined.
   static View of(const Status& status);

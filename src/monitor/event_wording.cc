@@ -2,6 +2,7 @@
 
 #include "base/in_quotes.h"
 #include "base/words.h"
+#include "protocol/guests.h"
 
 namespace tenure::monitor {
 namespace {
@@ -26,9 +27,8 @@ events::Event reset_event(const std::string& sentence, const std::string& host) 
 }
 
 events::Event restart_event(const LostLease& guest, const std::string& host) {
-  const std::string_view past = guest.tries > 0 ? "failed to start on" : "was lost on";
   const std::string lost =
-      guest.host_name.empty() ? "" : fmt::format("{} {}, and ", past, guest.host_name);
+      guest.host_name.empty() ? "" : fmt::format("{} {}, and ", past_of(guest), guest.host_name);
   return about(guest, "restart", host, lost + "runs here");
 }
 

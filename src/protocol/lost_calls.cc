@@ -116,7 +116,7 @@ Answered<> LostCalls::check_no_other_rescue(const std::string& lease,
 }
 
 void LostCalls::define(std::string lease, Generation generation, Definition definition, Done<> done,
-                       std::optional<Generation> own_rescue) {
+                       std::optional<Generation> own_rescue, bool arrives) {
   std::vector<uint32_t>& disks = definition.guest.image_disks;
   std::ranges::sort(disks);
   disks.erase(std::unique(disks.begin(), disks.end()), disks.end());
@@ -124,7 +124,9 @@ void LostCalls::define(std::string lease, Generation generation, Definition defi
     if (const Result<> checked = check(definition, disks_); !checked)
       co_return refuse(checked.error());
     if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
-    co_return co_await lost.change(lease, generation, {{Defined::kReady, definition}});
+    wills::Will::Change change{Defined::kReady, definition};
+    if (arrives) change.parked = lost.mark_of_an_arrival();
+    co_return co_await lost.change(lease, generation, std::move(change));
   };
   tasks_.spawn(answer(start, std::move(done)));
 }
@@ -138,7 +140,9 @@ void LostCalls::mark(std::string lease, Generation generation, Defined defined, 
     done = [done = std::move(done)](const Answered<>&) { done({}); };
   const auto start = [=, this](LostLeases& lost) -> Task<Answered<>> {
     if (Answered<> may = check_no_other_rescue(lease, own_rescue); !may) co_return may;
-    co_return co_await lost.change(lease, generation, {{defined, why}});
+    Answered<> changed = co_await lost.change(lease, generation, {{defined, why}});
+    co_await release_if_unmarked(lease);
+    co_return changed;
   };
   tasks_.spawn(answer(start, std::move(done)));
 }
@@ -206,20 +210,28 @@ void LostCalls::park(std::string lease, Generation generation, bool parks, Done<
   tasks_.spawn(answer(start, std::move(done)));
 }
 
+bool LostCalls::parks(const std::string& lease) const {
+  return leases_.lost() != nullptr && leases_.lost()->parks(lease);
+}
+
 std::optional<AcquireResult> LostCalls::reopen(const std::string& lease, Generation generation) {
   return leases_.reopen(lease, generation);
 }
 
+Task<> LostCalls::release_if_unmarked(std::string lease) {
+  if (!leases_.is_parked(lease) || parks(lease)) co_return;
+  co_await await_callback<bool>(scheduler_, [&](auto written) {
+    std::ignore = leases_.release(lease, ImageWrites::kEnded, std::bind_front(written, true));
+  });
+}
+
 // A grant takes a lease off the list, and one that writes to no image waits for no drain.
 uint64_t LostCalls::forget(std::string lease, Done<> done) {
-  if (leases_.lost() != nullptr && leases_.lost()->parks(lease)) {
+  if (parks(lease)) {
     const auto unmark = [=, this](LostLeases& lost) -> Task<Answered<>> {
       Answered<> unmarked = co_await lost.mark_parked(lease, lost.held(lease), Stage::kNone);
-      if (!unmarked || !leases_.is_parked(lease)) co_return unmarked;
-      co_await await_callback<bool>(scheduler_, [&](auto written) {
-        std::ignore = leases_.release(lease, ImageWrites::kEnded, std::bind_front(written, true));
-      });
-      co_return {};
+      co_await release_if_unmarked(lease);
+      co_return unmarked;
     };
     tasks_.spawn(answer(unmark, std::move(done)));
     return 0;

@@ -39,8 +39,9 @@ class LostCalls {
   Task<Answered<Estates>> await_change(uint64_t seen);
 
   // A caller that names `own_rescue`, if only as 0, has no say over another that awaits its taker.
+  // A guest that `arrives` keeps its lease if it ends before the next such call: see parking.cc.
   void define(std::string lease, Generation generation, Definition definition, Done<> done,
-              std::optional<Generation> own_rescue = {});
+              std::optional<Generation> own_rescue = {}, bool arrives = false);
   // The same, with kNone or kChanging. `caveat` is as in GuestFacts.
   void mark(std::string lease, Generation generation, Defined defined, Done<> done,
             std::optional<Generation> own_rescue = {}, std::string caveat = {});
@@ -59,6 +60,8 @@ class LostCalls {
   // Marks a guest that runs here, so that it is parked when it stops. Without `parks`, it has a
   // guest that is parked here listed as lost, for this host's rescuer.
   void park(std::string lease, Generation generation, bool parks, Done<> done);
+  // Whether that grant is to outlive its holder.
+  bool parks(const std::string& lease) const;
   // The rescue of a guest that is parked here, which needs no ballot. Unset for any other lease.
   std::optional<AcquireResult> reopen(const std::string& lease, Generation generation);
   // The second takes what the first has returned. It has no effect once the lease is forgotten.
@@ -95,6 +98,7 @@ class LostCalls {
   template <typename T, typename Start>
   Task<> answer(Start start, Done<T> done, Wanted worth_waiting = {});
   Wanted usual_patience() const;
+  Task<> release_if_unmarked(std::string lease);
   Answered<> check_no_other_rescue(const std::string& lease, std::optional<Generation> own) const;
   std::optional<AcquireResult> refusal() const;
 

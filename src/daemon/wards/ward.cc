@@ -197,11 +197,14 @@ void Ward::close(const std::string& name, const std::function<void()>& done) {
     }
     if (is_idle()) idle_();
   };
-  host_.acquire({.lease = name,
-                 .wait = kWaitForever,
-                 .image_disks = lease.image_disks,
-                 .presents = lease.generation},
-                decided);
+  AcquireRequest request{.lease = name,
+                         .wait = kWaitForever,
+                         .image_disks = lease.image_disks,
+                         .presents = lease.generation};
+  // That puts its definition back on the list, which is right only for a guest that is to be
+  // parked.
+  request.takes_back = host_.lost().parks(name);
+  host_.acquire(std::move(request), decided);
 }
 
 void Ward::release_held(const std::string& name, ImageWrites writes,

@@ -231,7 +231,7 @@ void Ward::await_definition() {
     const Generation generation = leases_.at(*own).generation;
     hold_->definition->body.empty()
         ? host_.lost().mark(*own, generation, Defined::kChanging, written)
-        : host_.lost().define(*own, generation, *hold_->definition, written);
+        : host_.lost().define(*own, generation, *hold_->definition, written, {}, true);
   }
   if (loop_.now() >= *hold_->defined_by) return end_hold();
   hold_->next = &Ward::await_definition;

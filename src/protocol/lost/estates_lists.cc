@@ -29,6 +29,11 @@ LostLease Estates::judge(HostId id, const Item& item, const Reading* slots) cons
   if (is_open) lease.state = GuestState::kStarting;
   lease.parked_at = 0;  // Somebody has tried to start it.
   lease.generation = trial->generation;
+  if (trial->given_back && trial->tries == 1 && trial->failure == kWasUnparked &&
+      scheduler_.defends("an-unpark-is-no-try")) {
+    lease.last_failure = kWasUnparked;
+    return lease;
+  }
   lease.host_id = trial->id;
   lease.host_name = trial->host_name;
   lease.tries = trial->tries - (is_open ? 1 : 0);
@@ -210,7 +215,8 @@ Task<Estates::Size> Estates::count(HostId id) {
   size.open = checked.open;
   for (const Lost& lost : checked.lost) {
     size.lost.add(lost.item);
-    if (lost.lease.tries > 0) size.last_trial = std::max(size.last_trial, lost.lease.generation);
+    if (lost.lease.generation != lost.item.generation)
+      size.last_trial = std::max(size.last_trial, lost.lease.generation);
   }
   co_return size;
 }

@@ -362,6 +362,7 @@ void LostLeases::note_attendance(const std::string& lease, Generation generation
 void LostLeases::keep_listed(const std::string& lease, bool keeps) {
   if (held(lease) == 0) return;
   const Item* const item = will_.item(lease);
+  keeps |= mark_of(lease).at != 0 && scheduler_.defends("a-marked-guest-stays-listed");
   migrations_.keep_listed(lease, keeps && item != nullptr && item->sure &&
                                      scheduler_.defends("a-migrating-guest-stays-listed"));
   if (holdings_.at(lease).rests && !migrations_.stays_listed(lease)) will_.rest(lease);
@@ -640,9 +641,14 @@ void LostLeases::note_taken(const std::string& lease, DiskSet image_disks) {
 Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
                                     std::optional<Will::Change> change) {
   const Generation meant = generation != 0 ? generation : held(lease);
+  // The hook would not speak of a guest that had ended in its migration.
+  if (change && mark_of(lease).is_an_arrivals() && !is_rescuing(lease) && !change->parked &&
+      scheduler_.defends("the-hook-ends-an-arrival"))
+    change->parked.emplace();
   // libvirt's hook takes the definition off whenever a guest stops. A parked guest must keep it.
-  if (change && change->defined == Defined::kNone && is_guest_lease(lease) && parks(lease) &&
-      !was_taken(lease) && scheduler_.defends("a-parked-guest-keeps-its-definition"))
+  if (change && change->defined == Defined::kNone && !change->parked && is_guest_lease(lease) &&
+      parks(lease) && !was_taken(lease) &&
+      scheduler_.defends("a-parked-guest-keeps-its-definition"))
     co_return {};
   // A guest that dies before it hears of its grant, or has failed, must not pass for one that runs.
   if (!change) co_await await_taker(lease, Rescue::Stage::kOpen);
@@ -667,7 +673,7 @@ Task<Answered<>> LostLeases::change(std::string lease, Generation generation,
       changed = co_await settle(lease, std::move(change));
     } else if (change) {
       changed = co_await will_.change(lease, holding->second.generation, std::move(*change));
-    } else if (parks(lease) && will_.item(lease)->parked.stage == ParkMark::Stage::kStopped) {
+    } else if (parks(lease) && mark_of(lease).stage > ParkMark::Stage::kAsked) {
       changed = false;  // Its start has failed.
     }
   }
@@ -737,6 +743,8 @@ std::vector<LostLease> LostLeases::guests(bool only_defined) const {
     guest.image_disks = places_in(holding.image_disks);
     if (const Entry* const entry = member_.ledger().find(lease)) guest.pid = entry->pid;
     if (failed_unparks_.contains(lease)) guest.last_failure = failed_unparks_.at(lease);
+    if (guest.state == GuestState::kLost)
+      guest.last_failure = item->parked.is_an_arrivals() ? kEndedInItsMigration : kWasUnparked;
   }
   return guests;
 }

@@ -101,6 +101,8 @@ class LostLeases {
   void note_parked(const std::string& lease);
   // The grant of a parked guest has been reserved for its start.
   void reopen(const std::string& lease);
+  // What the first definition of a guest that has just been handed over comes with, if anything.
+  std::optional<ParkMark> mark_of_an_arrival() const;
   Task<Answered<>> mark_parked(std::string lease, Generation generation, ParkMark::Stage stage);
 
   Task<bool> carry() { return sweeper_.carry(); }
@@ -139,6 +141,7 @@ class LostLeases {
   Task<> hurry_through_takeovers();
   Task<LostList> list_lost(LostQuery query);
   Task<LostList> list_guests(LostQuery query);
+  ParkMark mark_of(const std::string& lease) const;
   void hold_back_parked(std::vector<LostLease>& lost) const;
   Task<std::optional<Estates::Lost>> find_lost(const AcquireRequest& asked);
   Task<Answered<Estates::Lost>> admit(const AcquireRequest& asked);

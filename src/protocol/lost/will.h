@@ -87,6 +87,7 @@ class Will {
   void offer_room(std::optional<HostFacts> facts) {
     offering_.emplace().spawn(show(std::move(facts)));
   }
+  bool offers_room() const { return host_.has_value(); }
 
   // The definition that is set aside, if that is in memory.
   std::optional<Definition> recall(const std::string& lease) const;

@@ -131,7 +131,7 @@ size_t bytes_of(const std::optional<HostFacts>& host) {
 
 LostLease Item::as_lease(HostId id, GuestState now) const {
   // A guest that was not running is not to blame for its host's death.
-  const bool counts_a_death = now == GuestState::kLost && !parked;
+  const bool counts_a_death = now == GuestState::kLost && parked.at == 0;
   if (now == GuestState::kRunning && parked.stage == ParkMark::Stage::kStopped)
     now = GuestState::kParked;
   const bool is_due = parked.stage == ParkMark::Stage::kDue;

@@ -34,9 +34,10 @@ struct ParkMark {
   enum class Stage : uint8_t { kNone, kAsked, kStopped, kDue };
 
   Stage stage = Stage::kNone;
-  Generation at = 0;  // By the generation clock.
+  Generation at = 0;  // By the generation clock. The mark of an arrival has none.
 
   explicit operator bool() const { return stage != Stage::kNone; }
+  bool is_an_arrivals() const { return stage != Stage::kNone && at == 0; }
 };
 
 struct Item {
