@@ -228,9 +228,9 @@ class Libvirtd:
         (self.root / f"etc/libvirt/qemu/{name}.xml").write_text(
             f"<domain><uuid>{uuid_of(name)}</uuid>{as_domain(devices)}</domain>")
 
-    def set_autostart(self, name, once=False):
+    def set_autostart(self, name):
         (self.root / "etc/libvirt/qemu/autostart").mkdir(parents=True)
-        (self.root / f"etc/libvirt/qemu/autostart/{name}.xml{'.once' * once}").touch()
+        (self.root / f"etc/libvirt/qemu/autostart/{name}.xml").touch()
 
     def launch(self, name, *devices, job="start", lock_state=b"", flags=0, incoming=None):
         """Returns a paused QEMU, whose `outcome` is "started" or the library's complaint.

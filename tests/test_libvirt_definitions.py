@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from libvirtd_files import Guard, Libvirtd, LostClient, definitions_at, guest_lease
+from libvirtd_files import Guard, Libvirtd, LostClient, as_domain, definitions_at, guest_lease
 from small_cluster import WRONG_RELEASE_SHOWS, eventually
 from test_libvirt_guests import libvirtd  # noqa: F401
 from test_libvirt_library import library_path  # noqa: F401
@@ -43,7 +43,7 @@ class Guest:
     def becomes(self, title, options="", name="vm", devices=""):
         self._xml.write_text(f"<domain><name>{name}</name><title>{title}</title><metadata>"
                              f"<ha xmlns='urn:tenure:ha:1' {options}/></metadata>"
-                             f"<devices>{devices}</devices></domain>")
+                             f"{as_domain([devices])}</domain>")
 
     def change(self, call):
         guard = Guard(self.host, "change", "vm", xml=call)
@@ -207,14 +207,47 @@ def test_it_is_published_while_memory_still_arrives(vm):
     "<tpm><backend type='emulator'><source type='file' path='{}'/></backend></tpm>",
     "<disk type='nvme'><target dev='vdb'/></disk>",
     "<disk><source protocol='rbd' name='a/b'/><backingStore><source file='{}'/></backingStore>"
-    "</disk>"], ids=["NVRAM", "NVDIMM", "TPM", "NVMe", "backing file"])
+    "</disk>",
+    "<filesystem type='mount'><source dir='{}'/></filesystem>",
+    "<filesystem type='mount'><source socket='{}'/></filesystem>",
+    "<pstore><path>{}</path></pstore>",
+    "<tpm><backend type='passthrough'/></tpm>",
+    "<disk type='vhostuser'><target dev='vdb'/></disk>",
+    "<hostdev type='pci'><source><address bus='0x03'/></source></hostdev>",
+    "<hostdev type='usb'><source><address bus='1' device='7'/></source></hostdev>",
+    "<invented/>"], ids=["NVRAM", "NVDIMM", "TPM", "NVMe", "backing file", "folder", "virtiofsd",
+                         "pstore", "real TPM", "vhost-user", "PCI drive", "USB drive", "unknown"])
 def test_a_guest_with_local_state_has_none(vm, device):
+    give(vm, device)
+    eventually(lambda: vm.state() is None)
+
+
+def give(vm, device):
     (state := vm.libvirtd.root / "state").touch()
+    for name, text in {"pci/devices/0000:03:00.0/class": "0x010802",
+                       "usb/devices/1-1/busnum": "1", "usb/devices/1-1/devnum": "7",
+                       "usb/devices/1-1/1-1:1.0/bInterfaceClass": "08"}.items():
+        (file := vm.libvirtd.root / "sys/bus" / name).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(text)
     vm.qemu.devices.append(device.format(state))
     vm.qemu.save()
     vm.becomes("second", devices=device.format(state))
     vm.change("settings ").end()
-    eventually(lambda: vm.state() is None)
+
+
+@pytest.mark.parametrize("device, need", [
+    ("<os><kernel>{}</kernel></os>", "copy of"),
+    ("<interface><rom file='{}'/></interface>", "copy of"),
+    ("<filesystem type='mount'><source dir='{}'/><readonly/></filesystem>", "copy of"),
+    ("<hostdev type='pci'><source><address bus='0x04'/></source></hostdev>", "pci device"),
+    ("<filesystem type='ram'/><video/>", None)], ids=["kernel", "ROM", "folder", "GPU", "nothing"])
+def test_one_that_needs_something_of_its_hosts_says_so(vm, device, need):
+    """K778."""
+    give(vm, device)
+    vm.await_published("second")
+    with contextlib.closing(LostClient(vm.host.socket)) as client:
+        said = str(client.ask_about(client.LIST_GUESTS))
+    assert f"needs a host with its own {need}" in said if need else "needs a host" not in said
 
 
 def start_libvirtd(vm):

@@ -1,7 +1,7 @@
 """A lost guest is started from a definition that is older than the one on the disks."""
 
 import pytest
-from libvirtd_files import Libvirtd, disk, guest_lease, lease, uuid_of
+from libvirtd_files import Libvirtd, disk, guest_lease, lease
 from preloaded_libvirtd import preloaded_into
 from small_cluster import eventually
 from test_libvirt_library import library_path  # noqa: F401
@@ -37,37 +37,15 @@ def test_it_does_not_start_on_the_base_of_its_snapshot(lose_with, tmp_path):
     libvirtd.start("vm", overlay, lease("vm"))
 
 
-@pytest.mark.parametrize("autostart", [True, False], ids=["autostart", "by hand"])
-def test_only_an_operator_starts_it_on_another_image(lose_with, tmp_path, autostart):
+@pytest.mark.parametrize("autostart", [True, False], ids=["autostart", "by a client"])
+def test_nor_on_any_other_image_until_it_is_forgotten(lose_with, tmp_path, autostart):
+    """K602, A301. A script that runs at boot looks just like an operator."""
     libvirtd = lose_with(disk(tmp_path / "new.img"))
     if autostart:
         libvirtd.set_autostart("vm")
-        expect_refusal(libvirtd, tmp_path / "old.img")
-        eventually(lambda: libvirtd.host.tenure("lost", "--forget", LEASE).returncode == 0)
-    libvirtd.start("vm", disk(tmp_path / "old.img"), lease("vm"))
-
-
-def test_nor_does_an_autostart_that_is_only_for_once(lose_with, tmp_path):
-    libvirtd = lose_with(disk(tmp_path / "new.img"))
-    libvirtd.set_autostart("vm", once=True)
+    libvirtd.launcher = preloaded_into(libvirtd, serves_a_client=not autostart)
     expect_refusal(libvirtd, tmp_path / "old.img")
-
-
-def test_nor_the_service_that_resumes_guests_at_boot(lose_with, tmp_path):
-    libvirtd = lose_with(disk(tmp_path / "new.img"))
-    listed = libvirtd.root / "var/lib/libvirt/libvirt-guests"
-    listed.parent.mkdir(parents=True)
-    listed.write_text(f"default {uuid_of('other')} {uuid_of('vm')}\n")
-    expect_refusal(libvirtd, tmp_path / "old.img")
-    listed.write_text(f"default {uuid_of('other')}\n")
-    libvirtd.start("vm", disk(tmp_path / "old.img"), lease("vm"))
-
-
-def test_nor_any_start_that_no_client_has_asked_for(lose_with, tmp_path):
-    libvirtd = lose_with(disk(tmp_path / "new.img"))
-    libvirtd.launcher = preloaded_into(libvirtd, serves_a_client=False)
-    expect_refusal(libvirtd, tmp_path / "old.img")
-    libvirtd.launcher = preloaded_into(libvirtd, serves_a_client=True)
+    eventually(lambda: libvirtd.host.tenure("lost", "--forget", LEASE).returncode == 0)
     libvirtd.start("vm", disk(tmp_path / "old.img"), lease("vm"))
 
 

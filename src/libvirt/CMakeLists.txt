@@ -7,7 +7,8 @@ add_library(guests STATIC adoption.cc arrays.cc early_opens.cc
   guest_xml.cc headers.cc images.cc libvirtd.cc mounts.cc notes.cc outputs.cc overlaps.cc own_lease.cc
   patience.cc plugs.cc qcow2.cc releases.cc rewrites.cc save_file.cc saved_guests.cc shared_mounts.cc
   comeback/arrivals.cc comeback/changes.cc comeback/definitions.cc comeback/power_offs.cc
-  comeback/processors.cc comeback/xml.cc programs.cc superblocks.cc uses.cc)
+  comeback/persistent.cc comeback/portability.cc comeback/processors.cc comeback/xml.cc
+  programs.cc superblocks.cc uses.cc)
 target_link_libraries(guests PUBLIC config images libtenure sanlock_text
   PRIVATE platform protect PkgConfig::xxhash pugixml::pugixml wire)
 

@@ -257,9 +257,9 @@ void keep_only_image(pugi::xml_node disk) {
   disk.child("driver").remove_attribute("cache");
 }
 
-uint64_t rescue_in(pugi::xml_node domain) {
+pugi::xml_node rescue_in(pugi::xml_node domain) {
   const std::string rescue = fmt::format("metadata/*[namespace-uri() = '{}']", kRescueNamespace);
-  return domain.select_node(rescue.c_str()).node().attribute("generation").as_ullong();
+  return domain.select_node(rescue.c_str()).node();
 }
 
 }  // namespace
@@ -292,7 +292,8 @@ std::optional<GuestStatus> read_guest_status(const fs::path& file, const fs::pat
   read_disks(domain.child("devices"), pools, guest);
   guest.images = images_at(status, ".//disk//source | blockjobs//source", pools);
   guest.firmware = firmware_of(domain, pools);
-  guest.rescue = rescue_in(domain);
+  guest.rescue = rescue_in(domain).attribute("generation").as_ullong();
+  guest.is_rescued_at_home = rescue_in(domain).attribute("home").as_bool();
   guest.is_in_limbo = !domain.select_nodes("devices/disk/mirror[@job = '']").empty();
   guest.is_read_only_disk_in_limbo =
       !domain.select_nodes("devices/disk[readonly]/mirror[@job = '']").empty();
@@ -320,7 +321,7 @@ GuestStatus read_definition(const std::string& xml, const fs::path& pools) {
           .disks = writable_among(domain.child("devices"), pools),
           .backing = backing_among(domain.child("devices"), pools),
           .firmware = firmware_of(domain, pools),
-          .rescue = rescue_in(domain)};
+          .rescue = rescue_in(domain).attribute("generation").as_ullong()};
 }
 
 std::vector<std::string> outputs_in(const std::string& xml) {

@@ -76,6 +76,7 @@ struct GuestStatus {
   bool is_read_only_disk_in_limbo = false;  // The job is on a <readonly/> disk.
   std::vector<Disk> copies_of_shared;       // The targets of <shareable/> disks' block copies.
   uint64_t rescue = 0;  // The generation of the rescue that its definition came with, if any.
+  bool is_rescued_at_home = false;  // That rescue is by the host that ran it last.
 
   // Not just for the length of a job. A guest that has arrived paused is so.
   bool stays_paused() const {
@@ -88,6 +89,8 @@ struct GuestStatus {
   bool is_arriving() const { return job == "migration in"; }
   // With --copy-storage-all or -inc, QEMU writes the images while the source still runs.
   bool arrives_with_storage() const { return is_arriving() && (job_flags & 0xc0) != 0; }
+  // With --persistent, it replaces the one that this host has.
+  bool arrives_with_definition() const { return is_arriving() && (job_flags & 8) != 0; }
   bool is_being_saved() const { return job == "save"; }
   bool is_being_dumped() const { return job == "dump"; }
   bool is_leaving() const { return job == "migration out"; }

@@ -23,6 +23,7 @@
 #include "libvirt/adoption.h"
 #include "libvirt/comeback/arrivals.h"
 #include "libvirt/comeback/definitions.h"
+#include "libvirt/comeback/persistent.h"
 #include "libvirt/comeback/power_offs.h"
 #include "libvirt/comeback/processors.h"
 #include "libvirt/early_opens.h"
@@ -143,6 +144,10 @@ int on_started(const std::string& name) {
   const Settings settings = libvirtd.settings();
   if (!settings.locking) return 0;
   watch_for_power_offs(name);
+  if (const Result<> noted = guest ? note_if_outdated(libvirtd, *guest) : Result<>(); !noted) {
+    std::cerr << "Tenure: " << noted.error() << '\n';
+    return 1;
+  }
   if (!guest || !guest->is_arriving()) {
     const Result<> vetted =
         guest ? check_vetted(libvirtd, *guest) : failure("the guest's status cannot be read");

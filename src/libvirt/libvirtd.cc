@@ -206,15 +206,6 @@ GuestStatus Libvirtd::definition(const std::string& guest) const {
   return read_definition(contents_of(definition_file(guest)), pools());
 }
 
-// libvirt-guests lists the UUIDs of those that ran at the last shutdown, until it has started them.
-bool Libvirtd::starts_at_boot(const GuestStatus& guest) const {
-  std::error_code missing;
-  return exists(etc_ / "qemu/autostart" / (guest.name + ".xml"), missing) ||
-         exists(etc_ / "qemu/autostart" / (guest.name + ".xml.once"), missing) ||
-         contents_of(root_ / "var/lib/libvirt/libvirt-guests").find(guest.uuid) !=
-             std::string::npos;
-}
-
 Result<> Libvirtd::remember_definition(const std::string& guest) const {
   const fs::path definition = definition_file(guest);
   const fs::path copy = run_ / kUndefined / definition.filename();

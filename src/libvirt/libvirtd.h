@@ -86,8 +86,6 @@ class Libvirtd {
   // The leases and disks of those that run, or have been defined since the host booted.
   std::vector<GuestStatus> known_guests() const;
   GuestStatus definition(const std::string& guest) const;
-  // Whether it is marked for autostart, if only once, or libvirt-guests is to start it.
-  bool starts_at_boot(const GuestStatus& guest) const;
   // A pool's status, and its definition, which may differ.
   std::vector<Pool> known_pools() const;
   // virsh removes a guest's definition before its volumes.

@@ -17,6 +17,7 @@
 #include "libvirt/caches.h"
 #include "libvirt/calls.h"
 #include "libvirt/comeback/definitions.h"
+#include "libvirt/comeback/persistent.h"
 #include "libvirt/devices.h"
 #include "libvirt/early_opens.h"
 #include "libvirt/failure.h"
@@ -58,14 +59,6 @@ bool lacks_preload() {
 pid_t own_daemon() {
   const auto ask = reinterpret_cast<pid_t (*)()>(dlsym(RTLD_DEFAULT, "tenure_libvirtd"));
   return ask != nullptr && ask() != 0 ? ask() : getpid();
-}
-
-// Each release has more ways to start a guest by itself, so a start counts as an operator's only if
-// a client has asked for it. libvirt-guests is a client, but no operator.
-bool is_unattended(const Libvirtd& libvirtd, const GuestStatus& guest) {
-  const auto serves_a_client =
-      reinterpret_cast<bool (*)()>(dlsym(RTLD_DEFAULT, "tenure_serves_a_client"));
-  return (serves_a_client != nullptr && !serves_a_client()) || libvirtd.starts_at_boot(guest);
 }
 
 Result<> check_definition(const GuestStatus& guest, const Settings& settings) {
@@ -133,6 +126,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   const auto leases =
       guest->is_arriving() ? leases_for_copy(*guest, settings) : leases_of(*guest, settings);
   if (!leases) return fail({ErrorCode::kRefused, leases.error()}, kDriversRefusal);
+  if (const Result<> fresh = check_not_outdated(libvirtd, *guest); !fresh)
+    return cannot_start(fresh.error());
   // A late start would keep the guest's next rescuer waiting for its leases.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
   const Proxy self = Proxy(getpid()).for_guest(guest_lease(*guest));
@@ -146,9 +141,8 @@ int take_leases_before_qemu(const Libvirtd& libvirtd, const std::string& name) {
   if (*taken != 0) return *taken;
   // It may have ended while the leases were awaited.
   if (const Result<> open = check_rescue_is_open(*guest); !open) return cannot_start(open.error());
-  const Result<> fresh = with_reverts_patience(guest->uuid, [&] {
-    return check_not_older_than_lost(libvirtd, *guest, is_unattended(libvirtd, *guest));
-  });
+  const Result<> fresh = with_reverts_patience(
+      guest->uuid, [&] { return check_not_older_than_lost(libvirtd, *guest); });
   if (!fresh) return cannot_start(fresh.error());
   std::ranges::for_each(guest->cached, drop_page_cache);
   return unless_mounted();

@@ -12,13 +12,14 @@
 #include "client/shared_connection.h"
 #include "libvirt/arrays.h"
 #include "libvirt/comeback/metadata.h"
+#include "libvirt/comeback/persistent.h"
+#include "libvirt/comeback/portability.h"
 #include "libvirt/comeback/processors.h"
 #include "libvirt/comeback/xml.h"
 #include "libvirt/guest_leases.h"
 #include "libvirt/own_lease.h"
 #include "libvirt/patience.h"
 #include "libvirt/programs.h"
-#include "libvirt/uses.h"
 #include "platform/clock.h"
 #include "platform/small_files.h"
 #include "tenure/client.h"
@@ -50,31 +51,8 @@ std::vector<uint32_t> arrays_needed_by(const GuestStatus& guest, const Settings&
   return {all.begin(), all.end()};
 }
 
-// Another host may have an old copy at the same path, or another drive at the same address.
-Result<> check_nothing_local(const GuestStatus& guest, const Settings& settings,
-                             const std::string& xml) {
-  if (has_nvme_disk(xml)) return failure("no other host can reach its NVMe drive");
-  std::vector<std::string> files = tpm_states_in(xml);
-  std::ranges::copy(guest.memories, std::back_inserter(files));
-  for (const auto* disks : {&guest.disks, &guest.backing, &guest.firmware})
-    std::ranges::transform(*disks, std::back_inserter(files), &GuestStatus::Disk::path);
-  for (const std::string& path : files) {
-    if (!path.empty() && settings.storage_of(path).local)
-      return failure("no other host can reach {}", in_quotes(path));
-  }
-  return {};
-}
-
 std::string as_caveat(std::string_view why) {
   return std::string(cut_to(printable(why), kMaxLeaseNameBytes));
-}
-
-// It may only be read, so other hosts may have copies.
-std::string caveat_of_local_images(const GuestStatus& guest, const Settings& settings) {
-  const auto is_local = [&](const std::string& image) { return settings.storage_of(image).local; };
-  const auto local = std::ranges::find_if(guest.read_only, is_local);
-  if (local == guest.read_only.end()) return "";
-  return as_caveat("it needs a host with its own copy of " + in_quotes(*local));
 }
 
 // A copy of a guest can stay here, paused, after its lease has moved on. It has no say over a
@@ -139,6 +117,7 @@ class Publisher {
       while (outcome && is_still_tagged_ && !remove_tag_of_rescue())
         std::this_thread::sleep_for(kRetryLibvirtdAfter);
       if (outcome) tag_processor();
+      if (outcome) mend_persistent_definition();
       if (outcome) return *outcome;
       std::this_thread::sleep_for(rest);
     }
@@ -188,6 +167,7 @@ class Publisher {
     if (xml) {
       Rebootable rebootable = with_processor_as_asked(libvirtd_, *guest, std::move(*xml));
       processor_tag_ = std::move(rebootable.tag);
+      if (!is_still_tagged_) live_ = without_transient_overlays(rebootable.definition);
       return publish(*guest, std::move(rebootable.definition));
     }
     if (access(virsh_.c_str(), X_OK) != 0) return failure("{}", xml.error());
@@ -237,6 +217,14 @@ class Publisher {
                              processor_tag_, "--domain", guest->uuid});
   }
 
+  // If this fails, the next publication tries again. If a change comes between, so does its own.
+  void mend_persistent_definition() const {
+    const std::optional<GuestStatus> guest = libvirtd_.status(name_);
+    if (live_.empty() || !guest || is_superseded(*guest)) return;
+    if (const Result<> mended = replace_if_outdated(libvirtd_, name_, live_); !mended)
+      report(name_, "has an outdated definition here", mended.error());
+  }
+
   bool unmark(const GuestStatus& guest) {
     changes_.hold_back();
     return is_superseded(guest) || undefine(guest_lease(guest), changes_.rescue()).has_value();
@@ -262,6 +250,7 @@ class Publisher {
   std::set<std::string>
       targets_;  // From before libvirtd is asked, so they lack none of its answer.
   std::string processor_tag_;
+  std::string live_;  // Its definition, unless that still had the tag of a rescue.
   int failures_ = 0;
   bool is_unmarked_ = false;
   bool is_still_tagged_ = false;
@@ -284,29 +273,6 @@ bool may_differ_from_lost(const GuestStatus& guest) {
   if (guest.rescue != 0) return false;
   const Result<uint64_t> open = open_rescue_of(guest);
   return !open || *open != 0;
-}
-
-bool has_image_of(const std::vector<GuestStatus::Disk>& disks, const GuestStatus::Disk& one) {
-  return std::ranges::any_of(disks, [&](const GuestStatus::Disk& other) {
-    return other.image() == one.image() || same_image(other.path, one.path);
-  });
-}
-
-// An operator may mean to give the guest other images, but not to write under its overlay.
-Result<> check_same_images(const GuestStatus& guest, const GuestStatus& lost, bool is_unattended) {
-  for (const GuestStatus::Disk& disk : guest.disks) {
-    if (has_image_of(lost.backing, disk))
-      return failure("{} was a backing file then", in_quotes(disk.image()));
-  }
-  for (const GuestStatus::Disk& disk : guest.disks) {
-    if (is_unattended && !has_image_of(lost.disks, disk))
-      return failure("{} was not its disk then", in_quotes(disk.image()));
-  }
-  for (const GuestStatus::Disk& disk : lost.disks) {
-    if (is_unattended && !has_image_of(guest.disks, disk))
-      return failure("{} was its disk too", in_quotes(disk.image()));
-  }
-  return {};
 }
 
 }  // namespace
@@ -335,13 +301,13 @@ Result<std::optional<Definition>> definition_of(const GuestStatus& guest, const 
   Result<std::optional<GuestFacts>> facts = facts_in(xml);
   if (!facts) return failure("{}", facts.error());
   if (!*facts) return std::nullopt;
-  if (Result<> shared = check_nothing_local(guest, settings, xml); !shared)
-    return failure("{}", shared.error());
+  const Result<std::string> needs = check_portable(guest, settings, xml);
+  if (!needs) return failure("{}", needs.error());
   if (xml.size() > kMaxDefinitionBytes)
     return failure("the definition is {} bytes long, and the limit is {}", xml.size(),
                    kMaxDefinitionBytes);
   (*facts)->image_disks = arrays_needed_by(guest, settings);
-  (*facts)->caveat = caveat_of_local_images(guest, settings);
+  (*facts)->caveat = as_caveat(*needs);
   return Definition{std::move(**facts), without_transient_overlays(std::move(xml))};
 }
 
@@ -389,23 +355,20 @@ Result<> check_rescue_is_open(const GuestStatus& guest) {
   return failure("the <rescue> in its metadata has ended, so this definition may be stale");
 }
 
-Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest,
-                                   bool is_unattended) {
-  if (guest.rescue != 0 || guest.is_arriving() || (guest.disks.empty() && !is_unattended))
-    return {};
+Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest) {
+  if (guest.rescue != 0 || guest.is_arriving()) return {};
   await_daemon(Proxy(guest.pid));
   const Result<uint64_t> open = open_rescue_of(guest);
   if (open.value_or(0) == 0) return open.map([](uint64_t) {});
   const Expected<Definition> lost = Client::connect().and_then(
       [&](Client client) { return client.definition(guest_lease(guest), *open); });
-  // A definition that is marked as changing cannot be read. Only an operator can judge then.
-  if (!lost && lost.error().code == ErrorCode::kRefused && !is_unattended) return {};
   const Result<> same =
-      lost ? check_same_images(guest, read_definition(lost->body, libvirtd.pools()), is_unattended)
+      lost ? check_same_images(guest, read_definition(lost->body, libvirtd.pools()))
            : failure("{}", lost.error().message);
   if (same) return {};
   return failure(
-      "it was lost with its host, and {}. Mend its disks, or run tenure lost --forget {}",
+      "it was lost with its host, and {}. If these are its newest images, run tenure lost "
+      "--forget {}",
       same.error(), guest_lease(guest));
 }
 
@@ -430,6 +393,16 @@ Result<> note_start(const Libvirtd& libvirtd, const GuestStatus& guest) {
   });
 }
 
+// The daemon refuses this unless the guest came by a migration, and has not been heard of since.
+static bool start_again_if_just_arrived(const std::string& lease) {
+  Expected<Client> client = Client::connect();
+  if (!client) return false;
+  const auto here = client->guests_here().value_or(std::vector<LostLease>());
+  const auto guest = std::ranges::find(here, lease, &LostLease::name);
+  return guest != here.end() && guest->parked_at == 0 &&
+         change(*client, {0, Action::kUnpark, lease, guest->generation}, 0);
+}
+
 // A start that has failed leaves the definition alone, so that another host can try.
 Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
                   const std::string& definition) {
@@ -438,8 +411,13 @@ Result<> note_end(const Libvirtd& libvirtd, const std::string& guest,
   const uint64_t rescue = changes.rescue();
   changes.forget_all();
   const std::string reason = libvirtd.reason_for_end(guest);
-  if (!ran || reason == "failed" || reason == "crashed") return {};
-  return undefine(guest_lease(read_definition(definition, libvirtd.pools())), rescue);
+  if (!ran) return {};
+  const std::string lease = guest_lease(read_definition(definition, libvirtd.pools()));
+  const bool has_failed = reason == "failed" || reason == "crashed";
+  // A libvirtd that restarts gives these two for a guest that it cannot take over.
+  const bool is_unasked = has_failed || reason == "daemon" || reason == "unknown";
+  if (is_unasked && start_again_if_just_arrived(lease)) return {};
+  return has_failed ? Result<>() : undefine(lease, rescue);
 }
 
 Result<> note_power_off(const Libvirtd& libvirtd, const std::string& name) {

@@ -56,9 +56,8 @@ Result<> check_rescue_is_open(const GuestStatus& guest);
 void note_revert(const GuestStatus& then);
 
 // For a start that has its leases. If the guest was lost, this host's definition of it may be from
-// before a snapshot or a copy on another host. If it `is_unattended`, nobody is there to judge.
-Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest,
-                                   bool is_unattended);
+// before a snapshot or a copy on another host. Nothing tells an operator from a boot script.
+Result<> check_not_older_than_lost(const Libvirtd& libvirtd, const GuestStatus& guest);
 
 // Before a start. If that is a rescue, no QEMU has the overlays of the guest's <transient/> disks
 // any more, and libvirt would not start it while they are there.

@@ -49,24 +49,6 @@ std::string definition_in(const std::filesystem::path& status_file) {
   return text.str();
 }
 
-std::vector<std::string> tpm_states_in(const std::string& definition) {
-  pugi::xml_document document;
-  document.load_string(definition.c_str());
-  const std::string usual =
-      fmt::format("/var/lib/libvirt/swtpm/{}", document.child("domain").child_value("uuid"));
-  std::vector<std::string> paths;
-  for (const pugi::xpath_node& tpm :
-       document.select_nodes("domain/devices/tpm/backend[@type = 'emulator']"))
-    paths.emplace_back(tpm.node().child("source").attribute("path").as_string(usual.c_str()));
-  return paths;
-}
-
-bool has_nvme_disk(const std::string& definition) {
-  pugi::xml_document document;
-  document.load_string(definition.c_str());
-  return !document.select_nodes("domain/devices/disk[@type = 'nvme' and not(readonly)]").empty();
-}
-
 std::string without_transient_overlays(std::string definition) {
   pugi::xml_document document;
   document.load_string(definition.c_str(), pugi::parse_default | pugi::parse_ws_pcdata);

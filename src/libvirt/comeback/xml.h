@@ -19,11 +19,6 @@ Result<std::optional<GuestFacts>> facts_in(const std::string& definition, bool a
 // The definition within a running guest's status. Empty if that cannot be read.
 std::string definition_in(const std::filesystem::path& status_file);
 
-// Where its emulated TPMs keep their state.
-std::vector<std::string> tpm_states_in(const std::string& definition);
-// Whether it writes a drive that QEMU reaches by its PCI address.
-bool has_nvme_disk(const std::string& definition);
-
 // libvirt gives a <transient/> disk a new overlay at each start. The first takes those out of a
 // running guest's definition. The second says where a start from a definition will make them.
 std::string without_transient_overlays(std::string definition);

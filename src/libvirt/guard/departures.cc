@@ -6,8 +6,10 @@
 #include "base/in_quotes.h"
 #include "libvirt/arrays.h"
 #include "libvirt/guest_leases.h"
+#include "libvirt/own_lease.h"
 #include "libvirt/resource.h"
 #include "libvirt/state.h"
+#include "tenure/client.h"
 
 namespace tenure::libvirt {
 namespace {
@@ -24,6 +26,14 @@ void prepare_clean_offers(const GuestStatus& guest, const Settings& settings) {
   (void)Proxy(guest.pid).prepare_to_leave(images, kWaitForDrain);
 }
 
+// The mark would not follow it, so its shutdown would then end it for good.
+bool is_being_parked(const GuestStatus& guest) {
+  const auto here = Client::connect().and_then([](Client client) { return client.guests_here(); });
+  return here && std::ranges::any_of(*here, [&](const LostLease& each) {
+           return each.name == guest_lease(guest) && each.parked_at != 0;
+         });
+}
+
 }  // namespace
 
 Result<> check_may_leave(const std::string& name) {
@@ -33,6 +43,10 @@ Result<> check_may_leave(const std::string& name) {
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || guest->is_leaving()) return {};
   if (guest->state == "running") prepare_clean_offers(*guest, settings);
+  if (is_being_parked(*guest)) {
+    return failure("the guest is being parked. If it is to run on, run tenure lost --forget {}",
+                   guest_lease(*guest));
+  }
   if (!guest->stays_paused()) return {};
   const auto needed = leases_of(*guest, settings).value_or(std::vector<LeaseRequest>());
   const auto holdings = Proxy(guest->pid).list();

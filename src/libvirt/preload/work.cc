@@ -31,8 +31,6 @@ constexpr int kMigrationIn = 2;
 constexpr std::array kManagersOfParts{"dmsetup"sv, "lvm"sv, "mount"sv,
                                       "parted"sv,  "zfs"sv, "zpool"sv};
 
-thread_local bool serves_clients = false;
-
 std::string uuid_of(void* guest) {
   std::array<char, 37> text{};
   const auto* const definition = call<Definition*>("virDomainObjGetOneDef", guest, 0U);
@@ -131,12 +129,7 @@ Word virThreadJobSet(ANY_ARGUMENTS) {
   begin_work();
   begin_request(reinterpret_cast<const char*>(a));  // NOLINT(performance-no-int-to-ptr)
   forget_save();
-  serves_clients = true;
   return call<Word>(__func__, THE_SAME_ARGUMENTS);
 }
-
-// For the lock driver, in the child that is to become QEMU. That is a copy of the thread that
-// starts the guest.
-bool tenure_serves_a_client() { return serves_clients; }
 }
 // NOLINTEND(readability-*,google-runtime-int)
