@@ -184,6 +184,25 @@ def test_a_guest_that_outlasts_the_command_is_parked_when_it_stops(site):
     site.await_state(1, "vm", "parked")
 
 
+def test_it_keeps_its_room_on_a_host_that_is_over_its_limit(fleet):  # noqa: F811
+    """K771 and K781."""
+    fleet.serve(0, 'memory = "1 GiB"')
+    fleet.run(0, "vm", "--memory=2GiB")
+    for verb in "park", "unpark":
+        assert fleet.lab.run(0, "tenure", verb, "vm").returncode == 0
+    events = ("tenure", "events", "--kind", "restart")
+    assert "was parked on host-0" in wait_until(
+        lambda: (said := fleet.lab.run(0, *events).stdout) and '"vm"' in said and said, "the event")
+
+
+def test_one_that_no_service_would_start_is_left_running(fleet):  # noqa: F811
+    """K771."""
+    guest = fleet.run(0, "vm")
+    done = fleet.lab.run(0, "tenure", "park", "vm")
+    assert done.returncode == 1 and "tenure-ha cannot start it here" in done.stdout
+    assert guest.poll() is None
+
+
 def test_a_parked_guest_can_be_forgotten(site):
     site.fleet.run(0, "vm")
     site.tenure(0, "park", "vm")

@@ -15,7 +15,8 @@ add_executable(tenure admin.cc adopt.cc follow_mounts.cc libvirt.cc
   events/events.cc events/history.cc serve/api.cc serve/serve.cc)
 target_link_libraries(tenure PRIVATE PkgConfig::mount config disk_list doctor guests ha holder_ledger http_server image_question inspection libtenure status_view wire)
 
-target_sources(tenure PRIVATE planned/drain.cc planned/migrator.cc planned/park.cc planned/work.cc)
+target_sources(tenure PRIVATE planned/destinations.cc planned/drain.cc planned/migrator.cc
+  planned/park.cc planned/survey.cc planned/trip.cc planned/work.cc)
 target_sources(tenure PRIVATE guests/guests.cc top/looks.cc top/top.cc)
 target_link_libraries(tenure PRIVATE PkgConfig::ncurses guest_view)
 

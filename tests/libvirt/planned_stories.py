@@ -93,6 +93,7 @@ def test_a_drain_keeps_labels_groups_and_room_and_leaves_its_guests_protected(ei
     site.boot.await_writes(gamma)
     assert turns(site.boot) == ["alpha", "gamma"]
     assert ("vm" in gamma.virsh("list", "--persistent", "--name")) == gamma.defines
+    assert "vm" not in alpha.virsh("list", "--all", "--name")
 
     assert alpha.tenure("uncordon", "host-0").returncode == 0
     site.lab.do("kill_host", hosts=[beta.number])
@@ -133,16 +134,20 @@ def test_two_hosts_that_drain_at_once_do_not_overfill_a_third(either_site):
     assert len(gamma.virsh("list", "--name").split()) == 3
 
 
-def kill_command(site, host):
+def signal_command(host, number):
     """Only the command and its virsh have this story's sockets among their words."""
     mark = f"{host.file('/').parent}/".encode()
     for words in Path("/proc").glob("[0-9]*/cmdline"):
         try:
             line = words.read_bytes()
             if mark in line and line.split(b"\0")[1] in (b"drain", b"--quiet"):
-                os.kill(int(words.parent.name), signal.SIGKILL)
+                os.kill(int(words.parent.name), number)
         except (OSError, IndexError):
             pass
+
+
+def kill_command(site, host):
+    signal_command(host, signal.SIGKILL)
 
 
 CRASHES = {

@@ -1,14 +1,18 @@
 #include "cli/planned/migrator.h"
 
-#include <sys/mman.h>
-
 #include <cstring>
+#include <future>
+#include <regex>
 #include <sstream>
+#include <thread>
 
-#include "platform/file_descriptor.h"
+#include "libvirt/comeback/xml.h"
+#include "platform/clock.h"
 
 namespace tenure::cli {
 namespace {
+
+constexpr Duration kPatienceWithOthers = 20s;
 
 // A host's name is any text, and must not be able to add to the URI.
 std::string for_host(std::string text, std::string_view host) {
@@ -28,43 +32,72 @@ bool says(const Result<std::string>& output, std::string_view word) {
   return output && output->find(word) != std::string::npos;
 }
 
+std::set<std::string> words_in(const std::string& text) {
+  std::istringstream words(text);
+  return {std::istream_iterator<std::string>(words), {}};
+}
+
 }  // namespace
 
 // With --p2p, libvirtd sees the migration through. Without it, a virsh that was killed at the
 // switch would leave the guest paused at both ends.
-Result<> Migrator::migrate(const std::string& uuid, const std::string& host,
-                           Duration patience) const {
+Result<> Migrator::migrate(const std::string& uuid, const std::string& host, Duration patience,
+                           const std::function<bool()>& is_wanted) const {
   std::vector<std::string> words{"migrate",  "--live", "--p2p",     "--auto-converge",
                                  "--domain", uuid,     "--desturi", for_host(uri_, host)};
+  // A definition that stayed here would miss the guest's next snapshot.
   if (says(site_.virsh({"list", "--persistent", "--uuid"}), uuid))
-    words.emplace_back("--persistent");
+    words.insert(words.end(), {"--persistent", "--undefinesource"});
   for (const std::string& option : options_) words.push_back(for_host(option, host));
-  const Result<std::string> moved = site_.virsh(std::move(words), "", patience);
-  if (!moved) std::ignore = site_.virsh({"domjobabort", "--domain", uuid});
+  const Time deadline = host_now() + patience;
+  auto virsh = std::async(std::launch::async, [&] { return site_.virsh(words, "", patience); });
+  while (virsh.wait_for(kLookAtGuestsEvery) == std::future_status::timeout) {
+    if (!is_wanted()) call_off(uuid);
+  }
+  const Result<std::string> moved = virsh.get();
+  if (!moved && host_now() >= deadline) call_off(uuid);
   return moved.map([](const auto&) {});
 }
 
-// The XML has the guest's passwords, so it goes into no file that has a name.
-Result<> Migrator::boot(const std::string& xml, const std::string& host) const {
-  const FileDescriptor file(memfd_create("definition", MFD_CLOEXEC));
-  if (write(file.get(), xml.data(), xml.size()) != std::ssize(xml))
-    return failure("cannot pass on its definition: {}", std::strerror(errno));
-  return site_
-      .virsh({"create", "--file", fmt::format("/proc/{}/fd/{}", getpid(), file.get())},
-             for_host(uri_, host))
-      .map([](const auto&) {});
+// Only for a virsh that has not failed by itself. libvirt refuses a guest's second migration at
+// once, so the one that it has is that virsh's.
+void Migrator::call_off(const std::string& uuid) const {
+  if (job_of(uuid) == "Outgoing migration")
+    std::ignore = site_.virsh({"domjobabort", "--domain", uuid});
 }
 
 bool Migrator::runs_on(const std::string& uuid, const std::string& host) const {
-  return says(site_.virsh({"list", "--state-running", "--uuid"}, for_host(uri_, host), 20s), uuid);
+  return says(
+      site_.virsh({"list", "--state-running", "--uuid"}, for_host(uri_, host), kPatienceWithOthers),
+      uuid);
 }
 
 Result<std::set<std::string>> Migrator::guests() const {
   if (access(Site::virsh_path().c_str(), X_OK) != 0) return {};
-  return site_.virsh({"list", "--uuid"}).map([](const std::string& text) {
-    std::istringstream words(text);
-    return std::set(std::istream_iterator<std::string>(words), {});
-  });
+  return site_.virsh({"list", "--uuid"}).map(words_in);
+}
+
+Result<std::set<std::string>> Migrator::guests_on(const std::string& host) const {
+  for (const Time end = host_now() + kPatienceWithOthers;;
+       std::this_thread::sleep_for(kLookAtGuestsEvery)) {
+    const auto listed = site_.virsh({"list", "--uuid"}, for_host(uri_, host), kPatienceWithOthers);
+    if (listed || host_now() >= end) return listed.map(words_in);
+  }
+}
+
+Result<GuestFacts> Migrator::facts_of(const std::string& uuid, const std::string& host) const {
+  return site_
+      .virsh({"dumpxml", "--domain", uuid}, host.empty() ? "" : for_host(uri_, host),
+             kPatienceWithOthers)
+      .and_then([](const std::string& xml) { return libvirt::facts_in(xml, true); })
+      .map([](const std::optional<GuestFacts>& facts) { return *facts; });
+}
+
+std::string Migrator::job_of(const std::string& uuid) const {
+  const std::string job = site_.virsh({"domjobinfo", "--domain", uuid}).value_or("");
+  std::smatch found;
+  std::regex_search(job, found, std::regex(R"(Operation: +(\w+( \w+)*))"));
+  return found.str(1);
 }
 
 std::string Migrator::reason_for_pause(const std::string& uuid) const {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/in_quotes.h"
-#include "cli/planned/work.h"
+#include "cli/planned/survey.h"
 #include "client/core.h"
 #include "client/shared_connection.h"
 #include "config/option.h"
@@ -25,6 +25,8 @@ constexpr Duration kLookEvery = 250ms;
 constexpr Duration kAskAgainAfter = 10s;
 constexpr Duration kPatienceAfterForce = 60s;
 constexpr Duration kPatienceWithRescue = 30s;
+// For a tenure-ha that has just started to say what it can take.
+constexpr Duration kTimeForAnOffer = 6s;
 
 struct Wishes {
   std::vector<std::string> names;  // Empty for all.
@@ -33,8 +35,10 @@ struct Wishes {
   bool forces = false;
 };
 
-Expected<> tell(Client& client, Action action, const LostLease& guest) {
-  const wire::AboutLost request{0, action, guest.name, guest.generation};
+Expected<> tell(Client& client, Action action, const LostLease& guest,
+                std::string_view remark = "") {
+  wire::AboutLost request{0, action, guest.name, guest.generation};
+  request.remark = remark;
   return SharedConnection::of(client).use(nullptr, [&](SharedConnection::Turn& turn) {
     return turn.await<void>([&](auto done) { return turn.core().call(request, done); });
   });
@@ -79,16 +83,31 @@ std::string obstacle_to_parking(const LostLease& guest, const Guests& here, cons
   return std::ranges::any_of(here, would_end_too) ? "its process runs other guests too" : "";
 }
 
+// Empty if tenure-ha could start the guest again. Here it keeps its room while it is parked.
+std::string obstacle_to_its_return(const LostLease& guest, const Survey& survey) {
+  const ha::Wants wants(guest);
+  const auto own =
+      std::ranges::find(survey.fleet.hosts, survey.status.host_id, &HostFacts::host_id);
+  if (own != survey.fleet.hosts.end() && ha::Berth::of(*own).can_start(wants)) return "";
+  const auto fits = [&](const auto& each) { return each.second.fits(wants); };
+  if (std::ranges::any_of(survey.forecast.berths(), fits)) return "";
+  return "it would not come back, so it runs on: tenure-ha cannot start it here, and " +
+         survey.forecast.why_is_left_over(wants);
+}
+
 // Takes each guest from running to parked.
 class Parker {
  public:
   Parker(Site& site, const Wishes& wishes) : site_(site), wishes_(wishes) {}
 
   int run(const Guests& chosen) {
+    for (const LostLease& guest : chosen) progress_.expect(guest);
+    if (const Expected<> checked = find_the_stranded(chosen); !checked)
+      return report(checked.error());
+    began_ = host_now();
     for (;; std::this_thread::sleep_for(kLookEvery)) {
       const Expected<Guests> here = site_.guests_here();
       if (!here) return report(here.error());
-      for (const LostLease& guest : chosen) progress_.expect(guest);
       for (const LostLease& guest : chosen) {
         if (!progress_.has_ended(guest)) advance(guest, *here, chosen);
       }
@@ -104,12 +123,27 @@ class Parker {
     std::string trouble;
   };
 
+  Expected<> find_the_stranded(const Guests& chosen) {
+    for (const Time end = host_now() + kTimeForAnOffer;; std::this_thread::sleep_for(kLookEvery)) {
+      const Expected<std::shared_ptr<const Survey>> survey = Survey::take(site_);
+      if (!survey) return tl::unexpected(survey.error());
+      stranded_.clear();
+      for (const LostLease& guest : chosen) {
+        if (guest.parked_at != 0 || guest.defined == Defined::kNone) continue;
+        if (std::string why = obstacle_to_its_return(guest, **survey); !why.empty())
+          stranded_[guest.name] = std::move(why);
+      }
+      if (stranded_.empty() || host_now() > end) return {};
+    }
+  }
+
   void advance(const LostLease& was, const Guests& here, const Guests& chosen) {
     const LostLease* const guest = find(here, was);
     if (guest == nullptr) return progress_.fail(was, "it has stopped or left by itself");
     if (guest->state == GuestState::kParked) return progress_.done(was, "parked", "is parked");
     if (const std::string why = obstacle_to_parking(*guest, here, chosen); !why.empty())
       return progress_.fail(was, why);
+    if (stranded_.contains(was.name)) return progress_.fail(was, stranded_.at(was.name));
     if (wishes_.is_dry) return progress_.done(was, "planned", "would be shut down and parked");
     Note& note = notes_[was.name];
     const bool is_late = host_now() > began_ + wishes_.timeout;
@@ -149,8 +183,9 @@ class Parker {
 
   Site& site_;
   const Wishes& wishes_;
-  const Time began_ = host_now();
+  Time began_;
   std::map<std::string, Note> notes_;
+  std::map<std::string, std::string> stranded_;  // Why each would not come back.
   std::set<pid_t> signalled_;
   Progress progress_;
 };
@@ -181,7 +216,7 @@ Expected<> let_go(Site& site, const LostLease& guest, bool is_here, Time deadlin
       return tl::unexpected(Error{ErrorCode::kTimeout, "its host has no verdict yet"});
   }
   return site.client.rescue(guest, kPatienceWithRescue).and_then([&](uint64_t generation) {
-    return site.client.give_back(guest.name, generation);
+    return tell(site.client, Action::kGiveBack, {guest.name, generation}, kWasUnparked);
   });
 }
 
@@ -214,7 +249,7 @@ int unpark(Site& site, const Wishes& wishes) {
   for (LostLease& guest : *chosen) guest = find(*here, guest) ? *find(*here, guest) : guest;
   std::erase_if(*chosen, [&](const LostLease& guest) {
     if (!wishes.names.empty()) return false;
-    return guest.parked_at == 0 ||
+    return (guest.parked_at == 0 && guest.state != GuestState::kParked) ||
            (!find(*here, guest) && obstacle_to_unparking(site, guest, *fleet).starts_with("it "));
   });
   const Time deadline = host_now() + wishes.timeout;

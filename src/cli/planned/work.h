@@ -27,6 +27,7 @@ struct Site {
 };
 
 std::string uuid_of(const LostLease& guest);
+inline constexpr Duration kLookAtGuestsEvery = 500ms;
 inline constexpr const char* kIsPaused = "it is paused: resume it or stop it";
 
 // Prints a line for each step of each guest, as it happens. Any thread may call it.
