@@ -57,11 +57,12 @@ From one run each on 24 lab hosts, beside a load average of 100 on 32 cores. The
 
 A drain lists the fleet's guests once for each migration, which takes 0.5 s at 800 hosts. It has not been run at that size.
 
+[Following each guest](following-each-guest.md) has since replaced the rounds, and the boot.
+
 ## Left open
 
 - A change of `--hosts` or `--will-size` empties the wills, and parked guests with them. `tenure maintain` refuses it without `--forget-lost`.
 - In one of seven runs that killed the destination's libvirtd after the take (libvirt 12.9, on a busy machine), the ended QEMU's image stayed `ending` there for over 60 s. Both boots were refused, and the guest stayed down, with its paused copy kept and named.
   What the lease waited for is not known. The story now prints that host's status.
-- If a migration breaks although its guest has arrived, and the guest is stopped before the drain has seen it run, the drain boots it. Only its destination's libvirtd knew how it ended.
 - `tenure-ha` does not know of a guest that is on its way, and can give its room away.
-- A guest with no definition has no size in any will, so only the drain that moved it counts it.
+- A guest with no definition has no size in any will, so only drains count it.

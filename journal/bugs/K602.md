@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_nor_does_an_autostart_that_is_only_for_once`, `test_nor_the_service_that_resumes_guests_at_boot`, `test_nor_any_start_that_no_client_has_asked_for` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py`
+- **Test:** `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py`
 - **Found by:** a tester of restarts, who wrote none of the code
 
 ## How it showed
@@ -26,8 +26,5 @@ Two other rules were weighed, and not built:
 | Every start needs the images that the guest had. | A cloud that evacuates a guest attaches its volumes by other paths, and would need `tenure lost --forget` each time. |
 | A definition counts as stale if its file is older than the boot. | It rests on the wall clock just after a power cut. |
 
-An operator's own script that runs `virsh start` at boot looks just like the operator.
+An operator's own script that runs `virsh start` at boot looks just like the operator. So [A301](A301.md) took the first of those rules after all, and removed this one.
 
-## Cost
-
-One more file is read at each start.

@@ -18,4 +18,4 @@ It showed only if libvirtd died before it had resumed the guest, and then every 
 
 ## Fix
 
-Each host of the rig has its own inode numbers. The drain notes the guest's leases before it migrates. While one of them is `ending` or `draining` under one grant, it waits, for up to `--timeout`. Nobody else can start the guest on that image meanwhile, so neither that time nor those refusals count.
+Each host of the rig has its own inode numbers. Since [K732](K732.md), `tenure-ha` makes that start, and tries until it succeeds. The drain notes the guest's leases before it migrates. While one of them is `ending` or `draining` under one grant, it waits, for up to `--timeout`. Nobody else can start the guest on that image meanwhile, so neither that time nor those refusals count.

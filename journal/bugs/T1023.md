@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py`
+- **Test:** `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py`
 - **Found by:** a tester of guests, who wrote none of the code
 
 ## How it showed

@@ -17,4 +17,4 @@ The guard went by the setting, and not by whether a definition had been publishe
 ## Fix
 
 The guard marks any guest that may have a definition. In those two set-ups the hook marks the definition, publishes none, and tells syslog.
-It does so in the background, so a command that an unguarded libvirtd gets just as it starts, or while the disks do not answer, can still come first.
+At first it did so in the background, so a command could come first. [K115](K115.md) closed that.
