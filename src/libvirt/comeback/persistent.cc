@@ -32,7 +32,8 @@ Result<> write_note(const Libvirtd& libvirtd, const std::string& guest) {
   const FileDescriptor folder(open(note.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
   const FileDescriptor file(
       open(note.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_DSYNC | O_CLOEXEC, 0600));
-  if (write_all(file, contents_of(libvirtd.definition_file(guest))) && fsync(folder.get()) == 0)
+  if (folder && write_all(file, contents_of(libvirtd.definition_file(guest))) &&
+      fsync(folder.get()) == 0)
     return {};
   return failure("cannot write {}: {}", in_quotes(note.native()), std::strerror(errno));
 }
