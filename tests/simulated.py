@@ -49,6 +49,16 @@ def new_names(hosts, rate, start, end, tag, seed=1):
     return events
 
 
+def names_beside_array_2(hosts, rate, start, end, tag, wait=30):
+    """The same, with each image on array 0 or 1, and held for a few seconds."""
+    events = new_names(hosts, rate, start, end, tag, seed=start)
+    for event in events:
+        while zlib.crc32(event["leases"][0].encode()) % 3 == 2:
+            event["leases"][0] += "x"
+        event.update(wait=wait, hold=3)
+    return events
+
+
 def least_capacity(hosts, disks, length, times=1, latency_ms=0.5):
     """So many times the least that docs/dev/safety.md allows."""
     return at(1, "slow", disks=disks, for_=length, latency_ms=latency_ms, iops=2 * hosts * times,
