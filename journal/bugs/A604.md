@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `ClientTest.ACancelledThreadEndsOnlyAfterItsCalls` in `src/client/client_test.cc`
+- **Test:** `ClientTest.ACancelledThreadGivesUpWhatItHasNotHeardOf`, `ClientTest.ACancelledThreadEndsOnlyAfterItsGuard` in `src/client/client_test.cc`
 - **Found by:** a tester of 0.5.0, on real processes
 
 ## How it showed
@@ -15,8 +15,6 @@ Only the C interface turned cancellation off, so a C++ call could unwind from an
 
 ## Fix
 
-Every use of a `Client`'s connection turns it off, as do its opening and closing.
+A call can be cancelled only as it sleeps, and takes the mutex again before it unwinds. An acquire then gives up what it was granted. A release, a rescue, a Guard and the client's opening and closing run to their ends.
 
-## Cost
-
-`pthread_cancel` no longer ends a wait. A `Canceller` does.
+The first fix turned cancellation off throughout. The tester's script then hung, as would any program that cancels a thread which waits for a lease.

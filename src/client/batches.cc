@@ -27,18 +27,34 @@ Expected<> acquire(Client& client, const SharedList& leases, Client::Wait wait, 
                    const Canceller* canceller,
                    const std::function<void(wire::Decision&)>& decided) {
   size_t undecided = leases->size();
+  Picks untold;  // The grants so far, until the caller is sure to hear of them.
+  std::vector<uint64_t> generations;
   const auto on_decisions = [&](std::span<wire::Decision> decisions) {
     undecided -= decisions.size();
-    for (wire::Decision& decision : decisions) decided(decision);
+    for (wire::Decision& decision : decisions) {
+      if (!decision.error) {
+        untold.names.push_back(leases->name(decision.index));
+        generations.push_back(decision.generation);
+      }
+      decided(decision);
+    }
   };
   return SharedConnection::of(client).use(canceller, [&](Turn& turn) {
+    // A cancelled thread leaves by unwinding.
+    const OnExit give_back([&] {
+      untold.generations = generations;
+      if (!untold.names.empty())
+        std::ignore = turn.core().release(untold, Writes::kEnded, Ends::kGrantFirst, [](auto) {});
+    });
     return turn.core()
         .acquires.start(leases, wait, together, this_caller(), on_decisions)
         .and_then([&](wire::Id id) {
           // Also for an exception: the callback points into this frame.
           const auto abandon = [&turn](const wire::Id* open) { turn->abandon(*open); };
           const std::unique_ptr<const wire::Id, decltype(abandon)> open(&id, abandon);
-          return await_decisions(turn, id, undecided, wait);
+          Expected<> ended = await_decisions(turn, id, undecided, wait);
+          untold.names.clear();
+          return ended;
         });
   });
 }
@@ -82,6 +98,7 @@ Expected<std::vector<uint64_t>> acquire_all(Client& client, wire::Packed leases,
 // A canceller that is already used must not keep leases held, so it only ends the wait.
 Expected<> release(Client& client, Picks picks, Writes writes, Ends ends,
                    const Canceller* canceller) {
+  const NoThreadCancel whole;  // Destructors call it.
   picks.caller = this_caller();
   return SharedConnection::of(client).use(nullptr, [&](Turn& turn) {
     turn.heed(canceller);

@@ -212,12 +212,25 @@ TEST_F(ClientTest, AsksAgainForALeaderWhileAClaimIsUndecided) {
 }
 
 // A604.
-TEST_F(ClientTest, ACancelledThreadEndsOnlyAfterItsCalls) {
+TEST_F(ClientTest, ACancelledThreadGivesUpWhatItHasNotHeardOf) {
+  std::jthread thread([&] { client->acquire_each({{"early"}, {"late"}}, kWaitForever); });
+  const wire::Id id = expect<wire::Acquire>().id;
+  answer(wire::Decisions{id, kHour, {{0, 7}}});
+  sync();
+  pthread_cancel(thread.native_handle());
+  thread.join();
+  EXPECT_EQ(expect<wire::Abandon>().id, id);
+  const auto release = expect<wire::Release>();
+  EXPECT_THAT(release.leases, ElementsAre("early"));
+  daemon.reset();
+}
+
+TEST_F(ClientTest, ACancelledThreadEndsOnlyAfterItsGuard) {
   uint64_t generation = 0;
   bool went_on = false;
   std::jthread thread([&] {
-    pthread_cancel(pthread_self());
     generation = client->acquire({"vm"}).value_or(0);
+    pthread_cancel(pthread_self());
     {
       const Guard guard(*client, "vm", generation);
     }

@@ -39,12 +39,14 @@ Expected<wire::Id> start_rescue(Conversation& conversation, const LostLease& lea
 template <typename T, typename Start>
 Expected<T> await_or_cancel(Turn& turn, Client::Wait limit, Start start) {
   wire::Id request = 0;
-  Expected<T> answer = turn.await<T>(
-      [&](auto done) { return start(done).map([&](wire::Id id) { request = id; }); }, limit);
-  if (!answer && request != 0) {
+  const OnExit ends([&] {
+    if (request == 0) return;
     turn.core().conversation.tell(wire::Cancel{request});
     turn.core().conversation.close(request);
-  }
+  });
+  Expected<T> answer = turn.await<T>(
+      [&](auto done) { return start(done).map([&](wire::Id id) { request = id; }); }, limit);
+  if (answer) request = 0;
   return answer;
 }
 
@@ -203,6 +205,7 @@ Expected<Definition> Client::definition(std::string lease, uint64_t generation,
 }
 
 Expected<uint64_t> Client::rescue(const LostLease& lease, Wait wait, const Canceller* canceller) {
+  const NoThreadCancel whole;  // Or its grant could be lost.
   return connection_->use(canceller, [&](Turn& turn) {
     return await_or_cancel<uint64_t>(turn, SharedConnection::patience_for(wait), [&](auto done) {
       return start_rescue(turn.core().conversation, lease, wait, done);

@@ -13,6 +13,9 @@ class NoThreadCancel {
   NoThreadCancel& operator=(const NoThreadCancel&) = delete;
   ~NoThreadCancel() { pthread_setcancelstate(before_, &before_); }
 
+  // Whether the thread could be cancelled before.
+  bool was_possible() const { return before_ == PTHREAD_CANCEL_ENABLE; }
+
  private:
   int before_ = PTHREAD_CANCEL_ENABLE;
 };

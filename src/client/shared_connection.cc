@@ -125,14 +125,20 @@ bool SharedConnection::Turn::sleep(int bell, microseconds limit) {
   if (asks || (canceller_ != nullptr && !rings_here)) limit = std::min(limit, kAskToGiveUpEvery);
   const timespec timeout{limit / 1s, (limit % 1s) / 1ns};
 
-  lock_.unlock();
-  const int ready = ppoll(events.data(), events.size(), &timeout, nullptr);
   bool gives_up = false;
-  if (asks && (ready <= 0 || lease_time() >= asked_to_give_up_ + kAskToGiveUpEvery)) {
-    gives_up = canceller_->give_up_();
-    asked_to_give_up_ = lease_time();
+  {
+    lock_.unlock();
+    const OnExit wakes([this] {
+      pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+      lock_.lock();
+    });
+    if (thread_may_be_cancelled_) pthread_setcancelstate(PTHREAD_CANCEL_ENABLE, nullptr);
+    const int ready = ppoll(events.data(), events.size(), &timeout, nullptr);
+    if (asks && (ready <= 0 || lease_time() >= asked_to_give_up_ + kAskToGiveUpEvery)) {
+      gives_up = canceller_->give_up_();
+      asked_to_give_up_ = lease_time();
+    }
   }
-  lock_.lock();
 
   eventfd_t rings = 0;
   if (events[1].revents != 0) eventfd_read(bell, &rings);

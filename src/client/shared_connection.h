@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/on_exit.h"
 #include "client/errors.h"
 #include "client/lease_time.h"
 #include "client/no_thread_cancel.h"
@@ -56,6 +57,7 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
     SharedConnection* shared_;
     std::unique_lock<std::mutex> lock_;
     const Canceller* canceller_;
+    bool thread_may_be_cancelled_ = false;  // In `wait`, which then unwinds with the lock held.
     std::chrono::microseconds asked_to_give_up_ = lease_time();
   };
 
@@ -69,9 +71,9 @@ class SharedConnection : public std::enable_shared_from_this<SharedConnection> {
     if (auto usable = check(canceller); !usable) return tl::make_unexpected(usable.error());
     const NoThreadCancel whole;
     Turn turn(*this, canceller);
-    auto result = action(turn);
-    see_to_leftovers(turn);
-    return result;
+    turn.thread_may_be_cancelled_ = whole.was_possible();
+    const OnExit ends([&] { see_to_leftovers(turn); });
+    return action(turn);
   }
   // Gives what cancelled calls have left behind a moment to reach the daemon.
   void linger();
