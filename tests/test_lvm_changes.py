@@ -71,6 +71,18 @@ def test_a_drop_turns_no_exclusive_activation_into_a_share(machines):  # noqa: F
     assert beta.lock(LV, "sh") == -EAGAIN
 
 
+def test_an_older_report_keeps_no_volume_locked(machines):  # noqa: F811
+    """A615."""
+    alpha, beta = machines
+    alpha.put(f"proc/{start_command(alpha).pid}/cmdline", "lvs\0")
+    alpha.activate("ex")
+    alpha.restart()
+    assert alpha.start() == alpha.adopt(LV, "ex") == 0
+    alpha.remove_device()
+    assert alpha.unlock(LV) == 0
+    eventually(lambda: beta.lock(LV, "ex") == 0)
+
+
 def test_an_lvm_shell_keeps_them_only_while_it_runs_a_command(machines):  # noqa: F811
     alpha, beta = machines
     shell = alpha.root / f"proc/{start_command(alpha).pid}"

@@ -74,10 +74,14 @@ bool may_be_named_for(const std::string& group, const fs::path& device) {
   return name.empty() || name.starts_with(group.size() < kSurelyWhole ? start + '-' : start);
 }
 
+bool is_a_report(const std::string& command) {
+  constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
+  return std::ranges::count(kReports, command) != 0;
+}
+
 // The names of those that may be asking for a volume's lock. A command has its group's lock file
 // open by then. If none is seen to, as with another `locking_dir`, any may be asking.
 std::vector<std::string> commands_at_work(const std::string& group) {
-  constexpr std::array kReports = {"lvdisplay", "lvs", "pvdisplay", "pvs", "vgdisplay", "vgs"};
   std::vector<fs::path> commands = entries_of(system_root() / "proc");
   std::erase_if(commands, std::not_fn(is_a_command));
   const auto works_here = [&](const fs::path& process) {
@@ -90,7 +94,7 @@ std::vector<std::string> commands_at_work(const std::string& group) {
   std::vector<std::string> names;
   for (const fs::path& process : commands) {
     std::string name = name_of_command(process);
-    if (std::ranges::count(kReports, name) == 0) names.push_back(std::move(name));
+    if (!is_a_report(name)) names.push_back(std::move(name));
   }
   return names;
 }
@@ -200,7 +204,7 @@ bool earlier_commands_run() {
   const std::vector<fs::path> processes = entries_of(system_root() / "proc");
   const auto is_earlier = [&](const fs::path& process) {
     const auto start = is_a_command(process) ? start_of(process) : std::nullopt;
-    return start && start <= own;
+    return start && start <= own && !is_a_report(name_of_command(process));
   };
   if (!own || processes.empty() || std::ranges::any_of(processes, is_earlier)) return true;
   have_ended = true;

@@ -51,7 +51,7 @@ bool commands_only_change_volumes(const std::string& group);
 bool commands_may_activate(const std::string& group);
 
 // Whether an LVM command that is older than this process may still run, with locks that an earlier
-// lvmlockd gave it.
+// lvmlockd gave it. A report does not count: it writes nothing, and may wait for a pager.
 bool earlier_commands_run();
 
 }  // namespace tenure::lvm
