@@ -1,5 +1,7 @@
 #include "protocol/core/screen.h"
 
+#include "protocol/io/group_pages.h"
+
 namespace tenure {
 namespace {
 
@@ -85,17 +87,20 @@ void Screen::take_pages(const Reading& reading,
                         std::optional<std::pair<HostId, Incarnation>> spared) {
   const std::vector<uint32_t> places = places_in(reading.answered());
   for (const uint32_t number : open()) {
-    const Range range = layout_.pages(row_, number);
-    if (!reading.contains(range.first) || !reading.contains(range.end() - 1)) continue;
+    if (!reading.ranges().covers(layout_.pages(row_, number)) ||
+        !reading.ranges().covers(records_of_group(layout_, number)))
+      continue;
     std::vector<std::optional<Page>> pages;
     for (HostId id = layout_.first_in(number); id <= layout_.last_in(number); ++id) {
-      const SectorNo sector = layout_.page(id, row_);
       for (const size_t place : places) {
-        const SectorView copy = reading.copy(place, sector);
-        if (place != places[0] && std::ranges::equal(copy, reading.copy(places[0], sector)))
+        const auto is_the_same = [&](SectorNo sector) {
+          return std::ranges::equal(reading.copy(place, sector), reading.copy(places[0], sector));
+        };
+        if (place != places[0] && is_the_same(layout_.page(id, row_)) &&
+            is_the_same(layout_.record(id)))
           continue;
-        std::optional<Page>& page = pages.emplace_back();
-        if (reading.intact(sector)[place]) page = decode_page(copy);
+        const std::optional<Page>& page =
+            pages.emplace_back(sound_page(scheduler_, layout_, reading, reading, place, id, row_));
         if (!page || spared != std::pair(id, page->stamp.incarnation())) search_page(id, page);
       }
     }

@@ -1,6 +1,7 @@
 #include "protocol/core/search.h"
 
 #include "protocol/core/announcement.h"
+#include "protocol/io/group_pages.h"
 #include "protocol/roster/record_proof.h"
 #include "protocol/roster/rings.h"
 #include "protocol/trust/page_audit.h"
@@ -181,7 +182,7 @@ Task<bool> Search::look(std::span<Screen> screens) {
       if (claim_ != nullptr && claim_->awaits_note(screen.row()))
         groups.push_back(layout_.group_of(finder_.member_->id()));
       std::ranges::sort(groups);
-      for (const uint32_t group : groups) ranges.add(layout_.pages(screen.row(), group));
+      for (const uint32_t group : groups) add_group_pages(ranges, layout_, screen.row(), group);
     }
     for (const Screen& screen : screens) ranges.add(has_notes ? screen.flags() : screen.cells());
     const std::optional<Reading> reading = co_await read(std::move(ranges));
@@ -268,7 +269,8 @@ Task<> Search::rest(int looks) {
 Task<bool> Search::read_open_groups() {
   Ranges ranges;
   for (const Screen& screen : screens_) {
-    for (const uint32_t group : screen.open()) ranges.add(layout_.pages(screen.row(), group));
+    for (const uint32_t group : screen.open())
+      add_group_pages(ranges, layout_, screen.row(), group);
   }
   if (ranges.size() == 0) co_return true;
   const bool is_unsure = claim_ != nullptr && open_ids_ > Publisher::kMostIdsInACheapTable;

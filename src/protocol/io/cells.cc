@@ -1,6 +1,6 @@
 #include "protocol/io/cells.h"
 
-#include "protocol/layout/record.h"
+#include "protocol/io/group_pages.h"
 
 namespace tenure {
 
@@ -59,12 +59,11 @@ Task<std::optional<Cells::Nonces>> Cells::raise_flags(size_t place, uint64_t ses
 }
 
 // It knows of no verdict, since a dead host may have taken an offer that is still open.
-Extent Cells::note_of(const Flagged& flag, const Reading& pages) const {
-  const Range range = layout_.pages(flag.row, flag.group);
-  std::vector<std::optional<Page>> decoded(range.count);
-  for (SectorNo sector = range.first; sector < range.end(); ++sector) {
-    std::optional<Page>& page = decoded[sector - range.first];
-    if (pages.intact(sector)[flag.place]) page = decode_page(pages.copy(flag.place, sector));
+Extent Cells::note_of(const Flagged& flag, const Reading& pages, const Reading& records) const {
+  std::vector<std::optional<Page>> decoded;
+  for (HostId id = layout_.first_in(flag.group); id <= layout_.last_in(flag.group); ++id) {
+    std::optional<Page>& page = decoded.emplace_back(
+        sound_page(scheduler_, layout_, pages, records, flag.place, id, flag.row));
     if (!page && !scheduler_.defends("bad-page-matches")) page.emplace();
   }
   Note note = Note::of(flag.nonce, decoded);
@@ -75,7 +74,7 @@ Extent Cells::note_of(const Flagged& flag, const Reading& pages) const {
 }
 
 void Cells::send_note(const Flagged& flag, const Reading& pages) {
-  send(flag.place, flag.session, note_of(flag, pages));
+  send(flag.place, flag.session, note_of(flag, pages, pages));
 }
 
 // Only the last flag of each cell is kept, so that little piles up for a disk that hangs.
@@ -89,7 +88,8 @@ Task<> Cells::keep_noting(Cell cell) {
   for (Nonce noted = 0; noted != unnoted_[cell].nonce;) {
     Flagged flag = unnoted_[cell];
     noted = flag.nonce;
-    const Ranges ranges = Ranges(layout_.pages(flag.row, flag.group)).add({sector});
+    Ranges ranges(sector);
+    add_group_pages(ranges, layout_, flag.row, flag.group);
     const auto reading = co_await read(place, flag.session, ranges, Lane::kBallot);
     const bool is_read = reading && reading->intact(sector)[place];
     flag.nonce = is_read ? nonce_of(reading->copy(place, sector)) : 0;
@@ -101,32 +101,48 @@ Task<> Cells::keep_noting(Cell cell) {
     if (!is_read) continue;
     // These pages may have been read before another host's flag landed.
     if (flag.nonce != noted && scheduler_.defends("note-has-own-nonce")) continue;
-    co_await deliver(place, flag.session, note_of(flag, *reading));
+    co_await deliver(place, flag.session, note_of(flag, *reading, *reading));
   }
   unnoted_.erase(cell);
 }
 
 Task<bool> Cells::refresh(size_t place, size_t row, uint32_t group, Lane lane) {
-  const uint64_t session = disks_[place].session();
+  co_return co_await sweep(place, group, lane, Rows().set(row));
+}
+
+Task<bool> Cells::refresh_row(size_t place, uint64_t session, size_t row, uint32_t group, Lane lane,
+                              RecordReads& record_reads) {
   std::optional<Reading> pages;
   if (!scheduler_.defends("pages-after-flag"))
     pages = co_await read(place, session, layout_.pages(row, group), lane);
   const std::optional<Nonce> nonce = co_await raise(place, session, layout_.flag(row, group), lane);
   if (!nonce) co_return false;
-  if (!pages) pages = co_await read(place, session, layout_.pages(row, group), lane);
+  std::optional<Reading> records;
+  const auto read_pages = [&]() -> Task<> {
+    if (!pages) pages = co_await read(place, session, layout_.pages(row, group), lane);
+  };
+  const auto read_records = [&]() -> Task<> { records = co_await record_reads.next(); };
+  std::vector<Task<>> reads;
+  reads.push_back(read_pages());
+  reads.push_back(read_records());
+  co_await run_together(scheduler_, std::move(reads));
   const Flagged flag{place, session, row, group, *nonce};
-  if (pages) co_await deliver(place, flag.session, note_of(flag, *pages), lane);
+  if (pages && records) co_await deliver(place, session, note_of(flag, *pages, *records), lane);
   co_return true;
 }
 
 Task<bool> Cells::sweep(size_t place, uint32_t group, Lane lane, Rows rows) {
   bool flagged = true;
-  const auto refresh_row = [&](size_t row) -> Task<> {
-    if (!co_await refresh(place, row, group, lane)) flagged = false;
+  const uint64_t session = disks_[place].session();
+  RecordReads record_reads(scheduler_, [=, this] {
+    return read(place, session, records_of_group(layout_, group), lane);
+  });
+  const auto refresh_one = [&](size_t row) -> Task<> {
+    if (!co_await refresh_row(place, session, row, group, lane, record_reads)) flagged = false;
   };
   std::vector<Task<>> refreshes;
   for (size_t row = 0; row < Layout::kRows; ++row) {
-    if (rows[row]) refreshes.push_back(refresh_row(row));
+    if (rows[row]) refreshes.push_back(refresh_one(row));
   }
   co_await run_together(scheduler_, std::move(refreshes));
   co_return flagged;

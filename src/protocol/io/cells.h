@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/batcher.h"
 #include "protocol/io/disks.h"
 #include "protocol/io/generation_clock.h"
 #include "protocol/io/reading.h"
@@ -48,7 +49,7 @@ class Cells {
   // Its note follows in the background.
   Task<bool> raise_table_flag(size_t place, uint64_t session);
 
-  // `pages` began after the flag was acknowledged, and has that disk's copy of the group's pages.
+  // `pages` began after the flag was acknowledged, and has that disk's copy of add_group_pages.
   void send_note(const Flagged& flag, const Reading& pages);
   // The same for a flag whose pages the caller will not read.
   void note_later(const Flagged& flag);
@@ -64,9 +65,13 @@ class Cells {
  private:
   using Cell = std::pair<size_t, SectorNo>;  // A disk, and a flag on it.
 
+  using RecordReads = Batcher<std::optional<Reading>>;  // The rows of a sweep share them.
+
   Extent new_flag(SectorNo sector);
   Task<bool> write_once(size_t place, uint64_t session, std::vector<Extent> flags, Lane lane);
-  Extent note_of(const Flagged& flag, const Reading& pages) const;
+  Extent note_of(const Flagged& flag, const Reading& pages, const Reading& records) const;
+  Task<bool> refresh_row(size_t place, uint64_t session, size_t row, uint32_t group, Lane lane,
+                         RecordReads& record_reads);
   Task<> deliver(size_t place, uint64_t session, Extent extent, Lane lane = Lane::kBallot);
   Task<> keep_noting(Cell cell);
   Task<> note_table(Flagged flag, Lane lane);

@@ -7,7 +7,7 @@ namespace {
 
 TEST(Crowds, ClearSoonAfterAnOverload) {
   constexpr uint32_t kHosts = 96;
-  Stage cluster({.hosts = kHosts, .speed = {.iops = 3000}, .grouping = {3, 3, 0}});
+  Stage cluster({.hosts = kHosts, .speed = {.iops = 3270}, .grouping = {3, 3, 0}});
   cluster.wait(20s);
   std::vector<std::pair<Instant, const Story::Call*>> calls;
   const auto ask_every = [&](Duration interval, Duration length) {

@@ -1,4 +1,4 @@
-// A ballot that uses the cache reads the records of only those hosts that it points to.
+// A ballot that uses the cache reads the records of only those groups that it points to.
 
 #include "protocol/layout/cell.h"
 #include "protocol/layout/record.h"
@@ -18,15 +18,15 @@ std::vector<std::string> others_in_the_row(size_t count) {
   return names;
 }
 
-// The holder shares a group with its neighbour, and the rival is in another.
+// The holder shares a group with its neighbour, and the rival is in another. That one comes first,
+// or the rival's read of the head and of its own group's records would pass over the holder's.
 struct Searches : Stage, testing::Test {
   Searches() : Stage({.hosts = 12, .grouping = kTinyGroups}) {
-    for (const HostNumber one : world.all_hosts()) {
-      for (HostNumber other = 0; other < one; ++other) {
-        if (group_of(one) == group_of(other)) std::tie(holder, neighbour) = std::pair(one, other);
-      }
-    }
-    while (group_of(rival) == group_of(holder)) ++rival;
+    std::vector hosts = world.all_hosts();
+    std::ranges::sort(hosts, std::greater(), [this](HostNumber host) { return id_of(host); });
+    const auto pair =
+        std::ranges::adjacent_find(hosts, {}, [this](HostNumber host) { return group_of(host); });
+    std::tie(holder, neighbour, rival) = std::tuple(pair[0], pair[1], hosts.back());
     wait(1min);
     for (const HostNumber host : {holder, neighbour, rival}) take_and_release(host, "first");
   }
@@ -34,6 +34,7 @@ struct Searches : Stage, testing::Test {
   bool reached(std::string_view branch) { return world.context().reached.contains(branch); }
   uint32_t group_of(HostNumber host) { return layout().group_of(*id_of(host)); }
   Range page_of(HostNumber host) { return {layout().page(*id_of(host), kRow)}; }
+  Range record_of(HostNumber host) { return {layout().record(*id_of(host))}; }
   Range flag_of(HostNumber host) { return {layout().flag(kRow, group_of(host))}; }
   Range note_of(HostNumber host) { return {layout().note(kRow, group_of(host))}; }
   template <typename Decode>
@@ -85,9 +86,13 @@ struct Searches : Stage, testing::Test {
       ask(host, Ask{.lease = fmt::format("{}-{}", stem, number)});
     return ask(host, Ask{.lease = std::string(stem)});
   }
+  // A record that lands first shows that its page is missing.
+  void hold_up_the_claim(HostNumber host) {
+    hold_up(host, Range::between(record_of(host).first, page_of(host).end()));
+  }
   // Its flag lands, and then the neighbour's flag and note, all before its page.
   const Call& claim_and_be_overtaken(HostNumber host) {
-    hold_up(host, page_of(host));
+    hold_up_the_claim(host);
     const Call& call = ask(host, "vm");
     wait(10ms);
     take_and_release(neighbour, others_in_the_row(1).front());
@@ -99,10 +104,10 @@ struct Searches : Stage, testing::Test {
   HostNumber rival = 0;
 };
 
-TEST_F(Searches, ALoneAcquireTakesTwoRoundTripsAndReadsNoRecord) {
+TEST_F(Searches, ALoneAcquireTakesTwoRoundTripsAndReadsNoOtherGroupsRecord) {
   slow(world.all_disks(), {.latency = 4ms, .jitter = 0ms}, 1min);
   wait(3s);
-  hold_up(rival, {layout().record(*id_of(holder))}, Traffic::kAll);
+  hold_up(rival, record_of(holder), Traffic::kAll);
   const Instant asked = now();
   const Call& call = ask(rival, Ask{.lease = "vm"});
   EXPECT_THAT(await(call), granted());
@@ -126,7 +131,7 @@ TEST_F(Searches, ARivalThatWinsBeforeTheSecondFlagIsFound) {
 }
 
 TEST_F(Searches, AHolderThatWinsWhileTheClaimIsOnItsWayIsFound) {
-  hold_up(rival, page_of(rival));
+  hold_up_the_claim(rival);
   const Call& call = ask(rival, "vm");
   wait(10ms);
   ASSERT_THAT(acquire(holder, "vm"), granted());
