@@ -19,4 +19,4 @@ No list waits for a sweep while a disk that answers takes no writes.
 
 ## Cost
 
-T1000 comes back if a disk refuses writes just when one has been restored and a member lacks another, which takes three faults. A sweep that wrote only to the other disks would close that. It was not built, as its note would call the third disk swept.
+T1000 comes back if a disk refuses writes just when one has been restored and a member lacks another, which takes three faults. A sweep that wrote only to the other disks would close that. [A508](A508.md) has since built that, and removed this exception.

@@ -19,7 +19,7 @@ The host that finds a dead host's head on no majority gives no list, and begins 
 
 A host that has read a head without some disk reads the sweep's note before each list and grant. It reads the head again if that disk has been swept since, is being swept, or answers. The note is written before the first copy, so no member has to acknowledge anything.
 
-A sweep needs only the disks that answer, so restarts with an array down go on. Until the finder's first list, an old list is R443. A member of release 0.4.1 keeps its heads, and no list is held back [while a disk takes no writes](S263.md).
+A sweep needs only the disks that answer, so restarts with an array down go on. Until the finder's first list, an old list is R443. A member of release 0.4.1 keeps its heads.
 
 An earlier attempt had every host read the table and the pulses before each list or rescue, and wait for any member that had such a disk. Large fleets could not afford that.
 

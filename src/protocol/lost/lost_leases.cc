@@ -432,6 +432,7 @@ Task<> LostLeases::write_receipts(std::vector<Estates::Found> items) {
   for (const Estates::Found& found : items) {
     estates_.note_receipt(found);
     will_.note_receipt(found);
+    sweeper_.look_back_at(found);
     news_.note_write(found.estate, false);
   }
 }
@@ -440,6 +441,7 @@ Task<> LostLeases::write_trial(Rescue rescue) {
   const auto& [estate, item] = rescue.found;
   if (item.trial == kNoSlot) co_return;
   co_await scribe_.write({encode_trial(disks_.cluster(), estate, item, rescue.trial)});
+  sweeper_.look_back_at(rescue.found);
   news_.note_write(estate, rescue.trial.given_back);
 }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/backoff.h"
+#include "protocol/time_to_ripen.h"
 
 namespace tenure::wills {
 namespace {
@@ -18,6 +19,23 @@ constexpr Duration kLongestRest = 20s;
 Sweeper::Sweeper(Disks& disks, Roster& roster, WillReader& reader, Will& own, Pen& pen)
     : disks_(disks), roster_(roster), reader_(reader), own_(own), pen_(pen) {
   if (scheduler_.defends("wills-are-swept")) tasks_.spawn(keep_sweeping());
+  if (scheduler_.defends("receipts-ripen")) tasks_.spawn(keep_looking_back());
+}
+
+void Sweeper::look_back_at(Estates::Found found) {
+  unripe_[found.estate].push_back(std::move(found.item));
+  written_.notify();
+}
+
+Task<> Sweeper::keep_looking_back() {
+  for (;;) {
+    co_await written_.until([this] { return !unripe_.empty(); });
+    const auto estates = std::exchange(unripe_, {});
+    co_await scheduler_.sleep(time_to_ripen(disks_.timers()));
+    if (leaves_two_in_common(disks_, ~disks_.keeping_up())) continue;
+    // If a disk fails meanwhile, its return brings a whole sweep.
+    for (const auto& [id, items] : estates) co_await copy_slots(id, items, sides_now());
+  }
 }
 
 Task<bool> Sweeper::carry() {
@@ -26,7 +44,7 @@ Task<bool> Sweeper::carry() {
   // Only the disk that leaves may have what another has lost, until a sweep has made that good.
   if (!disks_.is_majority(voters & reader_.swept())) co_return false;
   std::optional<std::vector<HostId>> pending = roster_.ids();
-  while ((pending = co_await sweep_ids(*pending, voters)) && !pending->empty())
+  while ((pending = co_await sweep_ids(*pending, {voters, voters})) && !pending->empty())
     co_await scheduler_.sleep(period());
   co_return pending.has_value();
 }
@@ -51,19 +69,25 @@ Task<> Sweeper::keep_sweeping() {
     co_await scheduler_.sleep(kSweepAfter);
     const Generation since = clock() - kSweepAfter.count() / 2;
     co_await await_turn();
-    const DiskSet disks = disks_.answering();
-    const bool done = co_await has_another_swept(since, disks) || co_await sweep(disks);
-    for (const size_t place : places_in(done ? disks : DiskSet())) {
-      covered[place] = found[place];
+    const Sides sides = sides_now();
+    const bool done = co_await has_another_swept(since, sides.read) || co_await sweep(sides);
+    for (const size_t place : places_in(done ? sides.read : DiskSet())) {
+      if (sides.written[place]) covered[place] = found[place];
       reader_.note_swept(place, found[place].first);
     }
     if (covered == found) {
       backoff.reset();
     } else {
-      const auto has_more_disks = [&] { return (disks_.answering() & ~disks).any(); };
+      const auto has_more_disks = [&] { return (disks_.answering() & ~sides.read).any(); };
       co_await disks_.changed().until(has_more_disks, scheduler_.now() + backoff.next());
     }
   }
+}
+
+Sweeper::Sides Sweeper::sides_now() const {
+  const DiskSet read = disks_.answering();
+  const bool spares = scheduler_.defends("a-sweep-only-reads-a-disk-that-takes-no-writes");
+  return {read, spares ? read & disks_.taking_writes() : read};
 }
 
 // Whether copies from those disks have all that any of them has lost.
@@ -111,7 +135,8 @@ Task<> Sweeper::sweep_once_ended(std::vector<HostId> ids) {
     for (const auto& one : pending) {
       if (has_ended(one)) ids.push_back(one.first);
     }
-    if (co_await sweep_ids(ids, disks_.answering())) {
+    const Sides sides = sides_now();
+    if (co_await sweep_ids(ids, sides) && sides.written == sides.read) {
       for (const HostId id : ids) pending.erase(id);
     } else {
       co_await scheduler_.sleep(backoff.next());
@@ -119,64 +144,64 @@ Task<> Sweeper::sweep_once_ended(std::vector<HostId> ids) {
   }
 }
 
-Task<bool> Sweeper::sweep(DiskSet disks) {
+Task<bool> Sweeper::sweep(Sides sides) {
+  const DiskSet disks = sides.read;
   SweepNote note{.began = clock(), .disks = disks, .losses = reader_.losses()};
   Tasks noting;
-  noting.spawn(keep_noting(note));
+  noting.spawn(keep_noting(note, sides.written));
   // Of several that begin together, the last to say so goes on.
   co_await scheduler_.sleep(period());
   const SweepNote last = co_await reader_.read_sweep_note();
   if (last.heard > note.began && last.began != note.began && (disks & ~last.disks).none())
     co_return false;
-  for (const size_t place : places_in(are_enough(disks) ? disks : DiskSet()))
+  for (const size_t place : places_in(are_enough(disks) ? sides.written : DiskSet()))
     note.losses[place] = std::max(note.losses[place], roster_.board().marks().lost[place]);
 
   co_await roster_.read(disks_.layout().board(), {From::kAll, Lane::kHint});
   std::vector<HostId> ids(roster_.size());
   std::iota(ids.begin(), ids.end(), 1);
-  const auto pending = co_await sweep_ids(std::move(ids), disks);
+  const auto pending = co_await sweep_ids(std::move(ids), sides);
   if (!pending) co_return false;
   follow_up_.emplace(sweep_once_ended(*pending)).start();
   noting.cancel();
   note.heard = clock();
   note.done = true;
-  co_return co_await write_note(note);
+  co_return co_await write_note(note, sides.written);
 }
 
-Task<> Sweeper::keep_noting(SweepNote note) {
+Task<> Sweeper::keep_noting(SweepNote note, DiskSet to) {
   for (;;) {
     note.heard = clock();
-    co_await write_note(note);
+    co_await write_note(note, to);
     co_await scheduler_.sleep(kPeriodsEachNote * period());
   }
 }
 
-Task<bool> Sweeper::write_note(SweepNote note) {
+Task<bool> Sweeper::write_note(SweepNote note, DiskSet to) {
   note.last_swept = reader_.last_swept();
   const Extent sector = encode_sweep_note(disks_.cluster(), note);
   DiskSet written;
-  for (const size_t place : places_in(note.disks))
+  for (const size_t place : places_in(to))
     written[place] = co_await write(DiskSet().set(place), {sector});
   co_return reader_.reaches_every_host(written, note.disks);
 }
 
-Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> ids,
-                                                            DiskSet disks) {
+Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> ids, Sides sides) {
   std::vector<HostId> pending;
   for (std::span<const HostId> rest = ids; !rest.empty();) {
     const std::span<const HostId> some = rest.first(std::min(rest.size(), kIdsAtOnce));
     rest = rest.subspan(some.size());
     Ranges ranges;
     for (const HostId id : some) ranges.add(disks_.layout().will_heads(id));
-    const std::optional<Reading> heads = co_await read_all(ranges, disks);
+    const std::optional<Reading> heads = co_await read_all(ranges, sides.read);
     if (!heads) co_return std::nullopt;
     for (const HostId id : some) {
       const FoundHead found = find_head(*heads, disks_.layout(), id);
       if (!found.head) continue;
       if (!reader_.has_ended(id, found.head->revision, found.head->epoch) &&
-          (disks & ~found.written_to).any())
+          (sides.read & ~found.written_to).any())
         pending.push_back(id);
-      if (!co_await sweep_will(id, found, disks)) co_return std::nullopt;
+      if (!co_await sweep_will(id, found, sides)) co_return std::nullopt;
     }
   }
   co_return pending;
@@ -184,7 +209,8 @@ Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> 
 
 // The head goes to the second of its two sectors, so that a late copy cannot undo its writer's
 // next.
-Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
+Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, Sides sides) {
+  const DiskSet disks = sides.written;
   Head& head = *found.head;
   const bool has_ended = reader_.has_ended(id, head.revision, head.epoch);
   const DiskSet lacking = has_ended ? disks & ~found.written_to : DiskSet();
@@ -202,7 +228,7 @@ Task<bool> Sweeper::sweep_will(HostId id, FoundHead found, DiskSet disks) {
     is_whole = has_ended && (index || !scheduler_.defends("a-head-with-no-index-stays-bare"));
     std::vector<Item> items = index.value_or(Index()).items;
     std::erase_if(items, [&](const Item& item) { return !has_ended && !item.inherited; });
-    if (!co_await copy_slots(id, items, disks)) co_return false;
+    if (!co_await copy_slots(id, items, sides)) co_return false;
     if (index && !co_await copy_blobs(id, sectors, items, lacking)) co_return false;
   }
   if (id == own_.id()) co_return true;
@@ -235,13 +261,13 @@ Task<bool> Sweeper::copy_blobs(HostId id, Extent index, std::vector<Item> items,
   co_return co_await write(disks, std::move(found)) && co_await write(disks, {index});
 }
 
-Task<bool> Sweeper::copy_slots(HostId id, std::vector<Item> items, DiskSet disks) {
+Task<bool> Sweeper::copy_slots(HostId id, std::vector<Item> items, Sides sides) {
   if (items.empty()) co_return true;
   const Cluster& cluster = disks_.cluster();
   const Range space = cluster.layout.will(id);
-  const std::optional<Reading> slots = co_await read_all(slots_of(items, space), disks);
+  const std::optional<Reading> slots = co_await read_all(slots_of(items, space), sides.read);
   if (!slots) co_return false;
-  for (const size_t place : places_in(disks)) {
+  for (const size_t place : places_in(sides.written)) {
     std::vector<Extent> lacking;
     const auto add_if_lacking = [&](Extent sector) {
       if (!std::ranges::equal(*sector.data, slots->copy(place, sector.first)))

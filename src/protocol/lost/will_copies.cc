@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "protocol/layout/filler.h"
+#include "protocol/time_to_ripen.h"
 
 namespace tenure::wills {
 
@@ -11,10 +12,32 @@ Task<> WillCopies::write(Head head, Parts parts, Slots slots, bool awaited) {
   if (!std::exchange(newest_, version)) {
     first_ = version->head.order();
     disks_.for_each_link(tasks_, [this](size_t place) { tasks_.spawn(keep_up(place)); });
+    if (scheduler_.defends("wills-ripen")) tasks_.spawn(keep_ripening());
   }
   pushed_.notify();
   disks_.changed().notify();
+  Parts fresh;
+  std::ranges::copy_if(version->parts, std::back_inserter(fresh),
+                       [](const auto& part) { return part->on.none(); });
   co_await version->acks.await_durable();
+  if (!unripe_) unripe_.emplace();
+  std::ranges::move(fresh, std::back_inserter(*unripe_));
+  pushed_.notify();
+}
+
+Task<> WillCopies::keep_ripening() {
+  for (;;) {
+    co_await pushed_.until([this] { return unripe_.has_value(); });
+    const Parts parts = std::exchange(unripe_, std::nullopt).value();
+    const Order order = newest_->head.order();
+    co_await scheduler_.sleep(time_to_ripen(disks_.timers()));
+    const DiskSet holders = disks_.where([&](size_t d) { return acknowledged_[d] >= order; });
+    if (leaves_two_in_common(disks_, ~holders)) continue;
+    scheduler_.reached("will: wrote it again once it was ripe");
+    again_ |= holders;
+    for (const auto& part : parts) part->again |= holders;
+    disks_.changed().notify();
+  }
 }
 
 void WillCopies::push() {
@@ -38,7 +61,7 @@ bool WillCopies::has_ended(size_t place) const {
 Task<> WillCopies::keep_up(size_t place) {
   Link& link = disks_[place];
   const auto is_due = [&] {
-    return !newest_->acks.has(place) && may_write(place) &&
+    return (!newest_->acks.has(place) || again_[place]) && may_write(place) &&
            (newest_->begun[place] || has_ended(place));
   };
   const auto await_a_lull = [&]() -> Task<> { co_await link.queue().admit(Lane::kHint); };
@@ -53,6 +76,7 @@ Task<> WillCopies::keep_up(size_t place) {
       checked_session = session;
       backoff.reset();
     } else {
+      again_.set(place);
       co_await scheduler_.sleep(backoff.next());
     }
   }
@@ -111,6 +135,8 @@ Task<bool> WillCopies::deliver_parts(size_t place, Version& version) {
   std::vector<Extent> lacking;
   std::vector<Blob> elsewhere;
   for (const auto& part : version.parts) {
+    if (part->again[place]) part->on.reset(place);
+    part->again.reset(place);
     if (part->on[place]) continue;
     part->extent.data ? lacking.push_back(part->extent) : elsewhere.push_back(part->blob);
   }
@@ -128,6 +154,7 @@ Task<bool> WillCopies::deliver_parts(size_t place, Version& version) {
 Task<bool> WillCopies::deliver(size_t place, std::shared_ptr<Version> version) {
   const Link& link = disks_[place];
   const uint64_t session = link.session();
+  again_.reset(place);
   if (!co_await deliver_parts(place, *version)) co_return false;
   version->with_parts.set(place);
   disks_.changed().notify();

@@ -8,12 +8,16 @@ namespace tenure::wills {
 // Brings each disk the newest version of this host's will: first the blobs that it lacks, and only
 // then the head that names them. No disk gets the head until a majority has the blobs. A sweep may
 // copy any head, and one whose index had died with a single disk could never be read.
+//
+// While this host lacks a disk, a short rollback can erase a write from the only disk that a reader
+// shares, and no pulse with it. So it is sent again once it is ripe, as a claim is.
 class WillCopies {
  public:
   struct Part {
     Blob blob;
     Extent extent;  // With no data, it is copied from another disk.
     DiskSet on;
+    DiskSet again;  // Though they have it.
   };
   using Parts = std::vector<std::shared_ptr<Part>>;
   struct Slots {
@@ -45,6 +49,7 @@ class WillCopies {
   bool has_ended(size_t place) const;
   bool may_write(size_t place) const;
   Task<> keep_up(size_t place);
+  Task<> keep_ripening();
   Task<bool> check(size_t place);
   Task<bool> fill(size_t place, const Slots& slots);
   Task<bool> deliver_parts(size_t place, Version& version);
@@ -61,6 +66,8 @@ class WillCopies {
   std::array<Slot, kMaxDisks> filled_{};  // The slots below these have been seen to.
   DiskSet with_gaps_;                     // Some of those were inherited, and never filled.
   DiskSet were_filled_;                   // As in the last head that each disk had.
+  std::optional<Parts> unripe_;           // The new ones, if some version is unripe.
+  DiskSet again_;                         // These are to get the newest version once more.
   Signal pushed_{scheduler_};
   Tasks tasks_;
 };

@@ -61,12 +61,7 @@ DiskSet WillReader::swept() const {
   return disks_.where([this](size_t d) { return losses_[d] >= roster_.board().marks().lost[d]; });
 }
 
-// A sweep writes to every disk that answers. While one takes no writes, none can end, and to wait
-// for it would keep a dead host's guests down for as long.
 DiskSet WillReader::awaiting_a_sweep() const {
-  if (disks_.taking_writes() != disks_.answering() &&
-      disks_.scheduler().defends("no-list-awaits-a-sweep-that-cannot-end"))
-    return {};
   return disks_.answering() &
          disks_.where([this](size_t d) { return swept_in_[d] != disks_[d].session(); });
 }

@@ -40,6 +40,16 @@ TEST(FirstSweeps, ReachEveryMemberBeforeTheFinderOfANewerWillListsIt) {
   }
 }
 
+// A508. The disk with the newer will takes no writes.
+TEST(FirstSweeps, ReachEveryMemberThoughThatWillsDiskRefusesWrites) {
+  LostStage cluster;
+  leave_the_will_only_on_a(cluster);
+  cluster.cut({kWitness}, {kA}, Cut::kErrors, kForGood, Traffic::kWrites);
+  join_after_a_host_that_lacks_a(cluster);
+  ASSERT_EQ(cluster.names(kWitness), Names{image_on(kB)});
+  EXPECT_EQ(cluster.names(kRival), Names{image_on(kB)});
+}
+
 // A guest was lost, and then held and stopped elsewhere. Only A keeps the receipt.
 TEST(FirstSweeps, ReachEveryMemberBeforeTheFinderOfANewerReceiptLeavesAGuestOut) {
   LostStage cluster;
@@ -73,12 +83,12 @@ TEST(FirstSweeps, HoldNoListBackForLongWhileAnArrayIsDown) {
   EXPECT_LT(to_seconds(cluster.now() - joined), 10);
 }
 
-// S263. No sweep can end then. The holder dies with its last head on B alone.
-TEST(FirstSweeps, NorWhileAnArrayRefusesWrites) {
+// S263. The holder dies with its last head on B alone.
+void list_while_an_array_refuses_writes(uint64_t seed) {
   for (const Cut cut : {Cut::kErrors, Cut::kLoseRequests}) {
     for (const Duration before_the_death : {0s, 5s}) {
       SCOPED_TRACE(fmt::format("cut {}, {} s", static_cast<int>(cut), before_the_death / 1s));
-      LostStage cluster;
+      LostStage cluster({.seed = seed});
       cluster.run_guest(kHolder, image_on(kB), "y");
       cluster.wait(10s);
       cluster.cut(cluster.world.all_hosts(), {kA}, cut, kForGood, Traffic::kWrites);
@@ -95,6 +105,11 @@ TEST(FirstSweeps, NorWhileAnArrayRefusesWrites) {
       EXPECT_LT(to_seconds(cluster.now() - joined), 30);
     }
   }
+}
+
+// S400 shows on one seed in six.
+TEST(FirstSweeps, NorWhileAnArrayRefusesWrites) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) list_while_an_array_refuses_writes(seed);
 }
 
 }  // namespace
