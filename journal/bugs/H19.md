@@ -1,6 +1,6 @@
 # H19. Generations can fall if two disks fail and the wall clock is no guide
 
-- **Status:** no fix possible
+- **Status:** open
 - **Rank:** 2
 - **Test:** `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `HiddenLeaps.AreOutdoneByAMaintenanceHoweverFarAhead` in `tools/sim/open_bugs/hidden_leaps_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc`
 - **Found by:** the work on H15
@@ -30,6 +30,12 @@ Y cannot tell that from a clock that is wrong by as much. With no bound, one suc
 So each bound leaves one of the two. `tenure maintain` dates the floor anew.
 
 A maintenance is in Y's place if it leaves out the only disk that remembers D, whose clock was far ahead, or if its own clock is behind a backup. It could step past D, but generations then fall with right clocks: see [R500](R500.md).
+
+## Left to try
+
+That argument holds only for a wrong date that is plausible. A host can see that its date is unset, that its floor is below what the disks show, or that it is over 51 days above that.
+In those cases a host that starts while no other runs, and lacks a disk, should wait for that disk, for a better date, or for an operator to declare the disk gone. That costs a delay only after two faults.
+It belongs in `follow_wall_clock`. Three quarters of the seeds have wall clocks that leap, so their checks of progress must first allow for that wait.
 
 ## Attempts
 
