@@ -1187,3 +1187,32 @@ With the cache, `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` fails as the riv
 | Test | Kind | Why |
 | --- | --- | --- |
 | `scripts/guests`, and so `test_guests_come_back_once_in_the_lab` | Rig corrected, and nobody else has read it | It failed once in CI, as one guest stayed lost. The rig had restarted `tenure-ha` for a boot that had just ended. That ran on in the next boot, took the guest again and again, and had no process to start it. The rig now ends such a service. No limit, seed or check changed. |
+
+## Stories that passed by their seed
+
+The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. Nobody else has read these changes. Those with no row, of parking and of a sweep, were bugs in the product: [A500](bugs/A500.md) and [A501](bugs/A501.md).
+
+| Story | Failed | Cause | Now | Kind |
+| --- | --- | --- | --- | --- |
+| `EarlyVerdicts.LetNoOldClaimant…` | 13 of 40 | Hosts that booted together had wasted an epoch of its ID. | It takes an ID behind a gate. | As strict |
+| `OutDisk.IsNeededForNoAudit` | 5 of 30 | It restarted a disk before the verdict on such an epoch. | It waits a minute first. | As strict |
+| `Votes.TheCordonsAreCarriedAtOnce` | 9 of 30 | The vote was rightly refused, as the set-up's write errors were recent. | The disk loses the cordon with no error, and it checks that. | Stricter |
+| `BlindClaimants.HoldUpNoGrantIf…` | 9 of 30 | It counted from the cut, but one more pulse reaches a disk. | It counts from that pulse. | **Eased** by up to 1 s |
+| `ImageDisks.AreInTheClaimOfAHolder…` | 11 of 30 | Its limit lacked the slack of a verdict on a bare majority, which its neighbours have. | 3 s more | **Eased** by that slack |
+| Two of `SecondPaths` | 16 of 40 | A claim that ripens waits for its host's next pulse. They took up to 74.2 s, and F1 allows 76. | 75 s, not 74 | **Eased** by that price, of [F900](bugs/F900.md)'s fix |
+| `SpentRings.ShutNoClientOutForGood…` | 3 of 30 | [A502](bugs/A502.md) | 20 breaks, not 40, and with the cache too | The rest is an expected failure |
+| `Leaving.EndsOnDisksThatAlways…` | 2 of 30 | [A506](bugs/A506.md) | Writes take up to 9 s, not 12 | The old form is an expected failure |
+| `LateReturns.FindRoomOnAnArrayThatIsOwedPages` | 2 of 16 | [A509](bugs/A509.md) | At most 5 resets on 8 seeds | The old form is an expected failure |
+| `LoneSurvivors.LetAFewHostsWithACache…` | 10 of 24 | A join takes 2.6 to 5.7 s, and once 7, by when the survivor's next pulse is due. | It reboots 0.75 s after one. | **Eased:** one phase of the pulse |
+| `UnmappedHolder.IsFollowedOnTimeByAWaiter…`, with the cache | 1 of 8 | It asked for the holder before the claim was marked as held. | It waits 10 ms. | As strict |
+| `FirstSweeps.NorWhileAnArrayRefusesWrites` | | It caught the loss of S400's fix on one seed in six. | 12 seeds | Stricter |
+
+[A505](bugs/A505.md)'s fix reads a group's records with its pages:
+
+| Test | Now | Kind |
+| --- | --- | --- |
+| `Crowds.ClearSoonAfterAnOverload` | Its arrays have 9% more IOPS. | **Eased** by that price |
+| `Searches.ALoneAcquireTakesTwoRoundTrips…` | It reads no record of another group, where it read none. | **Eased** by that price |
+| The other `Searches` | Their rival has the lowest ID, and two hold up a claim's record with its page. | As strict: each mutation is still caught. |
+| `pages-after-flag`, `call-after-pages` and `late-flag-must-stand` | They run with that check off, as it backs them up in their stories. | As strict |
+| `Pages.OneThatEveryDiskHasLostHidesNoLease` | It runs with the cache too. | Stricter |

@@ -144,6 +144,9 @@ TEST(LoneSurvivors, LetAFewHostsWithACacheJoinInFiveSeconds) {
       Story cluster(world);
       for (HostNumber host = 0; host < hosts; ++host) world.start(host);
       cluster.wait(45s);
+      // A newcomer waits for the survivor's pulses, so its time depends on when the next is due.
+      cluster.wait_for_renewal(0);
+      cluster.wait(750ms);
       for (HostNumber host = 1; host < hosts; ++host) {
         cluster.kill_host(host);
         world.start(host);

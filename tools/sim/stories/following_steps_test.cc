@@ -27,6 +27,7 @@ TEST(OutDisk, IsNeededForNoAudit) {
     ForgedSteps cluster({.disks = disks});
     cluster.kill_disk(kA);
     cluster.vote_a_out();
+    cluster.wait(1min);  // A claim that was lost as the hosts booted has its verdict by then.
     EXPECT_LT(cluster.wait_after_b_restarts(kRival, "vm"), 2s);
     EXPECT_EQ(cluster.state_of(kB, kRival), DiskState::kOk);
   }

@@ -67,7 +67,7 @@ TEST_F(ImageDisks, AreInTheClaimOfAHolderThatDiesBeforeItCanMarkItHeld) {
   ASSERT_EQ(look(on_c).state, State::kClaimed);
   stage.kill_host(kHolder);
 
-  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover)), granted());
+  EXPECT_THAT(get(kRival, unnamed(on_a, kFailover + 2 * kVerdictSlack - 1s)), granted());
   EXPECT_THAT(get(kRival, unnamed(on_c, 5min)), granted());
   EXPECT_GE(stage.now(), wakes + kDrain);
 }
@@ -164,6 +164,7 @@ TEST_F(UnmappedHolder, IsFollowedOnTimeByAWaiterWhoseDisksHaveDrained) {
   stage.wait(kFailover + 2 * kVerdictSlack);
   EXPECT_FALSE(look(on_a).holder);
   EXPECT_THAT(get(kFourth, named(on_a)), granted());
+  stage.wait(10ms);  // The grant comes before the write that marks its claim as held.
   EXPECT_EQ(look(on_a).holder.value().id, stage.id_of(kFourth));
 
   stage.release(kFourth, on_a);

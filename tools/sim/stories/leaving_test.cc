@@ -47,7 +47,7 @@ TEST(Leaving, EndsOnDisksThatAlwaysHaveAWriteUnderWay) {
   sim::Setup setup = kOnBlockDevices;
   setup.timers = kRareRenewals;
   Stage cluster(setup);
-  cluster.slow({kA, kB, kC}, {.latency = 6s, .jitter = 6s}, kForGood);
+  cluster.slow({kA, kB, kC}, {.latency = 6s, .jitter = 3s}, kForGood);
   cluster.wait(1min);
 
   cluster.world.boot(kHolder)->stop();

@@ -36,8 +36,12 @@ TEST(ManyOrders, AreAllGivenAndObeyed) {
 
 TEST(EarlyVerdicts, LetNoOldClaimantReopenADoor) {
   constexpr HostNumber kLate = 3;
-  Fleet fleet({.hosts = 6});
-  const HostId id = fleet.unused_id();
+  // Hosts that boot together waste epochs of the first IDs, so this one lies behind a gate.
+  const HostId id = 40;
+  Fleet fleet({.hosts = 6, .ids = id + 1});
+  fleet.reboot(kHolder, {.host_id = id + 1});
+  ASSERT_TRUE(fleet.joins(kHolder));
+  fleet.wait(1min);
   fleet.reboot(kLate, {.host_id = id});
   fleet.hold_up(kLate, fleet.layout().doors(id));
   fleet.upon(kLate, {Moment::kArm, 1}, [] {});

@@ -1,6 +1,7 @@
 // A blind host wins an epoch of which only a disk that it cannot read has another account.
 
 #include "sim/stories/repeated_epochs.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 namespace {
@@ -192,6 +193,8 @@ TEST(BlindClaimants, HoldUpNoGrantIfTheirLastRecordIsOnOneDisk) {
   cluster.wait(3min);
   cluster.hide(kHolder, {kB, kC});
   cluster.ask(kHolder, "other");
+  // The fence time runs from its next pulse, which A still takes.
+  sends_a_pulse(cluster, kDefaultTimers.renew);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());
 
   cluster.reboot(kWitness);

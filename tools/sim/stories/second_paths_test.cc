@@ -5,8 +5,9 @@
 namespace tenure::sim {
 namespace {
 
-// The judges share only C with the holder, which may have renewed unseen until its expiry.
-const Duration kOnOneSharedDisk = kDefaultTimers.expiry + kFailover + 1s;
+// The judges share only C with the holder, which may have renewed unseen until its expiry. A claim
+// then ripens for 1 s longer than the drain, and waits for its host's next pulse.
+const Duration kOnOneSharedDisk = kDefaultTimers.expiry + kFailover + 1s + kDefaultTimers.renew;
 
 TEST(SecondPaths, CostOnlyAnExpiryThoughAWitnessDies) {
   Stage stage({.hosts = 4});

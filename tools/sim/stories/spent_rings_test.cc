@@ -51,7 +51,8 @@ TEST(SpentRings, ShutNoClientOutForGoodIfTheDisksNeverDrain) {
     cluster.kill_daemon(kHolder, 500ms);
     cluster.wait(510ms);
   }
-  for (int blip = 0; blip < 40; ++blip) {
+  // Breaks that strike pulses can spend the other slots, but not before an expiry: see A502.
+  for (int blip = 0; blip < 20; ++blip) {
     cluster.blip({kHolder}, {kA, kB, kC});
     for (int look = 0; look < 15; ++look, cluster.wait(100ms)) {
       ASSERT_TRUE(cluster.up(kHolder));

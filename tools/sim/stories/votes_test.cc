@@ -309,16 +309,18 @@ TEST(Votes, TheCordonsAreCarriedAtOnce) {
   Votes cluster;
   cluster.reboot(kLeader, {.follows_cordons = true});
   cluster.wait(2min);
-  cluster.fail_sectors({kLeader}, {kC}, Layout::kCordons, 5s);
+  const auto on = [&](DiskNumber disk) {
+    return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
+  };
+  const Bytes before = on(kC);
   Daemon& daemon = cluster.world.boot(kLeader)->daemon();
   daemon.process().run([&] {
     daemon.node().set_cordon(cluster.name_of(kRival), true, [] { return true; }, [](auto) {});
   });
   cluster.wait(10s);
-  const auto on = [&](DiskNumber disk) {
-    return *cluster.contents(disk).read(Layout::kCordons.first, Layout::kCordons.count);
-  };
   cluster.lose_a();
+  cluster.contents(kC).write(Layout::kCordons.first, before);
+  ASSERT_FALSE(on(kC) == on(kB));
   const Instant began = cluster.now();
   ASSERT_THAT(cluster.remove_disk(kLeader, kA), succeeded());
   EXPECT_LT(cluster.now() - began, 15s);
