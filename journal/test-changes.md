@@ -1197,7 +1197,7 @@ The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. Nobody else has 
 | `EarlyVerdicts.LetNoOldClaimant…` | 13 of 40 | Hosts that booted together had wasted an epoch of its ID. | It takes an ID behind a gate. | As strict |
 | `OutDisk.IsNeededForNoAudit` | 5 of 30 | It restarted a disk before the verdict on such an epoch. | It waits a minute first. | As strict |
 | `Votes.TheCordonsAreCarriedAtOnce` | 9 of 30 | The vote was rightly refused, as the set-up's write errors were recent. | The disk loses the cordon with no error, and it checks that. | Stricter |
-| `BlindClaimants.HoldUpNoGrantIf…` | 9 of 30 | It counted from the cut, but one more pulse reaches a disk. | It counts from that pulse. | **Eased** by up to 1 s |
+| `BlindClaimants.HoldUpNoGrantIf…` | 9 of 30 | It counted from the cut, but one more pulse reaches a disk: [R920](bugs/R920.md). | It counts from that pulse. | R920 has the rest as an expected failure |
 | `ImageDisks.AreInTheClaimOfAHolder…` | 11 of 30 | Its limit lacked the slack of a verdict on a bare majority, which its neighbours have. | 3 s more | **Eased** by that slack |
 | Two of `SecondPaths` | 16 of 40 | A claim that ripens waits for its host's next pulse. They took up to 74.2 s, and F1 allows 76. | 75 s, not 74 | **Eased** by that price, of [F900](bugs/F900.md)'s fix |
 | `SpentRings.ShutNoClientOutForGood…` | 3 of 30 | [A502](bugs/A502.md) | 20 breaks, not 40, and with the cache too | The rest is an expected failure |
