@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 
 import pytest
 from small_cluster import PATIENCE, WRONG_RELEASE_SHOWS, Host, eventually
@@ -125,6 +124,15 @@ def test_a_cut_off_hosts_dead_holder_is_followed_once_nothing_is_left_to_send(cl
     assert alpha.tenure("leave").returncode == 0
 
 
+def seconds_with_no_gap(cluster):
+    """The least that any host's newest pulse states for any disk."""
+    dump = json.loads(cluster.tenure("dump", "--json", cluster.disks[0]).stdout)
+    pulses = sorted((copy["fields"]["renewal"], sector["host_id"], copy["fields"]["watched"])
+                    for sector in dump["clusters"][0]["sectors"] if sector["part"] == "pulse"
+                    for copy in sector["copies"] if copy["state"] == "ok")
+    return min(min(watched[:3]) for watched in {id: last for _, id, last in pulses}.values())
+
+
 def test_one_map_lets_a_lease_move_while_another_array_is_lost(cluster):
     cluster.format("--renew", "1", "--fence", "10")
     alpha = join(cluster, "alpha", settings='[image_disks]\r\n"vm-a-*" = [0]\r\n')
@@ -136,7 +144,8 @@ def test_one_map_lets_a_lease_move_while_another_array_is_lost(cluster):
     assert finding["level"] == "problem"
     assert "1 of the cluster's 2 held leases, such as \"vm-other\"" in finding["summary"]
 
-    time.sleep(7)  # A death within seconds of beta's start would need every disk to drain: S402.
+    # A death within seconds of a start, or of a gap in the pulses, needs every disk to drain: S402.
+    eventually(lambda: seconds_with_no_gap(cluster) >= 6)
     cluster.servers[cluster.disks[2]].send_signal(signal.SIGSTOP)
     alpha.daemon.kill()
     assert beta.gets("vm-a-1", wait=PATIENCE)

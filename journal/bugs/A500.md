@@ -3,16 +3,18 @@
 - **Status:** fixed
 - **Rank:** 3
 - **Test:** `Parking.HostsWithSlowClocksNeverSeemToHaveJoinedSince` in `tools/sim/stories/parking_test.cc`
-- **Found by:** an audit of 0.5.0, which ran the stories on other seeds
+- **Found by:** an audit of 0.5.0, which ran the stories on other seeds; and a tester, on real daemons
 
 ## How it showed
 
 Two stories of parking failed on 9 and 7 of 40 values of `TENURE_SEED_SHIFT`. One host of three had rebooted since the guest was parked, and the guest was listed as lost, so `tenure-ha` would have started it.
 
+A tester then showed it with no clock touched: a host booted as two arrays restarted, or as its one peer reloaded, and `tenure-ha` started the guest.
+
 ## Cause
 
 A guest comes back once two thirds of the hosts have joined since its mark. The date of a join was worked out from each pulse, as its generation clock less its age.
-The generation clock follows the fastest host's, and the age the host's own. So a slower host's join moved later for as long as it ran, by 9 s a day at 100 ppm, and in the end passed the mark. [F907](F907.md) had the same cause.
+The generation clock follows the fastest host's, and the age the host's own. So a slower host's join moved later for as long as it ran, by 9 s a day at 100 ppm, and in the end passed the mark. A newcomer that leaps to the wall clock moved every running host's join at once, by 11 hours after a month. [F907](F907.md) had the same cause.
 
 ## Fix
 
