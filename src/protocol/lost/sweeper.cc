@@ -183,7 +183,7 @@ Task<bool> Sweeper::write_note(SweepNote note, DiskSet to) {
   DiskSet written;
   for (const size_t place : places_in(to))
     written[place] = co_await write(DiskSet().set(place), {sector});
-  co_return reader_.reaches_every_host(written, note.disks);
+  co_return reader_.reaches_every_host(written, to);
 }
 
 Task<std::optional<std::vector<HostId>>> Sweeper::sweep_ids(std::vector<HostId> ids, Sides sides) {
