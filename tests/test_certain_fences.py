@@ -104,7 +104,7 @@ def test_a_node_keeps_its_name_until_it_has_left_cleanly(bin_dir, tmp_path):
         assert lab.run(0, "tenure", "fence", "host-1", "--certain", "--no-order").returncode == 75
 
         os.kill(node, signal.SIGTERM)
-        wait_until(lambda: lab.run(0, "tenure", "who", "tenure-node/host-1").returncode, "a release")
+        wait_until(lambda: lab.run(0, "tenure", "who", "tenure-node/host-1").returncode, "its end")
         lab.do("stop_host", hosts=[1])
         wait_until(lambda: len(lab.history().all("down", host=1)) == 2, "its leave")
         assert name_after_a_boot()[1] == "renamed"

@@ -25,4 +25,5 @@ def test_free_leases_are_granted_while_a_host_is_dead(bin_dir, tmp_path, latency
 @pytest.mark.parametrize("jitter_ms", [
     40, pytest.param(200, marks=open_bug("K813: a judge with such a gap waits a second time"))])
 def test_a_failover_takes_a_minute_at_most(bin_dir, tmp_path, jitter_ms):
-    assert_fails_over(twelve_hosts(bin_dir, tmp_path, [], latency_ms=20, jitter_ms=jitter_ms), 5, 60)
+    report = twelve_hosts(bin_dir, tmp_path, [], latency_ms=20, jitter_ms=jitter_ms)
+    assert_fails_over(report, 5, 60)
